@@ -1,135 +1,44 @@
 # Bugs
 
-The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
-| G24 | open | [G24.md](bugs/G24.md) | none yet |
-| G27 | open | [G27.md](bugs/G27.md) | none yet |
-| G28 | open | [G28.md](bugs/G28.md) | none yet |
-| G29 | open | [G29.md](bugs/G29.md) | none yet |
-| G30 | open | [G30.md](bugs/G30.md) | none yet |
-| G31 | open | [G31.md](bugs/G31.md) | none yet |
-| G32 | open | [G32.md](bugs/G32.md) | none yet |
-| G33 | open | [G33.md](bugs/G33.md) | none yet |
-| G34 | open | [G34.md](bugs/G34.md) | none yet |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
+| K7 | open | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| attest-calls-deep-block-shallow | open | [attest-calls-deep-block-shallow.md](bugs/attest-calls-deep-block-shallow.md) | `tests/open-bugs/attest-calls-deep-block-shallow.py` |
-| autostart-mixes-up-data-folders | open | [autostart-mixes-up-data-folders.md](bugs/autostart-mixes-up-data-folders.md) | `tests/open-bugs/autostart-mixes-up-data-folders.py` |
-| bare-event-number-misses-events | open | [bare-event-number-misses-events.md](bugs/bare-event-number-misses-events.md) | `tests/open-bugs/bare-event-number-misses-events.py` |
-| beaten-taker-pays-beside-a-fork | open | [beaten-taker-pays-beside-a-fork.md](bugs/beaten-taker-pays-beside-a-fork.md) | none is expected to fail yet. The audit's rule `no_fee_is_paid_for_nothing` showed it once, in `ladder` with seed 550101 |
-| bot-reprices-owners-quote | open | [bot-reprices-owners-quote.md](bugs/bot-reprices-owners-quote.md) | `tests/open-bugs/bot-reprices-owners-quote.py` |
-| changing-the-token-locks-out-stop | open | [changing-the-token-locks-out-stop.md](bugs/changing-the-token-locks-out-stop.md) | `tests/open-bugs/changing-the-token-locks-out-stop.py` |
-| comment-is-taken-for-checksum | open | [comment-is-taken-for-checksum.md](bugs/comment-is-taken-for-checksum.md) | `tests/open-bugs/comment-is-taken-for-checksum.py` |
-| copy-carries-out-failed-order | open | [copy-carries-out-failed-order.md](bugs/copy-carries-out-failed-order.md) | `tests/open-bugs/copy-carries-out-failed-order.py` |
+| batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
 | copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` |
-| corrected-clock-lets-statements-replay | open | [corrected-clock-lets-statements-replay.md](bugs/corrected-clock-lets-statements-replay.md) | `crates/protocol/tests/rules/age.rs::statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones` |
 | cut-preview-key-pays-twice | open | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::no_part_of_a_previews_key_places_its_order_again` |
 | dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
-| deep-fork-counts-order-twice | open | [deep-fork-counts-order-twice.md](bugs/deep-fork-counts-order-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain` |
-| deep-fork-strands-lists-item | open | [deep-fork-strands-lists-item.md](bugs/deep-fork-strands-lists-item.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_through_forks_of_any_depth` |
-| descriptor-gives-sparrow-other-addresses | open | [descriptor-gives-sparrow-other-addresses.md](bugs/descriptor-gives-sparrow-other-addresses.md) | `tests/open-bugs/descriptor-gives-sparrow-other-addresses.py` |
 | disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `tests/open-bugs/disk-image-pays-bare-key-twice.py` |
-| dropped-list-cannot-be-bumped | open | [dropped-list-cannot-be-bumped.md](bugs/dropped-list-cannot-be-bumped.md) | `tests/open-bugs/dropped-list-cannot-be-bumped.py` |
 | dropped-provider-costs-upgrade-its-ledger | open | [dropped-provider-costs-upgrade-its-ledger.md](bugs/dropped-provider-costs-upgrade-its-ledger.md) | `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py` |
-| dropped-provider-counts-as-holder | open | [dropped-provider-counts-as-holder.md](bugs/dropped-provider-counts-as-holder.md) | `tests/open-bugs/dropped-provider-counts-as-holder.py` |
-| endings-hold-up-orders-after-start | open | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `tests/open-bugs/endings-hold-up-orders-after-start.py`, which is run by hand |
-| equal-payments-both-read-final | open | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::equal_payments_of_two_copies_are_two_orders_whichever_has_a_key` |
-| failed-pin-replaces-snapshot | open | [failed-pin-replaces-snapshot.md](bugs/failed-pin-replaces-snapshot.md) | `tests/open-bugs/failed-pin-replaces-snapshot.py` |
-| failed-roster-drop-takes-effect | open | [failed-roster-drop-takes-effect.md](bugs/failed-roster-drop-takes-effect.md) | `tests/open-bugs/failed-roster-drop-takes-effect.py` |
-| false-unpruning-stops-all-signing | open | [false-unpruning-stops-all-signing.md](bugs/false-unpruning-stops-all-signing.md) | `tests/open-bugs/false-unpruning-stops-all-signing.py` |
-| far-coin-cannot-be-moved-in | open | [far-coin-cannot-be-moved-in.md](bugs/far-coin-cannot-be-moved-in.md) | `tests/open-bugs/far-coin-cannot-be-moved-in.py` |
+| equal-payments-both-read-final | open | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump` |
+| false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | fast-blocks-unsync-beside-honest-providers | open | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
-| fast-clock-prolongs-offer | open | [fast-clock-prolongs-offer.md](bugs/fast-clock-prolongs-offer.md) | `tests/open-bugs/fast-clock-prolongs-offer.py` |
-| finished-transactions-cannot-be-pasted | open | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `tests/open-bugs/finished-transactions-cannot-be-pasted.py` |
-| fork-freezes-busy-makers-wallet | open | [fork-freezes-busy-makers-wallet.md](bugs/fork-freezes-busy-makers-wallet.md) | `tests/open-bugs/fork-freezes-busy-makers-wallet.py`, which is run by hand |
-| frozen-provider-starves-helper | open | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | none yet |
-| full-fleet-does-not-recover | open | [full-fleet-does-not-recover.md](bugs/full-fleet-does-not-recover.md) | `lab/model/tests/overload.rs::a_full_fleet_recovers_from_a_nap` |
-| heading-units-still-paid-as-coin | open | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `tests/open-bugs/heading-units-still-paid-as-coin.py` |
-| heartbeats-keep-wallets-redialling | open | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `tests/open-bugs/heartbeats-keep-wallets-redialling.py`, which is run by hand |
-| hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` |
-| import-drops-second-label | open | [import-drops-second-label.md](bugs/import-drops-second-label.md) | `tests/open-bugs/import-drops-second-label.py` |
-| index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `tests/open-bugs/index-rebuild-sends-wallets-for-blocks.py` |
-| joint-restart-empties-book | open | [joint-restart-empties-book.md](bugs/joint-restart-empties-book.md) | `tests/open-bugs/joint-restart-empties-book.py` |
-| labelled-only-burns-other-kind | open | [labelled-only-burns-other-kind.md](bugs/labelled-only-burns-other-kind.md) | `tests/open-bugs/labelled-only-burns-other-kind.py` |
-| lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `tests/open-bugs/lapsing-provider-holds-coin-total.py` |
-| large-list-cannot-be-cancelled | open | [large-list-cannot-be-cancelled.md](bugs/large-list-cannot-be-cancelled.md) | `tests/open-bugs/large-list-cannot-be-cancelled.py` |
-| limit-bids-stall-the-maker | open | [limit-bids-stall-the-maker.md](bugs/limit-bids-stall-the-maker.md) | `tests/open-bugs/limit-bids-stall-the-maker.py`, which is run by hand |
-| link-with-open-amount-is-refused | open | [link-with-open-amount-is-refused.md](bugs/link-with-open-amount-is-refused.md) | `tests/open-bugs/link-with-open-amount-is-refused.py` |
-| list-hides-payees-labels | open | [list-hides-payees-labels.md](bugs/list-hides-payees-labels.md) | `tests/open-bugs/list-hides-payees-labels.py` |
-| list-past-largest-supply-panics | open | [list-past-largest-supply-panics.md](bugs/list-past-largest-supply-panics.md) | `tests/open-bugs/list-past-largest-supply-panics.py` |
-| live-rest-cannot-be-taken | open | [live-rest-cannot-be-taken.md](bugs/live-rest-cannot-be-taken.md) | `tests/open-bugs/live-rest-cannot-be-taken.py` |
-| locked-restore-sells-cancelled-offer | open | [locked-restore-sells-cancelled-offer.md](bugs/locked-restore-sells-cancelled-offer.md) | `tests/open-bugs/locked-restore-sells-cancelled-offer.py` |
-| long-branch-stops-header-sync | open | [long-branch-stops-header-sync.md](bugs/long-branch-stops-header-sync.md) | `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_whose_blocks_do_not_come_is_overtaken` |
-| long-label-stops-import | open | [long-label-stops-import.md](bugs/long-label-stops-import.md) | `tests/open-bugs/long-label-stops-import.py` |
-| made-up-tags-stop-merges | open | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `tests/open-bugs/made-up-tags-stop-merges.py` |
-| migration-refuses-its-previews-key | open | [migration-refuses-its-previews-key.md](bugs/migration-refuses-its-previews-key.md) | `tests/open-bugs/migration-refuses-its-previews-key.py` |
-| mistyped-earlier-pin-reads-revoked | open | [mistyped-earlier-pin-reads-revoked.md](bugs/mistyped-earlier-pin-reads-revoked.md) | `tests/open-bugs/mistyped-earlier-pin-reads-revoked.py` |
-| monitors-miss-provider-three-blocks-behind | open | [monitors-miss-provider-three-blocks-behind.md](bugs/monitors-miss-provider-three-blocks-behind.md) | `tests/open-bugs/monitors-miss-provider-three-blocks-behind.py` |
-| moved-endings-are-lost | open | [moved-endings-are-lost.md](bugs/moved-endings-are-lost.md) | `tests/open-bugs/moved-endings-are-lost.py` |
-| new-program-asks-for-its-own-release | open | [new-program-asks-for-its-own-release.md](bugs/new-program-asks-for-its-own-release.md) | `tests/open-bugs/new-program-asks-for-its-own-release.py` |
-| new-pruned-providers-open-false-gap | open | [new-pruned-providers-open-false-gap.md](bugs/new-pruned-providers-open-false-gap.md) | `tests/open-bugs/new-pruned-providers-open-false-gap.py` |
-| old-deposit-gets-next-payers-label | open | [old-deposit-gets-next-payers-label.md](bugs/old-deposit-gets-next-payers-label.md) | `tests/open-bugs/old-deposit-gets-next-payers-label.py` |
-| old-verdict-returns-with-late-signatures | open | [old-verdict-returns-with-late-signatures.md](bugs/old-verdict-returns-with-late-signatures.md) | `tests/open-bugs/old-verdict-returns-with-late-signatures.py` |
-| one-dissent-stops-bare-keys | open | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `tests/open-bugs/one-dissent-stops-bare-keys.py` |
-| open-fails-on-a-failing-disk | open | [open-fails-on-a-failing-disk.md](bugs/open-fails-on-a-failing-disk.md) | `tests/open-bugs/open-fails-on-a-failing-disk.py` |
-| ordinary-payee-lists-are-refused | open | [ordinary-payee-lists-are-refused.md](bugs/ordinary-payee-lists-are-refused.md) | `tests/open-bugs/ordinary-payee-lists-are-refused.py` |
+| hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | outbid-order-stops | open | [outbid-order-stops.md](bugs/outbid-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_that_is_outbid_after_its_reply_takes_the_next_row` |
-| overtaken-branch-loses-its-noes | open | [overtaken-branch-loses-its-noes.md](bugs/overtaken-branch-loses-its-noes.md) | `tests/open-bugs/overtaken-branch-loses-its-noes.py` |
-| parents-block-makes-bump-stale | open | [parents-block-makes-bump-stale.md](bugs/parents-block-makes-bump-stale.md) | `tests/open-bugs/parents-block-makes-bump-stale.py` |
-| payees-address-cuts-psbt | open | [payees-address-cuts-psbt.md](bugs/payees-address-cuts-psbt.md) | `tests/open-bugs/payees-address-cuts-psbt.py` |
-| provider-on-dead-fork-is-never-searched | open | [provider-on-dead-fork-is-never-searched.md](bugs/provider-on-dead-fork-is-never-searched.md) | `crates/wallet/tests/trading/figures/laggards.rs::a_provider_on_a_dead_fork_is_searched_up_to_the_fork` |
-| read-only-old-folder-gives-no-words | open | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `tests/open-bugs/read-only-old-folder-gives-no-words.py` |
-| refused-lots-read-listed | open | [refused-lots-read-listed.md](bugs/refused-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_providers_refuse_do_not_read_as_listed` |
-| refused-purchase-reads-free | open | [refused-purchase-reads-free.md](bugs/refused-purchase-reads-free.md) | `crates/market/tests/market/trading/losers.rs::a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay` |
-| regulars-deposit-loses-last-addresses | open | [regulars-deposit-loses-last-addresses.md](bugs/regulars-deposit-loses-last-addresses.md) | `tests/open-bugs/regulars-deposit-loses-last-addresses.py` |
-| release-hides-recent-trades | open | [release-hides-recent-trades.md](bugs/release-hides-recent-trades.md) | `tests/open-bugs/release-hides-recent-trades.py` |
-| removed-coinbase-leaves-payment-open | open | [removed-coinbase-leaves-payment-open.md](bugs/removed-coinbase-leaves-payment-open.md) | `tests/open-bugs/removed-coinbase-leaves-payment-open.py` |
-| repriced-ladder-swells-wallet | open | [repriced-ladder-swells-wallet.md](bugs/repriced-ladder-swells-wallet.md) | `tests/open-bugs/repriced-ladder-swells-wallet.py` |
-| rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `tests/open-bugs/rescan-beside-rebuild-reads-whole-past.py` |
-| restart-calls-invalid-block-verified | open | [restart-calls-invalid-block-verified.md](bugs/restart-calls-invalid-block-verified.md) | `crates/provider/tests/together/following.rs::a_restart_calls_no_block_verified_that_has_won_no_vote` |
 | restart-ends-order | open | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart` |
-| restart-replays-newest-blocks-from-proof | open | [restart-replays-newest-blocks-from-proof.md](bugs/restart-replays-newest-blocks-from-proof.md) | `crates/worker/tests/runs/main.rs::a_restart_takes_by_proof_only_the_blocks_that_lie_deep_enough_under_logged_ones` |
-| restart-revives-outvoted-no | open | [restart-revives-outvoted-no.md](bugs/restart-revives-outvoted-no.md) | `tests/open-bugs/restart-revives-outvoted-no.py` |
 | restore-misses-coin-before-genesis | open | [restore-misses-coin-before-genesis.md](bugs/restore-misses-coin-before-genesis.md) | `tests/open-bugs/restore-misses-coin-before-genesis.py` |
-| returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `tests/open-bugs/returning-provider-holds-coin-total.py` |
-| revived-lots-read-listed | open | [revived-lots-read-listed.md](bugs/revived-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_makes_up_for_lots_that_a_fork_has_brought_back` |
-| revoked-archive-is-signed-as-correction | open | [revoked-archive-is-signed-as-correction.md](bugs/revoked-archive-is-signed-as-correction.md) | `tests/open-bugs/revoked-archive-is-signed-as-correction.py` |
-| roster-change-collapses-fleet | open | [roster-change-collapses-fleet.md](bugs/roster-change-collapses-fleet.md) | `tests/open-bugs/roster-change-collapses-fleet.py`, which is run by hand |
-| short-link-is-called-too-long | open | [short-link-is-called-too-long.md](bugs/short-link-is-called-too-long.md) | `tests/open-bugs/short-link-is-called-too-long.py` |
-| silent-liar-delays-restored-tokens | open | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers` |
+| silent-liar-delays-restored-tokens | open | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens` |
+| silent-provider-costs-whole-blocks | open | [silent-provider-costs-whole-blocks.md](bugs/silent-provider-costs-whole-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole` |
 | sleep-leaves-list-half-paid | open | [sleep-leaves-list-half-paid.md](bugs/sleep-leaves-list-half-paid.md) | `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync` |
-| sleep-or-restart-forgets-dissents | open | [sleep-or-restart-forgets-dissents.md](bugs/sleep-or-restart-forgets-dissents.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::a_providers_later_word_ends_its_no_and_an_earlier_one_does_not` |
-| sleep-uses-up-providers-patience | open | [sleep-uses-up-providers-patience.md](bugs/sleep-uses-up-providers-patience.md) | `tests/open-bugs/sleep-uses-up-providers-patience.py` |
-| slow-helper-keeps-a-long-search | open | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one` |
-| slow-streams-fill-memory | open | [slow-streams-fill-memory.md](bugs/slow-streams-fill-memory.md) | `tests/open-bugs/slow-streams-fill-memory.py` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `tests/open-bugs/split-repeats-change-address.py` |
-| stalled-circuit-is-never-left | open | [stalled-circuit-is-never-left.md](bugs/stalled-circuit-is-never-left.md) | `tests/open-bugs/stalled-circuit-is-never-left.py` |
-| start-config-is-lost-at-login | open | [start-config-is-lost-at-login.md](bugs/start-config-is-lost-at-login.md) | `tests/open-bugs/start-config-is-lost-at-login.py` |
-| starved-fleet-swamps-providers | open | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines` |
-| stop-after-sell-leaves-offer-unlisted | open | [stop-after-sell-leaves-offer-unlisted.md](bugs/stop-after-sell-leaves-offer-unlisted.md) | `tests/open-bugs/stop-after-sell-leaves-offer-unlisted.py` |
-| two-recoveries-name-one-entry | open | [two-recoveries-name-one-entry.md](bugs/two-recoveries-name-one-entry.md) | `tests/open-bugs/two-recoveries-name-one-entry.py` |
-| undone-put-back-opens-wrong-wallet | open | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `tests/open-bugs/undone-put-back-opens-wrong-wallet.py` |
-| unnamed-sighash-refuses-all | open | [unnamed-sighash-refuses-all.md](bugs/unnamed-sighash-refuses-all.md) | `tests/open-bugs/unnamed-sighash-refuses-all.py` |
-| unresolved-provider-is-never-reported | open | [unresolved-provider-is-never-reported.md](bugs/unresolved-provider-is-never-reported.md) | `tests/open-bugs/unresolved-provider-is-never-reported.py` |
-| unsigned-orders-share-change-address | open | [unsigned-orders-share-change-address.md](bugs/unsigned-orders-share-change-address.md) | `tests/open-bugs/unsigned-orders-share-change-address.py` |
-| waiting-orders-bar-cancellation | open | [waiting-orders-bar-cancellation.md](bugs/waiting-orders-bar-cancellation.md) | `tests/open-bugs/waiting-orders-bar-cancellation.py` |
-| K7 | no fix possible | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
-| K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
-| K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
+| undone-put-back-opens-wrong-wallet | open | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`. `nor_does_one_that_a_copy_from_the_last_release_has_undone` is expected to fail |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K11 | no fix possible | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
 | K13 | no fix possible | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
 | K14 | no fix possible | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults/races.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
-| N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger` |
+| K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
+| K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | N14 | no fix possible | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N24 | no fix possible | [N24.md](bugs/N24.md) | `crates/market/tests/market/shortlists.rs::a_lying_majority_steers_no_purchase_to_a_worse_row` |
 | N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults/liars.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults/liars.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
+| N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it` |
 | absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
 | failed-orders-key-outlives-it | no fix possible | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
@@ -152,14 +61,6 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | unbudgeted-fill-stays-open | not a bug | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
 | unpublished-roster-stops-nodes | not a bug | [unpublished-roster-stops-nodes.md](bugs/unpublished-roster-stops-nodes.md) | None. Both cases were repeated with real processes, and the node stayed `unsynced` |
 | G1 | fixed | [G1.md](bugs/G1.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
-| G2 | fixed | [G2.md](bugs/G2.md) | `tests/page/consent.js`, "names an order whose dialog was closed, and takes no other until it has ended", `tests/market/limits.rs::a_preview_warns_of_an_order_that_is_under_way` |
-| G3 | fixed | [G3.md](bugs/G3.md) | `crates/wallet/tests/trading/changes.rs::a_new_amount_is_refused_if_the_quote_has_traded_since_its_preview` |
-| G4 | fixed | [G4.md](bugs/G4.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
-| G5 | fixed | [G5.md](bugs/G5.md) | `tests/page/consent.js`, "gives all that a cancelled offer costs, and says if a buyer was first" |
-| G6 | fixed | [G6.md](bugs/G6.md) | `tests/page/consent.js`, "gives all that a cancelled offer costs, and says if a buyer was first", `tests/page/odd-replies.js`, "shows the item and its old fee beside a new one, and what it costs in all" |
-| G7 | fixed | [G7.md](bugs/G7.md) | `crates/wallet/tests/trading/guesses.rs::a_sale_has_the_time_of_the_sale_and_not_that_of_its_offer_or_quote` |
-| G8 | fixed | [G8.md](bugs/G8.md) | `tests/page/consent.js`, "unlocks for as long as a quote lasts when that is changed" |
-| G9 | fixed | [G9.md](bugs/G9.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed` |
 | G10 | fixed | [G10.md](bugs/G10.md) | `tests/page/consent.js`, "does not carry a row's fee rate over to the next row" |
 | G11 | fixed | [G11.md](bugs/G11.md) | `tests/page/consent.js`, "says what a payment to oneself is", `tests/page/making.js`, "lists, splits and merges outputs" |
 | G12 | fixed | [G12.md](bugs/G12.md) | `tests/page/consent.js`, "keeps what became of an order in sight until it is confirmed again", and "previews a quote's least part and fee rate, and says that it has ended" |
@@ -170,37 +71,47 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | G17 | fixed | [G17.md](bugs/G17.md) | `crates/wallet/tests/words.rs::words_on_one_line_or_in_one_column_are_read` |
 | G18 | fixed | [G18.md](bugs/G18.md) | `crates/provider/tests/together/keys.rs::a_passphrase_that_would_go_unused_and_a_search_from_the_future_are_refused` |
 | G19 | fixed | [G19.md](bugs/G19.md) | `tests/page/shops.js::gives a receipt for all of a long list, and empties the form` |
+| G2 | fixed | [G2.md](bugs/G2.md) | `tests/page/consent.js`, "names an order whose dialog was closed, and takes no other until it has ended", `tests/market/limits.rs::a_preview_warns_of_an_order_that_is_under_way` |
 | G20 | fixed | [G20.md](bugs/G20.md) | `tests/page/shops.js::gives a receipt for all of a long list, and empties the form` |
 | G21 | fixed | [G21.md](bugs/G21.md) | `tests/page/watching.js::watches descriptors, and pays with a PSBT that comes back as a binary file` |
 | G22 | fixed | [G22.md](bugs/G22.md) | `tests/page/shops.js::shows no address that has been given a payer's label` |
 | G23 | fixed | [G23.md](bugs/G23.md) | `tests/page/paused-quotes.js::changes no quote for a wrong passphrase` |
+| G24 | fixed | [G24.md](bugs/G24.md) | `tests/page/figures.js::previews the endings of a limit sale, and says that it ran out` |
 | G25 | fixed | [G25.md](bugs/G25.md) | `tests/page/limit-orders.js::shows what has moved in the receipt of a cancellation` |
 | G26 | fixed | [G26.md](bugs/G26.md) | `tests/page/paused-quotes.js::unlocks for as long as the quotes that it resumes last` |
+| G27 | fixed | [G27.md](bugs/G27.md) | `tests/page/figures.js::keeps a bid when the fee of the offer before it is raised` |
+| G28 | fixed | [G28.md](bugs/G28.md) | `tests/page/rough-chain.js::accounts for a mixed list of several transactions, through a fork` |
+| G29 | fixed | [G29.md](bugs/G29.md) | `tests/page/figures.js::says how much of two bids that share their coin is in the book` |
+| G3 | fixed | [G3.md](bugs/G3.md) | `crates/wallet/tests/trading/changes.rs::a_new_amount_is_refused_if_the_quote_has_traded_since_its_preview` |
+| G30 | fixed | [G30.md](bugs/G30.md) | `tests/page/figures.js::resumes an ask although the bid beside it now crosses` |
+| G31 | fixed | [G31.md](bugs/G31.md) | `tests/page/figures.js::warns of a limit bid over a lot that is too large for it` |
+| G32 | fixed | [G32.md](bugs/G32.md) | `tests/page/figures.js::adds up the fees of a payment that children pay for` |
+| G33 | fixed | [G33.md](bugs/G33.md) | `tests/page/figures.js::names each payment's payees after a restore from the words` |
+| G34 | fixed | [G34.md](bugs/G34.md) | `tests/page/wording.js::says so if a payment is mined without its higher fee` |
+| G4 | fixed | [G4.md](bugs/G4.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
+| G5 | fixed | [G5.md](bugs/G5.md) | `tests/page/consent.js`, "gives all that a cancelled offer costs, and says if a buyer was first" |
+| G6 | fixed | [G6.md](bugs/G6.md) | `tests/page/consent.js`, "gives all that a cancelled offer costs, and says if a buyer was first", `tests/page/odd-replies.js`, "shows the item and its old fee beside a new one, and what it costs in all" |
+| G7 | fixed | [G7.md](bugs/G7.md) | `crates/wallet/tests/trading/guesses.rs::a_sale_has_the_time_of_the_sale_and_not_that_of_its_offer_or_quote` |
+| G8 | fixed | [G8.md](bugs/G8.md) | `tests/page/consent.js`, "unlocks for as long as a quote lasts when that is changed" |
+| G9 | fixed | [G9.md](bugs/G9.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed` |
 | K1 | fixed | [K1.md](bugs/K1.md) | `crates/wallet/tests/trading/figures/totals.rs::a_receipt_is_not_counted_as_spendable_before_the_spends_beside_it_are_searched` |
-| K2 | fixed | [K2.md](bugs/K2.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_stays_at_its_last_right_block_until_the_search_has_the_sale_that_the_node_skipped`, `crates/wallet/tests/trading/false_proofs.rs::a_history_does_not_pass_a_sale_in_a_proven_block_until_it_lists_it_and_it_then_stays_final` |
-| K3 | fixed | [K3.md](bugs/K3.md) | `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
-| K4 | fixed | [K4.md](bugs/K4.md) | `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses` |
-| K5 | fixed | [K5.md](bugs/K5.md) | `crates/wallet/tests/trading/restoring.rs::amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay` |
-| K6 | fixed | [K6.md](bugs/K6.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
 | K12 | fixed | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_exposes_a_false_proof_with_the_bundle_of_any_other`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_wins_if_the_backers_withhold_the_block_or_send_other_bytes`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_costs_no_bundle_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | K15 | fixed | [K15.md](bugs/K15.md) | `crates/market/tests/market/trading/faults/ancestors.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K16 | fixed | [K16.md](bugs/K16.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_from_a_deposit_whose_parent_has_lost_ends`, `crates/wallet/tests/trading/ancestors.rs::a_provider_that_invents_or_withholds_ancestors_neither_ends_a_payment_nor_keeps_it_open`, `crates/wallet/tests/trading/ancestors.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped`, `crates/provider/tests/together/wallet.rs::a_payment_ends_once_a_fork_has_replaced_the_parent_of_its_deposit` |
 | K17 | fixed | [K17.md](bugs/K17.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_never_names_its_opening` |
 | K19 | fixed | [K19.md](bugs/K19.md) | `crates/store/tests/journal_copies.rs::a_last_batch_that_is_cut_off_both_copies_is_reported`, `crates/store/tests/journal_copies.rs::a_lost_last_segment_and_a_copy_from_the_same_run_are_reported` |
+| K2 | fixed | [K2.md](bugs/K2.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_stays_at_its_last_right_block_until_the_search_has_the_sale_that_the_node_skipped`, `crates/wallet/tests/trading/false_proofs.rs::a_history_does_not_pass_a_sale_in_a_proven_block_until_it_lists_it_and_it_then_stays_final` |
 | K21 | fixed | [K21.md](bugs/K21.md) | `tests/operator/main.rs::a_provider_proves_in_a_process_of_its_own_within_the_memory_that_it_is_given` |
 | K22 | fixed | [K22.md](bugs/K22.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_parent_that_its_seller_has_spent_again_ends`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends`, `crates/wallet/tests/trading/random_market.rs::a_restart_changes_no_item_that_rests_on_what_forks_have_removed`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_revived_swap_is_not_called_unsafe` |
 | K23 | fixed | [K23.md](bugs/K23.md) | `tests/page/slips.js`, "signs nothing on the second half of a double click or a double tap" |
 | K25 | fixed | [K25.md](bugs/K25.md) | None, since it is a fault of the text |
 | K26 | fixed | [K26.md](bugs/K26.md) | `lab/model/tests/model.rs::no_lead_makes_a_minoritys_invalid_branch_shown`, `crates/protocol/tests/rules/votes.rs::providers_that_are_heard_and_cannot_be_asked_keep_their_votes` |
 | K27 | fixed | [K27.md](bugs/K27.md) | `crates/chain/tests/suite/copies.rs::no_other_bytes_pass_for_a_block` |
+| K3 | fixed | [K3.md](bugs/K3.md) | `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
+| K4 | fixed | [K4.md](bugs/K4.md) | `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses` |
+| K5 | fixed | [K5.md](bugs/K5.md) | `crates/wallet/tests/trading/restoring.rs::amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay` |
+| K6 | fixed | [K6.md](bugs/K6.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
 | N1 | fixed | [N1.md](bugs/N1.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
-| N2 | fixed | [N2.md](bugs/N2.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
-| N3 | fixed | [N3.md](bugs/N3.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_dead_provider_holds_the_total_back_for_45_seconds_and_is_searched_when_it_returns` |
-| N4 | fixed | [N4.md](bugs/N4.md) | `crates/protocol/tests/rules/votes.rs::providers_that_came_back_unnoticed_are_asked_before_a_minoritys_block_is_shown`, `lab/model/tests/model.rs::a_minority_gets_no_invalid_block_shown_under_random_faults` |
-| N5 | fixed | [N5.md](bugs/N5.md) | `crates/protocol/tests/rules/votes.rs::repaired_providers_hold_a_block_back_while_they_are_still_blamed`, `crates/protocol/tests/rules/votes.rs::blamed_providers_carry_no_block` |
-| N7 | fixed | [N7.md](bugs/N7.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
-| N8 | fixed | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
-| N9 | fixed | [N9.md](bugs/N9.md) | `crates/wallet/tests/trading/cheating.rs::a_reorganisation_at_each_step`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends` |
 | N10 | fixed | [N10.md](bugs/N10.md) | `crates/wallet/tests/trading/guesses.rs::tokens_are_not_called_a_receipt_before_the_search_has_shown_who_paid` |
 | N11 | fixed | [N11.md](bugs/N11.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_payment_to_an_offers_key_is_never_listed_as_an_offer_though_a_provider_is_dead` |
 | N12 | fixed | [N12.md](bugs/N12.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown` |
@@ -209,15 +120,22 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | N17 | fixed | [N17.md](bugs/N17.md) | `lab/model/tests/overload.rs::a_crowd_drains_on_thin_uplinks_under_fast_blocks` |
 | N18 | fixed | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N19 | fixed | [N19.md](bugs/N19.md) | `crates/store/tests/store/snapshots.rs::a_rest_after_a_burst_leaves_its_sorting_to_a_task` |
+| N2 | fixed | [N2.md](bugs/N2.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
 | N20 | fixed | [N20.md](bugs/N20.md) | `crates/protocol/tests/wire.rs::the_longest_evidence_of_a_false_proof_fits_a_message` |
 | N21 | fixed | [N21.md](bugs/N21.md) | `tests/page/secrets.js`, "gives the program that takes the port next nothing that opens the wallet" |
 | N22 | fixed | [N22.md](bugs/N22.md) | `crates/node/src/net/quic/tests.rs::one_address_that_is_shed_keeps_only_itself_off_quic` |
 | N23 | fixed | [N23.md](bugs/N23.md) | `crates/protocol/src/net/directory/listings.rs::a_network_group_is_drawn_no_more_often_for_having_many_addresses` |
 | N28 | fixed | [N28.md](bugs/N28.md) | `crates/node/src/net/mapping/tests.rs::no_port_is_taken_that_would_outlive_a_crash_for_good` |
 | N29 | fixed | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited`, `crates/provider/tests/together/filters.rs::wallets_behind_a_relay_cost_a_provider_without_an_annex_one_question_for_a_block` |
+| N3 | fixed | [N3.md](bugs/N3.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_dead_provider_holds_the_total_back_for_45_seconds_and_is_searched_when_it_returns` |
 | N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults/hosts.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
 | N33 | fixed | [N33.md](bugs/N33.md) | `crates/wallet/tests/trading/claims.rs::no_reorganisation_however_deep_overfills_a_quote`, `crates/wallet/tests/trading/making.rs::a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone` |
 | N34 | fixed | [N34.md](bugs/N34.md) | `crates/wallet/tests/trading/disk_faults.rs::the_seed_a_backup_and_the_history_need_no_write` |
+| N4 | fixed | [N4.md](bugs/N4.md) | `crates/protocol/tests/rules/votes.rs::providers_that_came_back_unnoticed_are_asked_before_a_minoritys_block_is_shown`, `lab/model/tests/model.rs::a_minority_gets_no_invalid_block_shown_under_random_faults` |
+| N5 | fixed | [N5.md](bugs/N5.md) | `crates/protocol/tests/rules/votes.rs::repaired_providers_hold_a_block_back_while_they_are_still_blamed`, `crates/protocol/tests/rules/votes.rs::blamed_providers_carry_no_block` |
+| N7 | fixed | [N7.md](bugs/N7.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
+| N8 | fixed | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
+| N9 | fixed | [N9.md](bugs/N9.md) | `crates/wallet/tests/trading/cheating.rs::a_reorganisation_at_each_step`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends` |
 | absent-tips-vouch-after-an-outage | fixed | [absent-tips-vouch-after-an-outage.md](bugs/absent-tips-vouch-after-an-outage.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_missed_the_round_after_an_outage_make_no_majority_with_a_stale_minority` |
 | absorbed-release-is-vouched-unseen | fixed | [absorbed-release-is-vouched-unseen.md](bugs/absorbed-release-is-vouched-unseen.md) | `crates/store/tests/store/format.rs::a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | added-proof-revives-withdrawn-quote | fixed | [added-proof-revives-withdrawn-quote.md](bugs/added-proof-revives-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::an_added_proof_does_not_bring_back_a_sheet_whose_tokens_are_spent` |
@@ -231,24 +149,31 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | archive-moves-onto-undone-release | fixed | [archive-moves-onto-undone-release.md](bugs/archive-moves-onto-undone-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_does_not_move_onto_an_undone_release` |
 | archive-never-mends-its-log | fixed | [archive-never-mends-its-log.md](bugs/archive-never-mends-its-log.md) | `crates/provider/tests/together/history.rs::an_archive_gets_back_the_blocks_that_its_log_has_lost`, `crates/store/tests/store/bundle_log.rs::a_gap_that_is_mended_later_joins_the_blocks_around_it` |
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
+| attest-calls-deep-block-shallow | fixed | [attest-calls-deep-block-shallow.md](bugs/attest-calls-deep-block-shallow.md) | `tests/operator/releases.rs::a_provider_that_logs_no_blocks_signs_a_release_between_its_snapshots` |
 | autostart-drops-the-proxy | fixed | [autostart-drops-the-proxy.md](bugs/autostart-drops-the-proxy.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_that_the_environment_gave` |
+| autostart-mixes-up-data-folders | fixed | [autostart-mixes-up-data-folders.md](bugs/autostart-mixes-up-data-folders.md) | `tests/operator/installed.rs::autostart_for_one_data_folder_leaves_anothers_alone` |
+| autostart-off-misses-own-folder | fixed | [autostart-off-misses-own-folder.md](bugs/autostart-off-misses-own-folder.md) | `tests/operator/installed.rs::autostart_knows_its_folder_by_any_path` |
 | awake-node-keeps-old-fee-rate | fixed | [awake-node-keeps-old-fee-rate.md](bugs/awake-node-keeps-old-fee-rate.md) | `crates/protocol/tests/rules/annexes.rs::a_node_follows_a_fee_rate_that_changes_between_blocks` |
 | backers-in-turn-carry-a-block | fixed | [backers-in-turn-carry-a-block.md](bugs/backers-in-turn-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::backers_that_are_in_reach_one_at_a_time_do_not_outvote_a_dissenter` |
 | backers-lost-in-a-round-keep-their-votes | fixed | [backers-lost-in-a-round-keep-their-votes.md](bugs/backers-lost-in-a-round-keep-their-votes.md) | `crates/protocol/tests/rules/splits.rs::backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_block_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_dissent_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_after_a_block_round_lets_lost_backers_win`, `lab/model/tests/model.rs::backers_that_are_lost_early_in_a_round_do_not_outvote_the_provider_in_reach` |
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
 | backup-to-latin1-folder-panics | fixed | [backup-to-latin1-folder-panics.md](bugs/backup-to-latin1-folder-panics.md) | `tests/market/seeds.rs::a_backup_is_written_under_a_name_that_is_not_utf8` |
+| bare-event-number-misses-events | fixed | [bare-event-number-misses-events.md](bugs/bare-event-number-misses-events.md) | `tests/market/providers.rs::a_disk_image_resumes_no_stream_after_an_event_that_it_has_lost` |
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batch-blanks-restored-amounts | fixed | [batch-blanks-restored-amounts.md](bugs/batch-blanks-restored-amounts.md) | `crates/wallet/tests/trading/batches.rs::two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
-| batched-deposit-cannot-place-limit-order | fixed | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::coin_from_a_batch_that_is_too_large_to_prove_can_place_a_limit_purchase` |
+| beaten-taker-pays-beside-a-fork | fixed | [beaten-taker-pays-beside-a-fork.md](bugs/beaten-taker-pays-beside-a-fork.md) | `crates/market/tests/market/live.rs::a_share_under_a_lowered_amount_conflicts_with_the_older_ones_that_could_use_it_up` |
 | big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups` |
 | block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
 | book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults/listings.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
+| bot-reprices-owners-quote | fixed | [bot-reprices-owners-quote.md](bugs/bot-reprices-owners-quote.md) | `tests/market/trading.rs::the_example_bot_leaves_its_owners_quote_alone` |
 | bot-takes-deposit-for-purchase | fixed | [bot-takes-deposit-for-purchase.md](bugs/bot-takes-deposit-for-purchase.md) | `tests/market/trading.rs::the_example_bot_quotes_both_sides_and_earns_its_margin` |
 | build-copies-a-refuted-release | fixed | [build-copies-a-refuted-release.md](bugs/build-copies-a-refuted-release.md) | `tests/snapshot.rs::build_refuses_a_ledger_whose_release_is_revoked_or_was_found_false` |
 | build-copies-false-entries-after-upgrade | fixed | [build-copies-false-entries-after-upgrade.md](bugs/build-copies-false-entries-after-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
+| build-deletes-dot-new-snapshot | fixed | [build-deletes-dot-new-snapshot.md](bugs/build-deletes-dot-new-snapshot.md) | `tests/snapshot.rs::a_build_leaves_a_snapshot_with_a_like_name_alone` |
+| build-deletes-network-draft | fixed | [build-deletes-network-draft.md](bugs/build-deletes-network-draft.md) | `tests/snapshot.rs::a_pin_goes_through_a_link_and_spares_the_maintainers_draft` |
 | bump-costs-more-than-its-preview | fixed | [bump-costs-more-than-its-preview.md](bugs/bump-costs-more-than-its-preview.md) | `crates/wallet/tests/trading/fees.rs::a_bump_that_was_previewed_as_a_replacement_adds_no_child` |
 | bump-skips-lists-later-parts | fixed | [bump-skips-lists-later-parts.md](bugs/bump-skips-lists-later-parts.md) | `crates/wallet/tests/trading/batches.rs::a_bump_reaches_the_last_part_of_a_list_that_pays_the_wallet_itself` |
 | bumped-last-part-reads-unpaid | fixed | [bumped-last-part-reads-unpaid.md](bugs/bumped-last-part-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::a_last_part_whose_higher_fee_has_used_up_its_change_is_still_a_part` |
@@ -279,10 +204,13 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | cancelling-a-payment-reopens-an-offer | fixed | [cancelling-a-payment-reopens-an-offer.md](bugs/cancelling-a-payment-reopens-an-offer.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation`, `crates/wallet/tests/trading/random_payments.rs::no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused` |
 | cancels-key-stops-another-item | fixed | [cancels-key-stops-another-item.md](bugs/cancels-key-stops-another-item.md) | `crates/wallet/tests/trading/preview_keys.rs::the_key_of_an_amendment_leaves_another_payment_that_has_its_id_and_coin_in_a_copy` |
 | candidate-is-signed-as-release | fixed | [candidate-is-signed-as-release.md](bugs/candidate-is-signed-as-release.md) | `tests/operator/downloads.rs::a_leftover_candidate_is_not_signed_as_the_release` |
+| candidate-outranks-its-release | fixed | [candidate-outranks-its-release.md](bugs/candidate-outranks-its-release.md) | `tests/operator/downloads.rs::dpkg_ranks_a_candidate_below_its_release` |
 | capped-sweep-refused-after-upgrade | fixed | [capped-sweep-refused-after-upgrade.md](bugs/capped-sweep-refused-after-upgrade.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
 | catch-up-fee-freezes-coin | fixed | [catch-up-fee-freezes-coin.md](bugs/catch-up-fee-freezes-coin.md) | `crates/wallet/tests/trading/fees.rs::no_payment_is_signed_whose_fee_for_its_parents_is_more_than_full_nodes_take` |
 | change-forgets-the-least-part | fixed | [change-forgets-the-least-part.md](bugs/change-forgets-the-least-part.md) | `crates/wallet/tests/trading/changes.rs::a_change_keeps_the_least_part_and_is_always_announced` |
+| changed-token-keeps-its-stream | fixed | [changed-token-keeps-its-stream.md](bugs/changed-token-keeps-its-stream.md) | `tests/operator/installed.rs::changing_the_token_ends_the_old_ones_event_streams` |
 | changing-splits-carry-a-block | fixed | [changing-splits-carry-a-block.md](bugs/changing-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::splits_that_leave_other_providers_each_time_carry_no_block`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch` |
+| changing-the-token-locks-out-stop | fixed | [changing-the-token-locks-out-stop.md](bugs/changing-the-token-locks-out-stop.md) | `tests/operator/installed.rs::deleting_the_tokens_file_changes_the_token_and_locks_no_command_out` |
 | cheap-parent-leaves-quote-open | fixed | [cheap-parent-leaves-quote-open.md](bugs/cheap-parent-leaves-quote-open.md) | `crates/wallet/tests/trading/making.rs::a_quote_is_paused_while_its_stock_rests_on_a_payment_that_is_too_cheap_for_it`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_leaves_the_book_while_the_estimate_is_far_above_what_its_stocks_parent_pays` |
 | check-misses-forbidden-calls | fixed | [check-misses-forbidden-calls.md](bugs/check-misses-forbidden-calls.md) | `tests/launch/check.rs::each_needed_call_that_the_full_node_forbids_is_named` |
 | check-misses-relay-settings | fixed | [check-misses-relay-settings.md](bugs/check-misses-relay-settings.md) | `tests/launch/check.rs::each_setting_that_fails_wallets_is_named` |
@@ -294,7 +222,9 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | command-fails-just-after-wake | fixed | [command-fails-just-after-wake.md](bugs/command-fails-just-after-wake.md) | `tests/market/slips.rs::a_command_waits_for_a_node_that_has_just_woken_and_not_for_one_that_is_offline` |
 | command-revives-paused-quote | fixed | [command-revives-paused-quote.md](bugs/command-revives-paused-quote.md) | `tests/market/trading.rs::a_commands_unlocking_revives_no_quote` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
+| comment-is-taken-for-checksum | fixed | [comment-is-taken-for-checksum.md](bugs/comment-is-taken-for-checksum.md) | `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them` |
 | common-false-commitment-holds-search | fixed | [common-false-commitment-holds-search.md](bugs/common-false-commitment-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_that_most_providers_sign_holds_no_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::helpers_that_are_too_busy_to_open_their_own_commitment_are_waited_for` |
+| concurrent-takers-share-makers-change | fixed | [concurrent-takers-share-makers-change.md](bugs/concurrent-takers-share-makers-change.md) | `crates/market/tests/market/live.rs::takers_who_come_together_pay_different_keys` |
 | conflicted-key-is-still-mined | fixed | [conflicted-key-is-still-mined.md](bugs/conflicted-key-is-still-mined.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
 | copies-disagree-past-the-ring | fixed | [copies-disagree-past-the-ring.md](bugs/copies-disagree-past-the-ring.md) | `crates/wallet/tests/trading/reach.rs::what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in` |
@@ -305,6 +235,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | copy-calls-replaced-order-placed | fixed | [copy-calls-replaced-order-placed.md](bugs/copy-calls-replaced-order-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | copy-cancel-takes-held-coin | fixed | [copy-cancel-takes-held-coin.md](bugs/copy-cancel-takes-held-coin.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | copy-cancels-swap-of-same-key | fixed | [copy-cancels-swap-of-same-key.md](bugs/copy-cancels-swap-of-same-key.md) | `crates/market/tests/market/trading/keys.rs::a_running_copy_does_not_cancel_the_swap_that_another_has_made_with_the_same_key` |
+| copy-carries-out-failed-order | fixed | [copy-carries-out-failed-order.md](bugs/copy-carries-out-failed-order.md) | `crates/wallet/tests/trading/preview_keys.rs::so_does_one_that_is_placed_anew_with_a_bare_key_or_none` |
 | copy-from-before-upgrade-skips-events | fixed | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | copy-keeps-time-of-birth | fixed | [copy-keeps-time-of-birth.md](bugs/copy-keeps-time-of-birth.md) | `crates/store/src/journal/marker.rs::a_marker_with_no_id_stays_an_original_and_gains_one_that_tells_its_copies` |
 | copy-miscounts-batch | fixed | [copy-miscounts-batch.md](bugs/copy-miscounts-batch.md) | `crates/wallet/tests/trading/batches.rs::a_repeat_in_any_copy_tells_of_the_whole_list` |
@@ -314,6 +245,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | copys-first-preview-is-refused | fixed | [copys-first-preview-is-refused.md](bugs/copys-first-preview-is-refused.md) | `crates/wallet/tests/trading/preview_keys.rs::a_copy_answers_a_key_with_the_item_of_its_mined_order` |
 | copys-repeat-misstates-price | fixed | [copys-repeat-misstates-price.md](bugs/copys-repeat-misstates-price.md) | `crates/market/tests/market/trading/keys.rs::a_copy_gives_no_figure_for_a_swap_that_it_does_not_know` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
+| corrected-clock-lets-statements-replay | fixed | [corrected-clock-lets-statements-replay.md](bugs/corrected-clock-lets-statements-replay.md) | `crates/protocol/tests/rules/age.rs::statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones` |
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | correction-is-a-downgrade | fixed | [correction-is-a-downgrade.md](bugs/correction-is-a-downgrade.md) | `tests/operator/downloads.rs::a_correction_is_a_later_release_than_any_snapshot_that_it_revokes` |
 | crash-holds-tokens | fixed | [crash-holds-tokens.md](bugs/crash-holds-tokens.md) | `crates/provider/tests/together/wallet.rs::tokens_wait_for_no_search_after_a_crash` |
@@ -331,7 +263,10 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
 | dead-provider-holds-total-twice-as-long | fixed | [dead-provider-holds-total-twice-as-long.md](bugs/dead-provider-holds-total-twice-as-long.md) | `crates/protocol/tests/rules/downtime.rs::a_dead_provider_lapses_45_s_after_its_last_statement_though_it_falls_behind_meanwhile` |
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
+| deep-fork-counts-order-twice | fixed | [deep-fork-counts-order-twice.md](bugs/deep-fork-counts-order-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain` |
+| deep-fork-strands-lists-item | fixed | [deep-fork-strands-lists-item.md](bugs/deep-fork-strands-lists-item.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_of_release_0_5_0_through_forks_of_any_depth` |
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults/orders.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
+| descriptor-gives-sparrow-other-addresses | fixed | [descriptor-gives-sparrow-other-addresses.md](bugs/descriptor-gives-sparrow-other-addresses.md) | `crates/wallet/tests/trading/reach.rs::descriptors_name_the_master_key_their_paths_and_their_range` |
 | discarded-payment-confirms-corrected-one | fixed | [discarded-payment-confirms-corrected-one.md](bugs/discarded-payment-confirms-corrected-one.md) | `crates/wallet/tests/trading/watching.rs::the_key_of_a_discarded_order_stays_bound_to_its_terms_and_its_coin` |
 | discarded-price-buys-corrected-offer | fixed | [discarded-price-buys-corrected-offer.md](bugs/discarded-price-buys-corrected-offer.md) | `crates/wallet/tests/trading/versions.rs::offers_at_two_prices_under_one_bare_key_have_two_lots` |
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
@@ -343,14 +278,19 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | downloading-full-node-refuses-swaps | fixed | [downloading-full-node-refuses-swaps.md](bugs/downloading-full-node-refuses-swaps.md) | `crates/provider/tests/together/refusals.rs::providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one` |
 | draw-buys-a-short-lot | fixed | [draw-buys-a-short-lot.md](bugs/draw-buys-a-short-lot.md) | `crates/market/tests/market/shortlists.rs::the_draw_takes_no_smaller_lot_that_would_leave_the_order_short` |
 | dropped-calls-are-not-repeated | fixed | [dropped-calls-are-not-repeated.md](bugs/dropped-calls-are-not-repeated.md) | `crates/protocol/tests/rules/outages.rs::a_slow_provider_has_a_whole_round_after_the_line_drops_or_the_node_moves`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_makes_them_again` |
+| dropped-list-cannot-be-bumped | fixed | [dropped-list-cannot-be-bumped.md](bugs/dropped-list-cannot-be-bumped.md) | `crates/wallet/tests/trading/list_fees.rs::a_bump_of_any_part_brings_back_a_list_that_mempools_have_dropped` |
+| dropped-provider-counts-as-holder | fixed | [dropped-provider-counts-as-holder.md](bugs/dropped-provider-counts-as-holder.md) | `crates/market/tests/market/trading/handover.rs::a_new_roster_gets_the_endings_at_once_and_a_dropped_provider_no_longer_counts` |
 | dropping-proofs-skips-release | fixed | [dropping-proofs-skips-release.md](bugs/dropping-proofs-skips-release.md) | `crates/store/tests/store/trail.rs::dropping_the_proofs_goes_back_no_further_than_a_later_release` |
 | dry-run-drops-its-key | fixed | [dry-run-drops-its-key.md](bugs/dry-run-drops-its-key.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
+| dry-run-hides-bare-keys-payment | fixed | [dry-run-hides-bare-keys-payment.md](bugs/dry-run-hides-bare-keys-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_dry_run_refuses_a_used_bare_key_as_its_order_would` |
 | dry-run-ignored | fixed | [dry-run-ignored.md](bugs/dry-run-ignored.md) | `tests/market/guards.rs::a_dry_run_that_a_route_does_not_read_is_refused` |
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
 | earlier-release-key-pays-twice | fixed | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_refuse_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | earlier-swaps-raise-fee-past-preview | fixed | [earlier-swaps-raise-fee-past-preview.md](bugs/earlier-swaps-raise-fee-past-preview.md) | `crates/wallet/tests/trading/orders.rs::the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker` |
 | empty-cell-turns-amount-into-decimals | fixed | [empty-cell-turns-amount-into-decimals.md](bugs/empty-cell-turns-amount-into-decimals.md) | `crates/wallet/tests/trading/batches.rs::an_empty_cell_never_turns_an_amount_into_decimals` |
 | empty-clearing-forgets-its-key | fixed | [empty-clearing-forgets-its-key.md](bugs/empty-clearing-forgets-its-key.md) | `crates/wallet/tests/trading/ladders.rs::the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder` |
+| empty-items-swell-answers | fixed | [empty-items-swell-answers.md](bugs/empty-items-swell-answers.md) | `crates/messages/src/bounded.rs::an_answer_with_more_empty_items_than_any_query_draws_is_not_decoded` |
+| endings-hold-up-orders-after-start | fixed | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `crates/market/tests/market/trading/handover.rs::a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
 | equal-unsigned-orders-pay-once | fixed | [equal-unsigned-orders-pay-once.md](bugs/equal-unsigned-orders-pay-once.md) | `crates/wallet/tests/trading/watching.rs::two_equal_orders_are_not_both_acknowledged_by_one_payment` |
 | event-names-a-later-block | fixed | [event-names-a-later-block.md](bugs/event-names-a-later-block.md) | `crates/wallet/tests/trading/figures/forks.rs::an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true` |
@@ -362,32 +302,40 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | export-on-failing-disk-omits-payments | fixed | [export-on-failing-disk-omits-payments.md](bugs/export-on-failing-disk-omits-payments.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | extension-replaces-wallet-in-use | fixed | [extension-replaces-wallet-in-use.md](bugs/extension-replaces-wallet-in-use.md) | `crates/provider/tests/together/keys.rs::a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty` |
 | failed-batch-names-no-payees | fixed | [failed-batch-names-no-payees.md](bugs/failed-batch-names-no-payees.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_saw_a_list_fail_gives_no_item_without_payees` |
+| failed-listing-undoes-put-back | fixed | [failed-listing-undoes-put-back.md](bugs/failed-listing-undoes-put-back.md) | `crates/store/tests/journal_put_back.rs::no_single_fault_in_the_first_write_undoes_the_choice` |
 | failed-orders-coin-spoils-a-split | fixed | [failed-orders-coin-spoils-a-split.md](bugs/failed-orders-coin-spoils-a-split.md) | `crates/wallet/tests/trading/preview_keys.rs::a_split_leaves_the_coin_of_a_failed_order_alone` |
-| false-commitment-holds-long-search | fixed | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_restore_ends_though_a_silent_provider_commits_to_nothing`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_liar_that_keeps_regaining_a_pruned_block_has_no_block_read_twice` |
+| failed-pin-replaces-snapshot | fixed | [failed-pin-replaces-snapshot.md](bugs/failed-pin-replaces-snapshot.md) | `tests/snapshot.rs::a_build_that_cannot_write_its_pin_leaves_the_earlier_snapshot` |
+| failed-roster-drop-takes-effect | fixed | [failed-roster-drop-takes-effect.md](bugs/failed-roster-drop-takes-effect.md) | `tests/operator/full_disk.rs::a_roster_that_the_node_spreads_but_cannot_save_goes_into_the_network_file` |
 | false-dissenter-holds-every-block | fixed | [false-dissenter-holds-every-block.md](bugs/false-dissenter-holds-every-block.md) | `lab/model/tests/bad_days.rs::a_provider_that_dissents_from_every_block_soon_delays_none` |
 | false-index-passes-every-check | fixed | [false-index-passes-every-check.md](bugs/false-index-passes-every-check.md) | `tests/snapshot.rs::verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | false-release-own-hash | fixed | [false-release-own-hash.md](bugs/false-release-own-hash.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
+| false-unpruning-stops-all-signing | fixed | [false-unpruning-stops-all-signing.md](bugs/false-unpruning-stops-all-signing.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_claim_to_have_pruned_blocks_again_stops_no_signing`, `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_alone_claims_the_older_blocks_holds_no_restore`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_trickles_junk_holds_no_restore_and_fills_no_line` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | far-behind-provider-is-never-searched | fixed | [far-behind-provider-is-never-searched.md](bugs/far-behind-provider-is-never-searched.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
+| far-coin-cannot-be-moved-in | fixed | [far-coin-cannot-be-moved-in.md](bugs/far-coin-cannot-be-moved-in.md) | `crates/wallet/tests/trading/reach.rs::a_migration_takes_its_previews_key_and_plain_coin_on_any_chain` |
 | fast-clock-ignores-returning-providers | fixed | [fast-clock-ignores-returning-providers.md](bugs/fast-clock-ignores-returning-providers.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_once_most_providers_return_after_its_restart` |
 | fast-clock-invalid-block | fixed | [fast-clock-invalid-block.md](bugs/fast-clock-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks` |
+| fast-clock-prolongs-offer | fixed | [fast-clock-prolongs-offer.md](bugs/fast-clock-prolongs-offer.md) | `tests/market/absence.rs::a_fast_clock_gives_no_offer_and_no_lot_an_end` |
 | fast-clock-waits-after-an-absence | fixed | [fast-clock-waits-after-an-absence.md](bugs/fast-clock-waits-after-an-absence.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence` |
 | fast-clock-waits-for-a-block | fixed | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`, `crates/provider/tests/together/following.rs::a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart` |
 | faulty-provider-freezes-totals | fixed | [faulty-provider-freezes-totals.md](bugs/faulty-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | fills-freeze-the-stock | fixed | [fills-freeze-the-stock.md](bugs/fills-freeze-the-stock.md) | `crates/market/tests/market/trading/stock.rs::six_takers_who_keep_ordering_get_120_fills_in_a_block` |
 | filter-test-fails-under-load | fixed | [filter-test-fails-under-load.md](bugs/filter-test-fails-under-load.md) | `crates/provider/tests/together/filters.rs::a_wallet_takes_filters_from_a_relay_that_has_them` |
+| finished-transactions-cannot-be-pasted | fixed | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `crates/wallet/src/outside/text.rs::psbts_are_read_as_people_keep_them` |
 | first-order-after-block-misses-quote | fixed | [first-order-after-block-misses-quote.md](bugs/first-order-after-block-misses-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent` |
 | first-packets-unacknowledged | fixed | [first-packets-unacknowledged.md](bugs/first-packets-unacknowledged.md) | `crates/node/src/net/quic/tests.rs::a_callees_first_reply_is_repeated_as_soon_as_later_ones` |
 | first-round-keeps-old-lists | fixed | [first-round-keeps-old-lists.md](bugs/first-round-keeps-old-lists.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | first-sync-discards-lookups | fixed | [first-sync-discards-lookups.md](bugs/first-sync-discards-lookups.md) | `crates/wallet/tests/trading/lookups.rs::a_wallet_that_has_never_been_synced_keeps_what_it_fetched_during_the_catch_up` |
+| flickering-commitment-holds-total | fixed | [flickering-commitment-holds-total.md](bugs/flickering-commitment-holds-total.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened` |
 | flood-test-fails-under-load | fixed | [flood-test-fails-under-load.md](bugs/flood-test-fails-under-load.md) | `crates/provider/tests/together/callers.rs::a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` |
 | folder-put-back-in-place-bricks-wallet | fixed | [folder-put-back-in-place-bricks-wallet.md](bugs/folder-put-back-in-place-bricks-wallet.md) | `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_opens_whole_and_the_newer_files_are_kept`, `crates/wallet/tests/old_folders.rs::a_folder_that_was_put_back_over_itself_opens_whole` |
 | follower-cancels-unasked | fixed | [follower-cancels-unasked.md](bugs/follower-cancels-unasked.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool` |
 | follower-ends-the-makers-quote | fixed | [follower-ends-the-makers-quote.md](bugs/follower-ends-the-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone` |
 | follower-keeps-dead-deposit | fixed | [follower-keeps-dead-deposit.md](bugs/follower-keeps-dead-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it` |
 | fork-calls-pooled-purchase-unknown | fixed | [fork-calls-pooled-purchase-unknown.md](bugs/fork-calls-pooled-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_the_key_of_a_purchase_whose_offer_a_fork_has_put_back_in_the_mempool` |
+| fork-freezes-busy-makers-wallet | fixed | [fork-freezes-busy-makers-wallet.md](bugs/fork-freezes-busy-makers-wallet.md) | `crates/wallet/tests/trading/work.rs::a_fork_under_a_busy_maker_costs_each_call_no_more_than_its_swaps` |
 | fork-makes-tokens-wait | fixed | [fork-makes-tokens-wait.md](bugs/fork-makes-tokens-wait.md) | `crates/wallet/tests/trading/reach.rs::tokens_wait_for_a_search_after_a_deep_fork_only_if_the_wallet_missed_its_first_block`, `crates/wallet/tests/trading/reach.rs::tokens_wait_for_no_search_after_a_fork_that_cannot_be_saved` |
 | fork-relists-stopped-makers-quote | fixed | [fork-relists-stopped-makers-quote.md](bugs/fork-relists-stopped-makers-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarted` |
 | fork-relists-withdrawn-quote | fixed | [fork-relists-withdrawn-quote.md](bugs/fork-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_sheet_that_a_fork_took_the_stake_from_does_not_return_with_it`, `crates/market/tests/market/trading/faults/listings.rs::a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake` |
@@ -399,7 +347,10 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | free-port-lacks-udp | fixed | [free-port-lacks-udp.md](bugs/free-port-lacks-udp.md) | `crates/node/src/net/mod.rs::a_listener_leaves_a_port_that_is_taken_for_udp_unless_it_was_asked_to_have_that_one` |
 | fresh-address-repeats | fixed | [fresh-address-repeats.md](bugs/fresh-address-repeats.md) | `crates/wallet/tests/trading/outputs.rs::each_fresh_address_is_new_and_is_found_by_a_restore` |
 | fresh-comes-round | fixed | [fresh-comes-round.md](bugs/fresh-comes-round.md) | `crates/wallet/tests/trading/addresses.rs::an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so` |
+| frozen-archive-stops-wallet-beside-pruned | fixed | [frozen-archive-stops-wallet-beside-pruned.md](bugs/frozen-archive-stops-wallet-beside-pruned.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody` |
+| frozen-loser-unsyncs-every-node | fixed | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | frozen-provider-holds-totals-six-blocks | fixed | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
+| frozen-provider-starves-helper | fixed | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one` |
 | frozen-rejecter-keeps-node-synced | fixed | [frozen-rejecter-keeps-node-synced.md](bugs/frozen-rejecter-keeps-node-synced.md) | `crates/protocol/tests/rules/noes.rs::a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed` |
 | full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults/listings.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
 | full-chain-half-cancels-order | fixed | [full-chain-half-cancels-order.md](bugs/full-chain-half-cancels-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::unmined_orders_are_cancelled_whole_though_their_chain_has_no_room_for_a_child_of_each_lot` |
@@ -408,6 +359,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | full-disk-skips-key-check | fixed | [full-disk-skips-key-check.md](bugs/full-disk-skips-key-check.md) | `crates/provider/tests/together/keys.rs::a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers` |
 | full-disk-start-hides-node | fixed | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address`, `crates/os/src/beacon/locks.rs::another_process_reads_the_line_until_the_beacon_is_dropped` |
 | full-disk-upgrade-spins | fixed | [full-disk-upgrade-spins.md](bugs/full-disk-upgrade-spins.md) | `crates/wallet/tests/trading/upgrading.rs::an_upgrade_that_was_not_saved_hands_its_keys_to_the_next_try` |
+| full-fleet-does-not-recover | fixed | [full-fleet-does-not-recover.md](bugs/full-fleet-does-not-recover.md) | `lab/model/tests/overload.rs::a_full_fleet_recovers_from_a_long_sleep_on_a_bad_day` |
 | full-provider-disk-freezes-totals | fixed | [full-provider-disk-freezes-totals.md](bugs/full-provider-disk-freezes-totals.md) | `crates/provider/src/index/tests.rs::on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as_pruned` |
 | full-rpc-queue-drops-provider | fixed | [full-rpc-queue-drops-provider.md](bugs/full-rpc-queue-drops-provider.md) | `crates/provider/tests/rpc.rs::a_call_that_a_full_queue_turned_away_is_made_again` |
 | gap-between-splits-carries-a-block | fixed | [gap-between-splits-carries-a-block.md](bugs/gap-between-splits-carries-a-block.md) | `crates/protocol/tests/rules/splits.rs::no_gap_between_two_splits_carries_a_branch` |
@@ -415,7 +367,10 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | gather-hides-differing-signature | fixed | [gather-hides-differing-signature.md](bugs/gather-hides-differing-signature.md) | `tests/snapshot.rs::gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since` |
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
+| heading-units-still-paid-as-coin | fixed | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused`, `stray_quotation_marks_change_no_amount` |
 | healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote` |
+| heartbeats-keep-wallets-redialling | fixed | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers` |
+| held-block-hides-bare-keys-order | fixed | [held-block-hides-bare-keys-order.md](bugs/held-block-hides-bare-keys-order.md) | `crates/wallet/tests/trading/repeats.rs::a_dissenters_list_ends_no_survey_before_the_held_block_is_read` |
 | held-history-calls-sold-offer-open | fixed | [held-history-calls-sold-offer-open.md](bugs/held-history-calls-sold-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_tip` |
 | held-history-closes-open-offer | fixed | [held-history-closes-open-offer.md](bugs/held-history-closes-open-offer.md) | `crates/wallet/tests/trading/random.rs::a_copy_calls_an_offer_open_that_the_ledger_holds` |
 | held-history-lowers-state-with-no-event | fixed | [held-history-lowers-state-with-no-event.md](bugs/held-history-lowers-state-with-no-event.md) | `crates/wallet/tests/trading/random.rs::an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held` |
@@ -429,13 +384,16 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | hung-up-unlocks-fill-memory | fixed | [hung-up-unlocks-fill-memory.md](bugs/hung-up-unlocks-fill-memory.md) | `crates/node/src/wallet/keys.rs::work_keeps_its_turn_after_its_caller_has_hung_up` |
+| import-drops-second-label | fixed | [import-drops-second-label.md](bugs/import-drops-second-label.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | imported-token-label-names-coin-address | fixed | [imported-token-label-names-coin-address.md](bugs/imported-token-label-names-coin-address.md) | `crates/wallet/tests/trading/addresses.rs::a_payees_token_address_stays_one_through_an_export_of_the_labels` |
+| index-rebuild-sends-wallets-for-blocks | fixed | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_signs_no_ledger_hash_while_it_lacks_index_that_another_has`, `crates/provider/src/index/tests.rs::an_index_is_whole_only_with_a_trie_for_every_part_that_the_full_node_has` |
 | init-without-snapshot-keeps-old-one | fixed | [init-without-snapshot-keeps-old-one.md](bugs/init-without-snapshot-keeps-old-one.md) | `tests/operator/init.rs::a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one` |
 | install-renames-over-a-mapped-file | fixed | [install-renames-over-a-mapped-file.md](bugs/install-renames-over-a-mapped-file.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | invalidated-branch-hides-dead-ancestor | fixed | [invalidated-branch-hides-dead-ancestor.md](bugs/invalidated-branch-hides-dead-ancestor.md) | `tests/launch/replies.rs::a_branch_that_an_operator_has_invalidated_is_named_and_read_like_any_abandoned_one` |
 | ipv4-taker-cannot-reach-maker | fixed | [ipv4-taker-cannot-reach-maker.md](bugs/ipv4-taker-cannot-reach-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_either_ip_version_reaches_a_maker_whose_hosts_have_both`, `crates/node/src/net/dial/mod.rs::the_ip_versions_take_turns` |
 | issuers-first-fill-has-no-tag | fixed | [issuers-first-fill-has-no-tag.md](bugs/issuers-first-fill-has-no-tag.md) | `crates/wallet/tests/trading/claims.rs::the_words_refuse_the_key_of_a_quote_that_sold_from_the_genesis_transaction`, `crates/wallet/tests/trading/preview_keys.rs::a_key_that_names_no_coin_is_carried_out_only_by_its_run` |
 | issuers-first-key-pays-twice | fixed | [issuers-first-key-pays-twice.md](bugs/issuers-first-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_only_outputs_of_the_genesis_transaction` |
+| joint-restart-empties-book | fixed | [joint-restart-empties-book.md](bugs/joint-restart-empties-book.md) | `tests/market/absence.rs::offers_are_still_listed_after_all_who_carry_the_book_have_restarted` |
 | journal-copies-are-not-compared | fixed | [journal-copies-are-not-compared.md](bugs/journal-copies-are-not-compared.md) | `crates/store/tests/journal_copies.rs::twins_from_different_copies_are_refused_until_one_is_moved_away` |
 | kept-cancellation-is-announced-as-undone | fixed | [kept-cancellation-is-announced-as-undone.md](bugs/kept-cancellation-is-announced-as-undone.md) | `crates/wallet/tests/trading/figures/forks.rs::a_cancellation_that_an_unread_fork_has_kept_has_no_event`, `crates/wallet/tests/trading/figures/forks.rs::a_rival_that_an_unread_fork_has_kept_causes_no_event` |
 | kept-deposit-is-announced-reorged | fixed | [kept-deposit-is-announced-reorged.md](bugs/kept-deposit-is-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_plain_payment_that_the_new_chain_also_holds_has_no_event` |
@@ -449,13 +407,17 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | killed-write-leaves-hidden-secret | fixed | [killed-write-leaves-hidden-secret.md](bugs/killed-write-leaves-hidden-secret.md) | `tests/market/seeds.rs::a_killed_backup_leaves_no_file`, `tests/launch/issue.rs::an_issue_that_is_killed_while_it_saves_the_words_leaves_no_file` |
 | lab-disk-hides-births | fixed | [lab-disk-hides-births.md](bugs/lab-disk-hides-births.md) | `lab/runner/src/child/disk.rs::a_journal_that_the_product_wrote_is_no_copy_on_the_labs_disk` |
 | label-route-passes-its-limit | fixed | [label-route-passes-its-limit.md](bugs/label-route-passes-its-limit.md) | `crates/wallet/tests/trading/labels.rs::an_import_past_the_limit_of_a_file_is_refused` |
+| labelled-only-burns-other-kind | fixed | [labelled-only-burns-other-kind.md](bugs/labelled-only-burns-other-kind.md) | `crates/wallet/tests/trading/addresses.rs::payers_of_each_kind_in_turn_get_every_address_of_both_rings` |
 | ladder-crosses-larger-lot-unwarned | fixed | [ladder-crosses-larger-lot-unwarned.md](bugs/ladder-crosses-larger-lot-unwarned.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | lagging-provider-misses-false-proof | fixed | [lagging-provider-misses-false-proof.md](bugs/lagging-provider-misses-false-proof.md) | `crates/protocol/tests/rules/swarm/runs.rs::only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles` |
+| lapsing-provider-holds-coin-total | fixed | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_keeps_lapsing_and_returning_holds_no_total` |
+| large-list-cannot-be-cancelled | fixed | [large-list-cannot-be-cancelled.md](bugs/large-list-cannot-be-cancelled.md) | `crates/wallet/tests/trading/list_fees.rs::the_largest_list_can_be_cancelled_at_any_rate_and_every_copy_knows_the_cancellation` |
 | large-mempool-hides-keyed-order | fixed | [large-mempool-hides-keyed-order.md](bugs/large-mempool-hides-keyed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_waits_for_a_provider_that_is_still_reading_its_mempool` |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
 | large-spend-leaves-offer-listed | fixed | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown`, `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | late-archive-lacks-older-blocks | fixed | [late-archive-lacks-older-blocks.md](bugs/late-archive-lacks-older-blocks.md) | `tests/operator/archives.rs::a_lite_node_that_becomes_an_archive_late_gets_the_older_blocks` |
+| late-commitment-doubles-liars-time | fixed | [late-commitment-doubles-liars-time.md](bugs/late-commitment-doubles-liars-time.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_commits_late_and_draws_out_its_hearing_holds_no_restore` |
 | late-first-key-gets-short-wait | fixed | [late-first-key-gets-short-wait.md](bugs/late-first-key-gets-short-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | late-objection-undoes-shown-blocks | fixed | [late-objection-undoes-shown-blocks.md](bugs/late-objection-undoes-shown-blocks.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_by_naming_it_just_before_the_deadline` |
 | late-remined-payment-announced-reorged | fixed | [late-remined-payment-announced-reorged.md](bugs/late-remined-payment-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_removed` |
@@ -466,30 +428,45 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
 | liar-keeps-order-signing | fixed | [liar-keeps-order-signing.md](bugs/liar-keeps-order-signing.md) | `crates/market/tests/market/trading/losers.rs::one_provider_that_calls_a_winner_lost_gets_no_second_signature` |
+| liar-withholds-held-block | fixed | [liar-withholds-held-block.md](bugs/liar-withholds-held-block.md) | `crates/wallet/tests/trading/repeats.rs::one_honest_provider_ends_a_keys_wait_in_seconds_whatever_the_others_hide_or_hold` |
 | library-misses-a-stop | fixed | [library-misses-a-stop.md](bugs/library-misses-a-stop.md) | `crates/provider/tests/together/following.rs::a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped` |
+| limit-bids-stall-the-maker | fixed | [limit-bids-stall-the-maker.md](bugs/limit-bids-stall-the-maker.md) | `crates/wallet/tests/trading/work.rs::limit_orders_on_one_coin_cost_their_number_plus_their_fills` |
 | limit-order-dry-run-forgets-its-key | fixed | [limit-order-dry-run-forgets-its-key.md](bugs/limit-order-dry-run-forgets-its-key.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
+| limit-order-goes-on-after-failed-one | fixed | [limit-order-goes-on-after-failed-one.md](bugs/limit-order-goes-on-after-failed-one.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_limit_order_ends_if_a_fork_mines_the_failed_purchase_that_it_repeats` |
 | limit-order-leaves-failed-key-live | fixed | [limit-order-leaves-failed-key-live.md](bugs/limit-order-leaves-failed-key-live.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_failed_purchase_and_the_limit_order_that_repeats_it_are_never_both_mined` |
 | limit-order-repeat-reads-key-reused | fixed | [limit-order-repeat-reads-key-reused.md](bugs/limit-order-repeat-reads-key-reused.md) | `tests/market/kinds.rs::a_repeat_with_a_previews_key_may_name_other_fees_or_another_limit` |
 | limit-order-rests-under-live-bid | fixed | [limit-order-rests-under-live-bid.md](bugs/limit-order-rests-under-live-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_takes_what_a_quote_has_beyond_one_swap` |
+| limit-order-skips-makers-better-quote | fixed | [limit-order-skips-makers-better-quote.md](bugs/limit-order-skips-makers-better-quote.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_that_has_used_up_a_quote_goes_on_with_its_makers_others` |
 | limit-preview-misses-crossing | fixed | [limit-preview-misses-crossing.md](bugs/limit-preview-misses-crossing.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_refuses_a_rest_that_crosses_or_warns_of_it_if_that_is_allowed` |
 | limit-preview-omits-fee-warning | fixed | [limit-preview-omits-fee-warning.md](bugs/limit-preview-omits-fee-warning.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_weighs_the_fees_of_its_lots` |
 | limit-receipt-says-order-again | fixed | [limit-receipt-says-order-again.md](bugs/limit-receipt-says-order-again.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_reply_never_says_to_order_again_what_the_order_makes_up_for` |
 | link-reads-tokens-as-coin | fixed | [link-reads-tokens-as-coin.md](bugs/link-reads-tokens-as-coin.md) | `crates/wallet/src/link.rs::a_pasted_link_reads_like_a_clean_one` |
+| link-with-open-amount-is-refused | fixed | [link-with-open-amount-is-refused.md](bugs/link-with-open-amount-is-refused.md) | `crates/wallet/src/link.rs::a_payment_keeps_to_the_amount_of_its_link` |
 | list-drops-decimal-comma | fixed | [list-drops-decimal-comma.md](bugs/list-drops-decimal-comma.md) | `crates/wallet/tests/trading/batches.rs::a_decimal_comma_is_never_taken_for_a_separator` |
+| list-hides-payees-labels | fixed | [list-hides-payees-labels.md](bugs/list-hides-payees-labels.md) | `crates/wallet/tests/trading/labels.rs::a_list_shows_its_payees_labels` |
 | list-ignores-unit-in-heading | fixed | [list-ignores-unit-in-heading.md](bugs/list-ignores-unit-in-heading.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
+| list-past-largest-supply-panics | fixed | [list-past-largest-supply-panics.md](bugs/list-past-largest-supply-panics.md) | `crates/wallet/tests/trading/batches.rs::a_list_whose_sum_passes_the_largest_supply_is_refused` |
+| listing-crosses-restaking-maker | fixed | [listing-crosses-restaking-maker.md](bugs/listing-crosses-restaking-maker.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_maker_whose_stake_the_last_block_has_spent_still_counts_against_a_new_bid` |
+| live-rest-cannot-be-taken | fixed | [live-rest-cannot-be-taken.md](bugs/live-rest-cannot-be-taken.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_is_listed_for_what_one_swap_can_bring_beside_the_coin_of_its_line` |
 | loading-mempool-passes-for-whole | fixed | [loading-mempool-passes-for-whole.md](bugs/loading-mempool-passes-for-whole.md) | `crates/provider/tests/rpc.rs::a_mempool_that_is_still_being_loaded_is_not_listed` |
 | lock-cuts-swap-short | fixed | [lock-cuts-swap-short.md](bugs/lock-cuts-swap-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it` |
 | locked-quote-cannot-be-repriced | fixed | [locked-quote-cannot-be-repriced.md](bugs/locked-quote-cannot-be-repriced.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_wallet_takes_only_a_change_that_gives_takers_less` |
+| locked-restore-sells-cancelled-offer | fixed | [locked-restore-sells-cancelled-offer.md](bugs/locked-restore-sells-cancelled-offer.md) | `tests/market/absence.rs::a_provider_sends_the_spare_of_a_cancellation_that_a_fork_has_undone` |
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | lone-buyer-skips-cheapest-lots | fixed | [lone-buyer-skips-cheapest-lots.md](bugs/lone-buyer-skips-cheapest-lots.md) | `crates/market/tests/market/shortlists.rs::an_order_takes_every_one_of_the_cheapest_lots_whichever_it_draws` |
 | long-absence-lets-liar-undo-shown-past | fixed | [long-absence-lets-liar-undo-shown-past.md](bugs/long-absence-lets-liar-undo-shown-past.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_undoes_no_shown_block_after_an_absence_longer_than_the_headers_in_memory` |
+| long-branch-stops-header-sync | fixed | [long-branch-stops-header-sync.md](bugs/long-branch-stops-header-sync.md) | `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_whose_blocks_do_not_come_is_overtaken`, `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_is_overtaken_although_its_provider_dissents_and_the_others_were_absent` |
+| long-catch-up-slows-providers-headers | fixed | [long-catch-up-slows-providers-headers.md](bugs/long-catch-up-slows-providers-headers.md) | `crates/protocol/src/sync/presync.rs::only_a_rival_branch_lengthens_its_providers_pause` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
+| long-label-stops-import | fixed | [long-label-stops-import.md](bugs/long-label-stops-import.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | long-outage-restarts-a-round-too-soon | fixed | [long-outage-restarts-a-round-too-soon.md](bugs/long-outage-restarts-a-round-too-soon.md) | `crates/protocol/tests/rules/outages.rs::an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed` |
+| long-search-can-excuse-honest-provider | fixed | [long-search-can-excuse-honest-provider.md](bugs/long-search-can-excuse-honest-provider.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_stay_unknown_in_a_long_search_while_an_honest_provider_answers_no_step`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/hearings.rs::a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part`, `crates/wallet/tests/trading/figures/hearings.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_tries`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_wait_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
 | loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
 | losing-batch-reads-unpaid | fixed | [losing-batch-reads-unpaid.md](bugs/losing-batch-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::the_copy_whose_chain_lost_does_not_call_paid_payees_unpaid` |
 | lost-backers-outvote-the-one-heard | fixed | [lost-backers-outvote-the-one-heard.md](bugs/lost-backers-outvote-the-one-heard.md) | `lab/model/tests/model.rs::backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
 | lost-cancellation-waits-after-a-search | fixed | [lost-cancellation-waits-after-a-search.md](bugs/lost-cancellation-waits-after-a-search.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends` |
+| lost-goodbyes-shut-the-door | fixed | [lost-goodbyes-shut-the-door.md](bugs/lost-goodbyes-shut-the-door.md) | `crates/protocol/tests/rules/crowds.rs::visitors_that_came_for_a_nonce_keep_nobody_out_by_timing_out` |
 | lots-wait-for-a-block | fixed | [lots-wait-for-a-block.md](bugs/lots-wait-for-a-block.md) | `crates/market/tests/market/trading/limit_orders.rs::a_sale_rests_as_lots_that_sell_apart_and_one_step_cancels_the_others` |
 | low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults/orders.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
 | lower-price-ends-remainder | fixed | [lower-price-ends-remainder.md](bugs/lower-price-ends-remainder.md) | `crates/wallet/tests/trading/changes.rs::a_price_at_which_the_rest_could_not_be_paid_for_is_refused` |
@@ -497,27 +474,34 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | macos-backup-to-share-fails | fixed | [macos-backup-to-share-fails.md](bugs/macos-backup-to-share-fails.md) | `crates/os/src/unix.rs::a_sync_that_is_not_supported_is_tried_plainly_and_one_that_failed_is_not` |
 | macos-cannot-punch | fixed | [macos-cannot-punch.md](bugs/macos-cannot-punch.md) | `crates/node/src/net/udp.rs::a_punch_needs_only_one_of_the_hop_limits` |
 | made-up-coin-passes-unspent-check | fixed | [made-up-coin-passes-unspent-check.md](bugs/made-up-coin-passes-unspent-check.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
+| made-up-tags-stop-merges | fixed | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `crates/wallet/tests/trading/repeats.rs::one_providers_made_up_list_stops_no_split_or_merge` |
 | maker-behind-calls-swap-unsound | fixed | [maker-behind-calls-swap-unsound.md](bugs/maker-behind-calls-swap-unsound.md) | `crates/wallet/tests/trading/claims.rs::a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it` |
 | maker-invents-coin | fixed | [maker-invents-coin.md](bugs/maker-invents-coin.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
 | manual-lacks-stopping | fixed | [manual-lacks-stopping.md](bugs/manual-lacks-stopping.md) | the audit's rule `codes_are_those_of_the_manual` |
 | many-unmined-keys-pay-twice | fixed | [many-unmined-keys-pay-twice.md](bugs/many-unmined-keys-pay-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | mapped-files-pile-up-on-fat | fixed | [mapped-files-pile-up-on-fat.md](bugs/mapped-files-pile-up-on-fat.md) | `crates/os/src/file.rs::a_file_in_use_loses_its_name_at_once_and_its_room_at_a_later_removal` |
 | max-peers-exceeded | fixed | [max-peers-exceeded.md](bugs/max-peers-exceeded.md) | `crates/protocol/src/net/admission.rs::a_relay_keeps_to_the_cap_that_its_operator_has_set` |
+| migration-refuses-its-previews-key | fixed | [migration-refuses-its-previews-key.md](bugs/migration-refuses-its-previews-key.md) | `crates/wallet/tests/trading/reach.rs::a_migration_takes_its_previews_key_and_plain_coin_on_any_chain` |
 | miner-frames-honest-objector | fixed | [miner-frames-honest-objector.md](bugs/miner-frames-honest-objector.md) | `crates/protocol/tests/rules/false_dissents.rs::totals_wait_for_a_provider_whose_two_true_rejections_a_miner_has_outweighed` |
 | mismatch-outlives-its-branch | fixed | [mismatch-outlives-its-branch.md](bugs/mismatch-outlives-its-branch.md) | `crates/protocol/tests/rules/recovery.rs::a_mismatch_ends_when_a_provider_agrees_on_a_shorter_branch` |
 | missed-rival-leaves-deposit-open | fixed | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit`, `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit` |
+| mistyped-earlier-pin-reads-revoked | fixed | [mistyped-earlier-pin-reads-revoked.md](bugs/mistyped-earlier-pin-reads-revoked.md) | `tests/snapshot.rs::revoke_takes_an_earlier_pin_only_as_it_was_pinned` |
 | mistyped-revocation-succeeds | fixed | [mistyped-revocation-succeeds.md](bugs/mistyped-revocation-succeeds.md) | `tests/snapshot.rs::revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned` |
 | mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
 | monitor-passes-only-one-header | fixed | [monitor-passes-only-one-header.md](bugs/monitor-passes-only-one-header.md) | `crates/protocol/tests/rules/stale_minority.rs::a_frozen_provider_passes_on_the_headers_that_its_full_node_lacks`, `crates/protocol/tests/rules/stale_minority.rs::providers_that_all_admit_to_lacking_a_block_make_no_node_synced_before_it_has_the_headers` |
+| monitors-miss-provider-three-blocks-behind | fixed | [monitors-miss-provider-three-blocks-behind.md](bugs/monitors-miss-provider-three-blocks-behind.md) | `crates/protocol/tests/rules/monitors.rs::a_frozen_provider_is_late_although_it_dissents` |
 | most-providers-reported-stuck | fixed | [most-providers-reported-stuck.md](bugs/most-providers-reported-stuck.md) | `crates/protocol/tests/rules/monitors.rs::a_report_that_calls_half_of_the_roster_stuck_counts_for_nothing` |
+| moved-endings-are-lost | fixed | [moved-endings-are-lost.md](bugs/moved-endings-are-lost.md) | `crates/provider/src/register.rs::files_that_are_copied_onto_another_folder_add_to_its_records` |
 | moves-within-wallet-look-alike | fixed | [moves-within-wallet-look-alike.md](bugs/moves-within-wallet-look-alike.md) | `crates/wallet/tests/trading/telling.rs::splits_merges_and_children_say_what_they_are_for` |
 | network-tests-fail-by-chance | fixed | [network-tests-fail-by-chance.md](bugs/network-tests-fail-by-chance.md) | None, since the faults were in the tests. Repeat `cargo test --test routers` and the runner's `line` tests on a saturated machine |
+| new-program-asks-for-its-own-release | fixed | [new-program-asks-for-its-own-release.md](bugs/new-program-asks-for-its-own-release.md) | `tests/operator/releases.rs::a_release_whose_signatures_came_from_other_nodes_counts_as_installed` |
 | new-provider-goes-unasked | fixed | [new-provider-goes-unasked.md](bugs/new-provider-goes-unasked.md) | `crates/provider/tests/together/release/signatures.rs::a_node_starts_from_a_signed_release_with_no_word_from_any_provider` |
 | new-provider-is-never-searched | fixed | [new-provider-is-never-searched.md](bugs/new-provider-is-never-searched.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid` |
 | new-provider-spins-on-proven-run | fixed | [new-provider-spins-on-proven-run.md](bugs/new-provider-spins-on-proven-run.md) | `crates/provider/tests/together/runs.rs::a_provider_that_is_not_in_the_roster_catches_up_past_a_proven_run` |
+| new-pruned-providers-open-false-gap | fixed | [new-pruned-providers-open-false-gap.md](bugs/new-pruned-providers-open-false-gap.md) | `crates/wallet/tests/trading/figures/hearings.rs::new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole` |
 | new-wallet-misses-blocks | fixed | [new-wallet-misses-blocks.md](bugs/new-wallet-misses-blocks.md) | `crates/provider/tests/together/wallet.rs::a_wallet_that_is_made_while_blocks_arrive_waits_for_no_search` |
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
-| newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_long_absence_is_read_whole_though_the_silent_provider_trailed_before_it` |
+| newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_long_absence_is_searched_though_the_silent_provider_trailed_before_it` |
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::one_quote_too_many_reads_paused` |
 | ninth-row-strands-limit-order | fixed | [ninth-row-strands-limit-order.md](bugs/ninth-row-strands-limit-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_with_more_than_eight_rows_does_what_its_preview_shows` |
@@ -528,24 +512,30 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | notepad-settings-are-ignored | fixed | [notepad-settings-are-ignored.md](bugs/notepad-settings-are-ignored.md) | `tests/operator/installed.rs::settings_are_read_as_notepad_saves_them_or_refused_with_the_cause` |
 | odd-digest-stops-new-node | fixed | [odd-digest-stops-new-node.md](bugs/odd-digest-stops-new-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | offer-is-not-listed-if-seller-leaves | fixed | [offer-is-not-listed-if-seller-leaves.md](bugs/offer-is-not-listed-if-seller-leaves.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled` |
+| old-deposit-gets-next-payers-label | fixed | [old-deposit-gets-next-payers-label.md](bugs/old-deposit-gets-next-payers-label.md) | `crates/wallet/tests/trading/addresses.rs::an_earlier_payers_deposit_keeps_that_payers_label_when_the_address_goes_to_the_next` |
 | old-false-ledger-survives-upgrade | fixed | [old-false-ledger-survives-upgrade.md](bugs/old-false-ledger-survives-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | old-filled-quote-refuses-withdrawal | fixed | [old-filled-quote-refuses-withdrawal.md](bugs/old-filled-quote-refuses-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::withdrawing_an_old_quote_that_was_filled_leaves_its_swap_alone` |
 | old-folder-counts-past-a-withdrawal | fixed | [old-folder-counts-past-a-withdrawal.md](bugs/old-folder-counts-past-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
 | old-quote-refuses-a-second-withdrawal | fixed | [old-quote-refuses-a-second-withdrawal.md](bugs/old-quote-refuses-a-second-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended` |
 | old-refusal-hides-pending-payment | fixed | [old-refusal-hides-pending-payment.md](bugs/old-refusal-hides-pending-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refused` |
+| old-revocation-ends-limit-orders | fixed | [old-revocation-ends-limit-orders.md](bugs/old-revocation-ends-limit-orders.md) | `crates/wallet/tests/trading/revoked.rs::a_limit_order_keeps_its_rest_and_its_bound_when_its_amounts_go` |
 | old-roster-believes-dropped-provider | fixed | [old-roster-believes-dropped-provider.md](bugs/old-roster-believes-dropped-provider.md) | `crates/protocol/tests/rules/stale_minority.rs::a_dropped_provider_is_not_believed_beside_those_that_answer_under_a_newer_roster` |
 | old-stamps-end-restored-quotes | fixed | [old-stamps-end-restored-quotes.md](bugs/old-stamps-end-restored-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
 | old-tips-vouch-after-a-wake | fixed | [old-tips-vouch-after-a-wake.md](bugs/old-tips-vouch-after-a-wake.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_owe_their_headers_make_no_majority_with_a_stale_minority`, `crates/protocol/tests/rules/stale_minority.rs::a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_the_sleep` |
 | old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
+| old-verdict-returns-with-late-signatures | fixed | [old-verdict-returns-with-late-signatures.md](bugs/old-verdict-returns-with-late-signatures.md) | `crates/provider/tests/together/release/audits.rs::nor_does_it_once_that_release_has_waited_for_its_signatures` |
 | older-folder-erases-a-withdrawal | fixed | [older-folder-erases-a-withdrawal.md](bugs/older-folder-erases-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | one-block-frees-lists-payees | fixed | [one-block-frees-lists-payees.md](bugs/one-block-frees-lists-payees.md) | `crates/wallet/tests/trading/batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` |
+| one-dissent-stops-bare-keys | fixed | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `crates/wallet/tests/trading/repeats.rs::a_key_is_checked_against_the_blocks_that_a_dissent_holds`, `crates/wallet/tests/trading/repeats.rs::strangers_tags_that_fill_every_list_hold_up_no_key` |
 | one-dissenter-stops-all-signing | fixed | [one-dissenter-stops-all-signing.md](bugs/one-dissenter-stops-all-signing.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back` |
 | one-failed-call-stalls-catch-up | fixed | [one-failed-call-stalls-catch-up.md](bugs/one-failed-call-stalls-catch-up.md) | `crates/provider/tests/together/following.rs::a_block_that_the_only_provider_refused_once_is_asked_for_again` |
 | one-failed-open-deletes-newer-snapshots | fixed | [one-failed-open-deletes-newer-snapshots.md](bugs/one-failed-open-deletes-newer-snapshots.md) | `crates/store/tests/store/damage.rs::a_disk_error_at_one_start_costs_no_snapshot` |
 | one-liar-hides-best-bid | fixed | [one-liar-hides-best-bid.md](bugs/one-liar-hides-best-bid.md) | `crates/market/tests/market/spreading.rs::peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_each` |
 | one-liar-sends-node-to-genesis | fixed | [one-liar-sends-node-to-genesis.md](bugs/one-liar-sends-node-to-genesis.md) | `crates/store/tests/store/trail.rs::a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed`, `crates/store/tests/store/trail.rs::a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart` |
 | one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
+| one-read-error-empties-a-segment | fixed | [one-read-error-empties-a-segment.md](bugs/one-read-error-empties-a-segment.md) | `crates/store/tests/store/bundle_log.rs::one_failed_read_loses_no_bundle` |
+| open-fails-on-a-failing-disk | fixed | [open-fails-on-a-failing-disk.md](bugs/open-fails-on-a-failing-disk.md) | `tests/operator/installed.rs::the_page_opens_although_the_folder_takes_no_lock_log_or_link` |
 | opening-decodes-into-300-mb | fixed | [opening-decodes-into-300-mb.md](bugs/opening-decodes-into-300-mb.md) | `crates/messages/src/commitment/tests.rs::an_opening_is_refused_whose_lists_are_longer_than_any_honest_ones` |
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |
 | order-cancel-overpays-its-preview | fixed | [order-cancel-overpays-its-preview.md](bugs/order-cancel-overpays-its-preview.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_pays_what_its_preview_said_and_not_for_a_cheap_payment_that_waits` |
@@ -556,16 +546,21 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | order-lists-rest-twice | fixed | [order-lists-rest-twice.md](bugs/order-lists-rest-twice.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_has_made_up_for_a_swap_lists_only_its_rest_if_that_is_mined_after_all` |
 | order-on-called-off-swap-is-never-sent | fixed | [order-on-called-off-swap-is-never-sent.md](bugs/order-on-called-off-swap-is-never-sent.md) | `crates/wallet/tests/trading/lost_cancellations.rs::nothing_is_built_on_a_swap_whose_cancellation_is_lost` |
 | order-waits-for-ever | fixed | [order-waits-for-ever.md](bugs/order-waits-for-ever.md) | `lab/fuzz/src/api.rs::the_seeds_get_past_the_guards_and_the_parsers` |
+| ordinary-payee-lists-are-refused | fixed | [ordinary-payee-lists-are-refused.md](bugs/ordinary-payee-lists-are-refused.md) | `crates/wallet/tests/trading/batches.rs::a_list_may_have_notes_and_small_amounts_with_exponents` |
 | orphaned-reward-stays-open | fixed | [orphaned-reward-stays-open.md](bugs/orphaned-reward-stays-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_mining_reward_ends_with_its_block` |
 | outage-dials-keep-provider-overloaded | fixed | [outage-dials-keep-provider-overloaded.md](bugs/outage-dials-keep-provider-overloaded.md) | `lab/model/tests/model.rs::nodes_that_an_overloaded_provider_refuses_do_not_keep_it_overloaded` |
 | outputs-name-an-unsearched-block | fixed | [outputs-name-an-unsearched-block.md](bugs/outputs-name-an-unsearched-block.md) | `crates/wallet/tests/trading/figures/totals.rs::the_list_of_outputs_names_no_block_that_the_search_has_yet_to_make_whole` |
 | outrun-cancellation-leaves-no-fallback | fixed | [outrun-cancellation-leaves-no-fallback.md](bugs/outrun-cancellation-leaves-no-fallback.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_the_coin_of_a_cancellation_that_lost_to_its_opening` |
 | outvoted-provider-misses-false-release | fixed | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | overruled-majority | fixed | [overruled-majority.md](bugs/overruled-majority.md) | `crates/protocol/tests/rules/votes.rs::providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one` |
+| overtaken-branch-loses-its-noes | fixed | [overtaken-branch-loses-its-noes.md](bugs/overtaken-branch-loses-its-noes.md) | `crates/protocol/tests/rules/noes.rs::a_no_outlasts_the_time_in_which_its_branch_is_overtaken`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch` |
+| own-ask-refuses-filled-limit-order | fixed | [own-ask-refuses-filled-limit-order.md](bugs/own-ask-refuses-filled-limit-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::the_wallets_own_ask_holds_back_only_a_rest` |
 | own-cancellation-freezes-refused-swap | fixed | [own-cancellation-freezes-refused-swap.md](bugs/own-cancellation-freezes-refused-swap.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_holds_nothing_back_though_its_cancellation_is_refused_too` |
 | own-failures-count-as-obstruction | fixed | [own-failures-count-as-obstruction.md](bugs/own-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_tokens`, `crates/wallet/tests/trading/figures/unhelpful.rs::calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens` |
 | own-fee-error-hides-book | fixed | [own-fee-error-hides-book.md](bugs/own-fee-error-hides-book.md) | `crates/market/tests/market/trading/faults/orders.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller` |
+| own-mirror-revives-replaced-wallet | fixed | [own-mirror-revives-replaced-wallet.md](bugs/own-mirror-revives-replaced-wallet.md) | `crates/store/tests/journal_put_back.rs::a_folders_own_mirror_does_not_bring_back_the_journal_that_was_replaced` |
 | own-outage-reads-as-refusal | fixed | [own-outage-reads-as-refusal.md](bugs/own-outage-reads-as-refusal.md) | `crates/protocol/tests/rules/outages.rs::an_outage_is_not_taken_for_the_refusal_of_absent_providers_that_have_returned`, `crates/protocol/tests/rules/outages.rs::a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_still_waits_for_providers_that_were_absent` |
+| own-sold-lot-blocks-bids | fixed | [own-sold-lot-blocks-bids.md](bugs/own-sold-lot-blocks-bids.md) | `tests/market/crossing.rs::a_makers_own_offer_that_is_taken_does_not_block_its_bid` |
 | padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_filters_is_asked_once` |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
@@ -573,9 +568,11 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
 | page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/standby.rs::a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order` |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
+| parents-block-makes-bump-stale | fixed | [parents-block-makes-bump-stale.md](bugs/parents-block-makes-bump-stale.md) | `crates/wallet/tests/trading/watching.rs::a_block_with_only_its_parent_leaves_a_signed_bump_or_cancellation_valid` |
 | paused-guest-confirms-old-block | fixed | [paused-guest-confirms-old-block.md](bugs/paused-guest-confirms-old-block.md) | `crates/provider/tests/together/following.rs::a_paused_virtual_machine_has_slept_though_only_its_wall_clock_shows_it` |
 | paused-guest-keeps-old-block-recent | fixed | [paused-guest-keeps-old-block-recent.md](bugs/paused-guest-keeps-old-block-recent.md) | `crates/protocol/tests/rules/age.rs::a_pause_that_only_the_wall_clock_shows_does_not_keep_a_block_recent` |
 | paused-terminal-freezes-node | fixed | [paused-terminal-freezes-node.md](bugs/paused-terminal-freezes-node.md) | `tests/operator/terminal.rs::a_node_whose_log_nobody_takes_follows_the_chain_and_stops_when_told` |
+| payees-address-cuts-psbt | fixed | [payees-address-cuts-psbt.md](bugs/payees-address-cuts-psbt.md) | `crates/wallet/src/outside/text.rs::a_payees_script_may_hold_the_bytes_that_a_psbt_starts_with` |
 | payees-deposit-replaces-lists-part | fixed | [payees-deposit-replaces-lists-part.md](bugs/payees-deposit-replaces-lists-part.md) | `crates/wallet/tests/trading/batches.rs::a_payees_deposit_is_no_version_of_the_next_part` |
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
@@ -589,6 +586,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | preview-uses-up-long-wait | fixed | [preview-uses-up-long-wait.md](bugs/preview-uses-up-long-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | prompt-takes-half-of-24-words | fixed | [prompt-takes-half-of-24-words.md](bugs/prompt-takes-half-of-24-words.md) | `src/trade/secret.rs::words_are_read_up_to_an_empty_line_that_nothing_follows` |
 | proofs-never-reach-other-providers | fixed | [proofs-never-reach-other-providers.md](bugs/proofs-never-reach-other-providers.md) | `crates/provider/tests/together/runs.rs::a_provider_that_proves_nothing_gets_the_proofs_of_another` |
+| provider-check-passes-old-litecoin | fixed | [provider-check-passes-old-litecoin.md](bugs/provider-check-passes-old-litecoin.md) | `crates/provider/src/check/mod.rs::a_full_node_fails_unless_it_has_its_chains_consensus_rules` |
 | provider-dissents-from-valid-deep-fork | fixed | [provider-dissents-from-valid-deep-fork.md](bugs/provider-dissents-from-valid-deep-fork.md) | `crates/protocol/tests/rules/signing.rs::a_full_node_is_shown_enough_of_a_deep_fork_to_follow_it` |
 | provider-far-behind-is-not-searched | fixed | [provider-far-behind-is-not-searched.md](bugs/provider-far-behind-is-not-searched.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned`, `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan` |
 | provider-init-breaks-relative-paths | fixed | [provider-init-breaks-relative-paths.md](bugs/provider-init-breaks-relative-paths.md) | `tests/operator/init.rs::a_second_init_changes_only_what_it_is_given` |
@@ -598,11 +596,14 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
 | provider-lists-itself-as-silent | fixed | [provider-lists-itself-as-silent.md](bugs/provider-lists-itself-as-silent.md) | `crates/protocol/tests/rules/signing.rs::a_provider_lists_itself_as_current_while_it_signs` |
 | provider-moves-onto-release | fixed | [provider-moves-onto-release.md](bugs/provider-moves-onto-release.md) | `crates/store/tests/store/false_release.rs::a_release_does_not_replace_the_nodes_own_snapshot_at_its_block` |
+| provider-on-dead-fork-is-never-searched | fixed | [provider-on-dead-fork-is-never-searched.md](bugs/provider-on-dead-fork-is-never-searched.md) | `crates/wallet/tests/trading/figures/laggards.rs::a_provider_on_a_dead_fork_is_searched_up_to_the_fork`, `crates/wallet/tests/trading/figures/laggards.rs::a_restore_waits_for_a_stuck_provider_while_it_keeps_answering` |
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
 | providers-command-fails-on-old-node | fixed | [providers-command-fails-on-old-node.md](bugs/providers-command-fails-on-old-node.md) | `crates/node/src/api/providers.rs::an_entry_from_a_node_of_release_5b2e521_can_be_read` |
 | pruned-backup-counts-tokens-twice | fixed | [pruned-backup-counts-tokens-twice.md](bugs/pruned-backup-counts-tokens-twice.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_payment_whose_tokens_have_moved_in_pruned_blocks_does_not_count_them_again` |
 | pruned-backup-freezes-tokens | fixed | [pruned-backup-freezes-tokens.md](bugs/pruned-backup-freezes-tokens.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_coin_that_was_spent_in_pruned_blocks_ties_up_no_tokens` |
 | pruned-full-node-is-called-unreachable | fixed | [pruned-full-node-is-called-unreachable.md](bugs/pruned-full-node-is-called-unreachable.md) | `crates/provider/tests/together/following.rs::a_new_provider_beside_a_pruned_full_node_names_pruning` |
+| pruned-helpers-cannot-answer-for-silent-provider | fixed | [pruned-helpers-cannot-answer-for-silent-provider.md](bugs/pruned-helpers-cannot-answer-for-silent-provider.md) | `crates/wallet/tests/trading/figures/hearings.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part` |
+| pruned-majority-excuses-busy-archive | fixed | [pruned-majority-excuses-busy-archive.md](bugs/pruned-majority-excuses-busy-archive.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_busy_provider_beside_pruned_ones_keeps_its_say_against_a_slow_liar` |
 | pruned-opening-drops-its-fee | fixed | [pruned-opening-drops-its-fee.md](bugs/pruned-opening-drops-its-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks` |
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
 | pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach` |
@@ -626,6 +627,8 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | quote-reads-open-while-unsynced | fixed | [quote-reads-open-while-unsynced.md](bugs/quote-reads-open-while-unsynced.md) | `crates/wallet/tests/trading/changes.rs::a_quote_reads_paused_while_the_node_is_not_synced` |
 | quote-row-changes-its-id | fixed | [quote-row-changes-its-id.md](bugs/quote-row-changes-its-id.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_found_by_its_old_id_after_a_block_has_spent_its_stake` |
 | quote-stays-unlisted-after-an-absence | fixed | [quote-stays-unlisted-after-an-absence.md](bugs/quote-stays-unlisted-after-an-absence.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_listed_once_the_search_has_caught_up_after_an_absence` |
+| read-only-old-folder-gives-no-words | fixed | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `crates/provider/tests/together/release/corrections.rs::a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it` |
+| rebuilt-provider-loses-say-on-new-blocks | fixed | [rebuilt-provider-loses-say-on-new-blocks.md](bugs/rebuilt-provider-loses-say-on-new-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_was_excused_keeps_its_say_on_new_blocks_and_is_searched_once_it_answers` |
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
 | refusal-test-runs-on-real-time | fixed | [refusal-test-runs-on-real-time.md](bugs/refusal-test-runs-on-real-time.md) | None, since the fault was in a test: "keeps a refusal for long enough to read" in `tests/page/odd-replies.js` |
 | refusals-fill-the-uplink | fixed | [refusals-fill-the-uplink.md](bugs/refusals-fill-the-uplink.md) | `crates/protocol/tests/rules/crowds.rs::ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them` |
@@ -633,20 +636,26 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | refused-cancellation-hides-deposit | fixed | [refused-cancellation-hides-deposit.md](bugs/refused-cancellation-hides-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_stays_pending_while_a_mempool_that_holds_it_refuses_its_cancellation`, `crates/wallet/tests/trading/ancestors.rs::a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped_it`, `crates/messages/src/submitter.rs::most_providers_choose_the_cause_though_their_words_differ` |
 | refused-dials-use-up-a-round | fixed | [refused-dials-use-up-a-round.md](bugs/refused-dials-use-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials`, `crates/protocol/tests/rules/outages.rs::a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials`, `crates/protocol/tests/rules/outages.rs::no_short_outage_in_a_round_lets_a_minority_carry_a_block` |
 | refused-last-fill-keeps-quote-away | fixed | [refused-last-fill-keeps-quote-away.md](bugs/refused-last-fill-keeps-quote-away.md) | `crates/wallet/tests/trading/making.rs::a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it` |
+| refused-lots-read-listed | fixed | [refused-lots-read-listed.md](bugs/refused-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_providers_refuse_do_not_read_as_listed` |
 | refused-offer-cannot-be-cancelled | fixed | [refused-offer-cannot-be-cancelled.md](bugs/refused-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_opening_is_under_the_fee_floor_can_be_cancelled`, `crates/wallet/tests/trading/fees.rs::a_cancellation_that_providers_refuse_can_be_made_again` |
 | refused-order-is-sent-later | fixed | [refused-order-is-sent-later.md](bugs/refused-order-is-sent-later.md) | `crates/wallet/tests/trading/disk_faults.rs::an_order_is_saved_and_sent_exactly_if_its_reply_says_so` |
 | refused-orders-rewalk-old-branch | fixed | [refused-orders-rewalk-old-branch.md](bugs/refused-orders-rewalk-old-branch.md) | `crates/wallet/tests/trading/ancestors.rs::a_provider_reads_an_abandoned_branch_once_however_long_an_order_is_refused` |
 | refused-payment-is-sent-after-restart | fixed | [refused-payment-is-sent-after-restart.md](bugs/refused-payment-is-sent-after-restart.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
+| refused-purchase-reads-free | fixed | [refused-purchase-reads-free.md](bugs/refused-purchase-reads-free.md) | `crates/market/tests/market/trading/losers.rs::a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay` |
 | refused-roster-is-passed-on | fixed | [refused-roster-is-passed-on.md](bugs/refused-roster-is-passed-on.md) | `crates/provider/tests/together/roster.rs::a_refused_roster_is_not_kept_and_a_huge_one_is_too_large` |
 | refused-swap-reads-unsigned | fixed | [refused-swap-reads-unsigned.md](bugs/refused-swap-reads-unsigned.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_swap_that_providers_refuse_reads_as_its_complete_version` |
+| regulars-deposit-loses-last-addresses | fixed | [regulars-deposit-loses-last-addresses.md](bugs/regulars-deposit-loses-last-addresses.md) | `crates/wallet/tests/trading/addresses.rs::an_early_payers_deposit_costs_none_of_the_last_addresses` |
 | relays-ask-for-addenda-in-a-circle | fixed | [relays-ask-for-addenda-in-a-circle.md](bugs/relays-ask-for-addenda-in-a-circle.md) | `lab/model/tests/bad_days.rs::base_coin_is_counted_at_the_shown_block_while_a_dissent_holds_back_the_next` |
 | relays-wait-for-each-others-book | fixed | [relays-wait-for-each-others-book.md](bugs/relays-wait-for-each-others-book.md) | `crates/market/tests/market/spreading.rs::relays_that_look_together_know_an_empty_book_at_once` |
+| release-hides-recent-trades | fixed | [release-hides-recent-trades.md](bugs/release-hides-recent-trades.md) | `tests/market/previews.rs::a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price` |
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
 | remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::a_tip_that_was_mined_after_the_corrected_time_refutes_the_correction` |
 | reminder-empties-order-form | fixed | [reminder-empties-order-form.md](bugs/reminder-empties-order-form.md) | `tests/page/odd-replies.js`, "keeps a half-typed order as reminders come and go" |
+| removed-coinbase-leaves-payment-open | fixed | [removed-coinbase-leaves-payment-open.md](bugs/removed-coinbase-leaves-payment-open.md) | `crates/wallet/tests/trading/ancestors.rs::what_descends_from_a_strangers_reward_ends_only_if_the_new_chain_has_another_coinbase` |
 | renewed-cancellation-has-no-fee-limit | fixed | [renewed-cancellation-has-no-fee-limit.md](bugs/renewed-cancellation-has-no-fee-limit.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_does_not_pay_for_all_that_rested_on_the_lost_one` |
 | renewed-cancellation-outcosts-its-offer | fixed | [renewed-cancellation-outcosts-its-offer.md](bugs/renewed-cancellation-outcosts-its-offer.md) | `crates/wallet/tests/trading/reserves.rs::a_lost_cancellation_is_renewed_at_a_risen_rate_only_if_that_is_a_small_share_of_the_price` |
+| reordered-rest-leaves-failed-swap-live | fixed | [reordered-rest-leaves-failed-swap-live.md](bugs/reordered-rest-leaves-failed-swap-live.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_anew_shuts_out_a_failed_transaction_whose_coin_no_key_names` |
 | reorganisation-ends-order | fixed | [reorganisation-ends-order.md](bugs/reorganisation-ends-order.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_a_node_that_has_fallen_behind_since_it_began_but_not_for_ever`, `crates/market/tests/market/shortlists.rs::a_buyer_that_knows_no_row_asks_again_while_providers_change_branch` |
 | reorganisation-stalls-live-swap | fixed | [reorganisation-stalls-live-swap.md](bugs/reorganisation-stalls-live-swap.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_provider_that_only_seemed_behind_is_asked_again_and_one_that_is_behind_gets_no_say` |
 | repeat-at-another-rate-hides-swaps | fixed | [repeat-at-another-rate-hides-swaps.md](bugs/repeat-at-another-rate-hides-swaps.md) | `crates/market/tests/market/trading/keys.rs::a_repeat_at_another_fee_rate_or_limit_gives_every_swap` |
@@ -654,13 +663,19 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
 | repeated-proofs-fill-memory | fixed | [repeated-proofs-fill-memory.md](bugs/repeated-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_repeats_proofs_or_pages_is_asked_once` |
 | replaced-deposit-frees-unpaid-address | fixed | [replaced-deposit-frees-unpaid-address.md](bugs/replaced-deposit-frees-unpaid-address.md) | `crates/wallet/tests/trading/addresses.rs::an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so` |
+| replacement-errors-hint-at-missing-input | fixed | [replacement-errors-hint-at-missing-input.md](bugs/replacement-errors-hint-at-missing-input.md) | `crates/messages/src/verdict.rs::a_refused_replacement_shows_a_conflict` |
 | replaying-provider-freezes-totals | fixed | [replaying-provider-freezes-totals.md](bugs/replaying-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | reported-lag-hides-older-deposit | fixed | [reported-lag-hides-older-deposit.md](bugs/reported-lag-hides-older-deposit.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_that_is_reported_behind_keeps_its_time_for_the_blocks_that_it_has`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
+| repriced-ladder-swells-wallet | fixed | [repriced-ladder-swells-wallet.md](bugs/repriced-ladder-swells-wallet.md) | `crates/wallet/tests/trading/compaction.rs::repricing_stops_swelling_the_files_and_a_mirror_of_the_folder_opens_the_newest` |
 | reproduce-ignores-the-proxy | fixed | [reproduce-ignores-the-proxy.md](bugs/reproduce-ignores-the-proxy.md) | `tests/operator/main.rs::the_replay_of_a_release_dials_only_the_proxy_that_the_settings_name` |
+| rescan-beside-rebuild-reads-whole-past | fixed | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_commitment_that_is_missing_stale_odd_or_changing_holds_no_restore` |
 | reserve-cancel-refuses-its-own-preview | fixed | [reserve-cancel-refuses-its-own-preview.md](bugs/reserve-cancel-refuses-its-own-preview.md) | `crates/wallet/tests/trading/reserves.rs::a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview` |
 | reserves-cannot-cancel-unmined-order | fixed | [reserves-cannot-cancel-unmined-order.md](bugs/reserves-cannot-cancel-unmined-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::in_a_fee_spike_each_lot_that_no_coin_can_pay_for_is_cancelled_with_its_whole_reserve` |
+| restart-calls-invalid-block-verified | fixed | [restart-calls-invalid-block-verified.md](bugs/restart-calls-invalid-block-verified.md) | `crates/provider/tests/together/following.rs::a_restart_calls_no_block_verified_that_has_won_no_vote` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
+| restart-replays-newest-blocks-from-proof | fixed | [restart-replays-newest-blocks-from-proof.md](bugs/restart-replays-newest-blocks-from-proof.md) | `crates/worker/tests/runs/main.rs::a_restart_takes_by_proof_only_the_blocks_that_lie_deep_enough_under_logged_ones` |
 | restart-returns-to-longer-dead-branch | fixed | [restart-returns-to-longer-dead-branch.md](bugs/restart-returns-to-longer-dead-branch.md) | `crates/store/tests/store/bundle_log.rs::a_restart_prefers_a_heavier_branch_to_a_longer_one` |
+| restart-revives-outvoted-no | fixed | [restart-revives-outvoted-no.md](bugs/restart-revives-outvoted-no.md) | `crates/protocol/tests/rules/noes.rs::no_restart_revives_a_no_that_has_been_outvoted` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
 | restore-reads-remainder-as-zero | fixed | [restore-reads-remainder-as-zero.md](bugs/restore-reads-remainder-as-zero.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_remainder_on_a_change_key_is_not_restored_as_zero` |
 | restored-bumped-merge-reads-conflicted | fixed | [restored-bumped-merge-reads-conflicted.md](bugs/restored-bumped-merge-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
@@ -678,12 +693,18 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | returned-provider-left-unasked | fixed | [returned-provider-left-unasked.md](bugs/returned-provider-left-unasked.md) | `crates/protocol/tests/rules/crowds.rs::a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat` |
 | returning-provider-ends-quotes | fixed | [returning-provider-ends-quotes.md](bugs/returning-provider-ends-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
+| returning-provider-holds-coin-total | fixed | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole` |
+| returning-providers-abstain-on-every-block | fixed | [returning-providers-abstain-on-every-block.md](bugs/returning-providers-abstain-on-every-block.md) | `crates/protocol/tests/rules/noes.rs::absent_providers_that_return_with_a_new_block_do_not_abstain_while_its_header_comes` |
 | returning-relay-forgets-restaking-sheet | fixed | [returning-relay-forgets-restaking-sheet.md](bugs/returning-relay-forgets-restaking-sheet.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them` |
+| revived-item-outlives-its-ancestor | fixed | [revived-item-outlives-its-ancestor.md](bugs/revived-item-outlives-its-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_that_a_fork_has_revived_ends_if_that_fork_has_replaced_its_ancestor` |
+| revived-lots-read-listed | fixed | [revived-lots-read-listed.md](bugs/revived-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_makes_up_for_lots_that_a_fork_has_brought_back` |
 | revived-split-freezes-stock | fixed | [revived-split-freezes-stock.md](bugs/revived-split-freezes-stock.md) | `crates/wallet/tests/trading/making.rs::a_split_of_the_stock_is_sent_again_once_a_fork_has_brought_its_deposit_back` |
 | revived-swap-is-silent-beside-a-lost-rival | fixed | [revived-swap-is-silent-beside-a-lost-rival.md](bugs/revived-swap-is-silent-beside-a-lost-rival.md) | `crates/wallet/tests/trading/random.rs::a_swap_that_a_fork_has_revived_says_so_if_providers_lack_its_rival` |
+| revoked-archive-is-signed-as-correction | fixed | [revoked-archive-is-signed-as-correction.md](bugs/revoked-archive-is-signed-as-correction.md) | `tests/operator/downloads.rs::a_package_from_before_a_revocation_is_not_signed_as_the_correction` |
 | revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
+| roster-change-collapses-fleet | fixed | [roster-change-collapses-fleet.md](bugs/roster-change-collapses-fleet.md) | `crates/protocol/tests/rules/gate.rs::a_new_roster_costs_no_dial` |
 | roster-change-leaves-one-voter | fixed | [roster-change-leaves-one-voter.md](bugs/roster-change-leaves-one-voter.md) | `crates/provider/tests/together/roster.rs::no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster` |
 | rounds-never-find-witnesses | fixed | [rounds-never-find-witnesses.md](bugs/rounds-never-find-witnesses.md) | `crates/protocol/tests/rules/splits.rs::providers_that_keep_returning_do_not_make_rounds_repeat_for_ever` |
 | run-ends-before-restore | fixed | [run-ends-before-restore.md](bugs/run-ends-before-restore.md) | `tests/lab_run.rs::copies_of_a_wallet_and_old_folders_give_right_figures_or_none` |
@@ -694,6 +715,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | same-txid-offer-has-two-prices | fixed | [same-txid-offer-has-two-prices.md](bugs/same-txid-offer-has-two-prices.md) | `crates/wallet/tests/trading/versions.rs::offers_of_one_lot_at_two_prices_are_two_orders_though_neither_has_a_key` |
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
+| second-autostart-drops-the-proxy | fixed | [second-autostart-drops-the-proxy.md](bugs/second-autostart-drops-the-proxy.md) | `tests/operator/installed.rs::a_second_autostart_keeps_the_settings_file_of_the_first` |
 | second-dropped-transfer-cannot-be-cancelled | fixed | [second-dropped-transfer-cannot-be-cancelled.md](bugs/second-dropped-transfer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/dropped.rs::the_second_of_two_chained_transfers_can_be_cancelled_alone` |
 | second-move-is-not-learnt | fixed | [second-move-is-not-learnt.md](bugs/second-move-is-not-learnt.md) | `crates/node/src/services/roster/book.rs::a_provider_moves_only_itself_only_forward_and_not_too_often` |
 | second-node-takes-ipv4-callers | fixed | [second-node-takes-ipv4-callers.md](bugs/second-node-takes-ipv4-callers.md) | `crates/node/src/net/mod.rs::ipv4_alone_stands_in_for_a_missing_ipv6_and_not_for_a_port_in_use` |
@@ -704,8 +726,10 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | second-restore-ends-makers-quote | fixed | [second-restore-ends-makers-quote.md](bugs/second-restore-ends-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_second_restore_in_one_run_leaves_the_makers_quote_alone` |
 | second-take-key-reads-unknown | fixed | [second-take-key-reads-unknown.md](bugs/second-take-key-reads-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_answers_a_second_key_for_an_offer_with_its_mined_purchase` |
 | second-take-previews-new-purchase | fixed | [second-take-previews-new-purchase.md](bugs/second-take-previews-new-purchase.md) | `crates/wallet/tests/trading/preview_keys.rs::a_second_take_previews_the_first_purchase_and_keeps_to_what_was_agreed`, `crates/wallet/tests/trading/preview_keys.rs::a_preview_with_a_key_shows_what_that_key_now_costs` |
+| second-taking-key-reads-reused | fixed | [second-taking-key-reads-reused.md](bugs/second-taking-key-reads-reused.md) | `crates/wallet/tests/trading/orders.rs::the_key_of_an_offers_second_taking_holds_at_any_fee_rate` |
 | shared-stock-shows-false-depth | fixed | [shared-stock-shows-false-depth.md](bugs/shared-stock-shows-false-depth.md) | `crates/market/tests/market/trading/faults/listings.rs::quotes_that_share_a_stock_show_it_once_and_trade_what_their_preview_showed` |
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
+| short-link-is-called-too-long | fixed | [short-link-is-called-too-long.md](bugs/short-link-is-called-too-long.md) | `crates/wallet/src/link.rs::a_pasted_link_reads_like_a_clean_one`, `a_link_that_could_pay_the_wrong_thing_is_refused` |
 | shorter-fork-leaves-dead-deposit-final | fixed | [shorter-fork-leaves-dead-deposit-final.md](bugs/shorter-fork-leaves-dead-deposit-final.md) | `crates/wallet/tests/trading/figures/shorter_forks.rs::a_shorter_fork_takes_its_deposit_out_of_the_history` |
 | shorter-fork-stops-every-search | fixed | [shorter-fork-stops-every-search.md](bugs/shorter-fork-stops-every-search.md) | `crates/provider/src/index/tests.rs::the_index_is_whole_after_forks_that_are_longer_or_shorter` |
 | shorter-heavier-deep-fork | fixed | [shorter-heavier-deep-fork.md](bugs/shorter-heavier-deep-fork.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
@@ -713,10 +737,13 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
 | signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
 | signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
+| signer-sent-order-is-called-a-copys | fixed | [signer-sent-order-is-called-a-copys.md](bugs/signer-sent-order-is-called-a-copys.md) | `crates/wallet/tests/trading/repeats.rs::an_order_that_its_signer_has_sent_is_not_taken_for_another_copys` |
 | signer-sent-order-is-half-recorded | fixed | [signer-sent-order-is-half-recorded.md](bugs/signer-sent-order-is-half-recorded.md) | `crates/wallet/tests/trading/watching.rs::an_order_that_its_signer_has_sent_is_recorded_like_any_other` |
 | silent-dissenters-are-forgotten | fixed | [silent-dissenters-are-forgotten.md](bugs/silent-dissenters-are-forgotten.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::one_no_holds_a_minoritys_block_until_two_lie_on_it` |
 | silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_tokens_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_come_right_in_the_end_beside_a_provider_that_never_answers` |
 | silent-outage-uses-up-a-round | fixed | [silent-outage-uses-up-a-round.md](bugs/silent-outage-uses-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_firewall_that_swallows_dials_lets_no_minority_carry_a_block` |
+| sleep-or-restart-forgets-dissents | fixed | [sleep-or-restart-forgets-dissents.md](bugs/sleep-or-restart-forgets-dissents.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::a_providers_later_word_ends_its_no_and_an_earlier_one_does_not`, `crates/node/src/driver/votes.rs::a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete` |
+| sleep-uses-up-providers-patience | fixed | [sleep-uses-up-providers-patience.md](bugs/sleep-uses-up-providers-patience.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_sleep_uses_up_none_of_a_providers_time` |
 | sleeping-makers-fail-purchase | fixed | [sleeping-makers-fail-purchase.md](bugs/sleeping-makers-fail-purchase.md) | `crates/market/tests/market/trading/faults/silence.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left` |
 | sleeping-makers-use-up-first-order | fixed | [sleeping-makers-use-up-first-order.md](bugs/sleeping-makers-use-up-first-order.md) | `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers` |
 | slow-disk-cuts-maker-off | fixed | [slow-disk-cuts-maker-off.md](bugs/slow-disk-cuts-maker-off.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_maker_whose_calls_leave_late_can_be_traded_with` |
@@ -724,11 +751,14 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | slow-full-node-stalls-provider | fixed | [slow-full-node-stalls-provider.md](bugs/slow-full-node-stalls-provider.md) | `crates/protocol/tests/rules/signing.rs::a_provider_waits_for_its_full_nodes_headers_longer_than_for_a_strangers` |
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | slow-heavier-branch-is-never-fetched | fixed | [slow-heavier-branch-is-never-fetched.md](bugs/slow-heavier-branch-is-never-fetched.md) | `crates/protocol/tests/rules/deep_forks.rs::one_provider_proves_a_branch_that_is_lighter_for_thousands_of_blocks` |
+| slow-helper-keeps-a-long-search | fixed | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one`, `crates/wallet/tests/trading/figures/hearings.rs::a_slow_helper_gives_way_to_a_quick_one` |
 | slow-maker-lets-rest-cross | fixed | [slow-maker-lets-rest-cross.md](bugs/slow-maker-lets-rest-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_a_maker_that_has_missed_a_call` |
 | slow-provider-signs-short-digest | fixed | [slow-provider-signs-short-digest.md](bugs/slow-provider-signs-short-digest.md) | `crates/provider/tests/together/filters.rs::a_provider_with_a_slow_full_node_signs_the_same_digest_as_another` |
 | slow-resolver-keeps-node-unsynced | fixed | [slow-resolver-keeps-node-unsynced.md](bugs/slow-resolver-keeps-node-unsynced.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
 | slow-start-overshoots | fixed | [slow-start-overshoots.md](bugs/slow-start-overshoots.md) | `crates/node/src/net/quic/tests.rs::random_loss_costs_a_download_little_and_the_line_is_not_flooded` |
+| slow-streams-fill-memory | fixed | [slow-streams-fill-memory.md](bugs/slow-streams-fill-memory.md) | `crates/wallet/tests/trading/work.rs::a_stream_that_is_far_behind_gets_every_event_a_few_at_a_time` |
+| small-rows-hide-crossed-bid | fixed | [small-rows-hide-crossed-bid.md](bugs/small-rows-hide-crossed-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_ladder_of_small_bids_hides_a_large_one_from_a_new_ask` |
 | snapshot-after-damage-is-lost | fixed | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash`, `crates/store/tests/store/damage.rs::a_snapshot_that_the_store_goes_back_to_has_no_unread_damage` |
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
@@ -740,11 +770,16 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | stale-provider-lets-cut-off-node-sign | fixed | [stale-provider-lets-cut-off-node-sign.md](bugs/stale-provider-lets-cut-off-node-sign.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign` |
 | stale-psbt-pays-twice | fixed | [stale-psbt-pays-twice.md](bugs/stale-psbt-pays-twice.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_whose_psbt_has_gone_stale_pays_once_if_its_signer_sends_that` |
 | stale-refusal-hides-bumped-payment | fixed | [stale-refusal-hides-bumped-payment.md](bugs/stale-refusal-hides-bumped-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back` |
+| stalled-circuit-is-never-left | fixed | [stalled-circuit-is-never-left.md](bugs/stalled-circuit-is-never-left.md) | `crates/node/src/net/proxy.rs::a_call_that_is_given_up_leaves_its_circuit` |
 | stalled-order-stops | fixed | [stalled-order-stops.md](bugs/stalled-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_whose_maker_stalls_takes_the_next_row` |
 | start-after-a-kill-finds-the-lock-held | fixed | [start-after-a-kill-finds-the-lock-held.md](bugs/start-after-a-kill-finds-the-lock-held.md) | `a_start_waits_for_a_process_that_takes_a_second_to_end` in `crates/node/src/folder.rs` |
+| start-config-is-lost-at-login | fixed | [start-config-is-lost-at-login.md](bugs/start-config-is-lost-at-login.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_of_the_one_that_runs` |
+| start-ignores-proxy-of-running-node | fixed | [start-ignores-proxy-of-running-node.md](bugs/start-ignores-proxy-of-running-node.md) | `tests/operator/installed.rs::a_start_with_a_proxy_fails_beside_a_node_that_runs_without_it` |
 | start-runs-lite-node-in-providers-folder | fixed | [start-runs-lite-node-in-providers-folder.md](bugs/start-runs-lite-node-in-providers-folder.md) | `tests/operator/installed.rs::no_lite_node_takes_a_providers_folder` |
+| starved-fleet-swamps-providers | fixed | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines` |
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
 | stat-error-lets-create-replace-keys | fixed | [stat-error-lets-create-replace-keys.md](bugs/stat-error-lets-create-replace-keys.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |
+| stop-after-sell-leaves-offer-unlisted | fixed | [stop-after-sell-leaves-offer-unlisted.md](bugs/stop-after-sell-leaves-offer-unlisted.md) | `crates/market/tests/market/trading/handover.rs::a_stop_waits_until_providers_have_a_new_offer_or_names_its_item` |
 | stopped-item-advises-needless-cancellation | fixed | [stopped-item-advises-needless-cancellation.md](bugs/stopped-item-advises-needless-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::a_stopped_item_advises_no_cancellation_while_that_of_its_parent_is_on_its_way_back`, `crates/wallet/tests/trading/random.rs::a_revived_swap_says_so_if_providers_refuse_the_order_that_has_taken_its_coin` |
 | stopped-item-still-confirms | fixed | [stopped-item-still-confirms.md](bugs/stopped-item-still-confirms.md) | `crates/wallet/tests/trading/cancelling.rs::a_preview_does_not_say_that_it_stops_an_item_with_a_version_that_goes_on` |
 | stopped-lots-are-offered-again | fixed | [stopped-lots-are-offered-again.md](bugs/stopped-lots-are-offered-again.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_does_not_remake_the_lots_that_another_items_cancellation_has_stopped` |
@@ -755,6 +790,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | stranded-coin-cannot-be-spent | fixed | [stranded-coin-cannot-be-spent.md](bugs/stranded-coin-cannot-be-spent.md) | `crates/wallet/tests/trading/outputs.rs::base_coin_that_was_sent_to_a_token_key_is_freed_by_a_merge` |
 | strangers-copy-makes-purchase-final | fixed | [strangers-copy-makes-purchase-final.md](bugs/strangers-copy-makes-purchase-final.md) | `crates/wallet/tests/trading/versions.rs::a_sellers_copy_of_a_purchase_is_no_version_of_it` |
 | strangers-make-backup-impossible | fixed | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet`, `src/trade/secret.rs::a_backup_of_any_size_is_read` |
+| stray-provider-key-stops-wallets-start | fixed | [stray-provider-key-stops-wallets-start.md](bugs/stray-provider-key-stops-wallets-start.md) | `tests/operator/installed.rs::a_wallet_starts_although_its_folder_has_a_providers_key` |
 | stuck-provider-is-excused | fixed | [stuck-provider-is-excused.md](bugs/stuck-provider-is-excused.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_admits_to_lacking_a_block_is_stale`, `crates/protocol/tests/rules/stale_minority.rs::a_stuck_providers_dissent_does_not_excuse_a_frozen_one` |
 | survey-ends-while-offline | fixed | [survey-ends-while-offline.md](bugs/survey-ends-while-offline.md) | `crates/wallet/tests/trading/repeats.rs::a_key_does_not_count_as_unused_while_the_node_hears_nobody` |
 | swamped-provider-is-reported-down | fixed | [swamped-provider-is-reported-down.md](bugs/swamped-provider-is-reported-down.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_calls_the_monitors_with_each_heartbeat_while_it_is_swamped` |
@@ -772,6 +808,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | tie-draw-buys-dear-row | fixed | [tie-draw-buys-dear-row.md](bugs/tie-draw-buys-dear-row.md) | `crates/market/tests/market/shortlists.rs::the_draw_is_among_the_offers_that_suit_the_order` |
 | tied-digests-force-a-replay | fixed | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | tight-coin-preview-promises-all-lots | fixed | [tight-coin-preview-promises-all-lots.md](bugs/tight-coin-preview-promises-all-lots.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_sale_lists_all_the_lots_of_its_preview_or_both_are_refused` |
+| tight-coin-strands-limit-bid | fixed | [tight-coin-strands-limit-bid.md](bugs/tight-coin-strands-limit-bid.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay` |
 | timed-unlock-never-ends | fixed | [timed-unlock-never-ends.md](bugs/timed-unlock-never-ends.md) | `crates/provider/tests/together/keys.rs::nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
@@ -783,6 +820,7 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
 | two-forks-strand-a-batch-item | fixed | [two-forks-strand-a-batch-item.md](bugs/two-forks-strand-a-batch-item.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part` |
 | two-keys-share-one-payment | fixed | [two-keys-share-one-payment.md](bugs/two-keys-share-one-payment.md) | `crates/wallet/tests/trading/versions.rs::equal_orders_that_two_copies_place_with_different_keys_are_two_orders` |
+| two-recoveries-name-one-entry | fixed | [two-recoveries-name-one-entry.md](bugs/two-recoveries-name-one-entry.md) | `crates/wallet/tests/trading/watching.rs::recoveries_that_wait_for_the_signer_never_name_one_entry_twice` |
 | two-splits-carry-a-block | fixed | [two-splits-carry-a-block.md](bugs/two-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::two_splits_within_one_round_carry_no_block`, `crates/protocol/tests/rules/splits.rs::no_number_of_splits_carries_a_block`, `crates/protocol/tests/rules/splits.rs::a_block_that_slips_through_a_long_split_is_not_carried` |
 | txindex-shows-dead-payment-as-held | fixed | [txindex-shows-dead-payment-as-held.md](bugs/txindex-shows-dead-payment-as-held.md) | `tests/launch/shops.rs::a_provider_with_txindex_does_not_hold_a_payment_that_has_left_its_mempool` |
 | unanswered-survey-never-ends | fixed | [unanswered-survey-never-ends.md](bugs/unanswered-survey-never-ends.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
@@ -794,15 +832,23 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | unhelpful-provider-holds-totals | fixed | [unhelpful-provider-holds-totals.md](bugs/unhelpful-provider-holds-totals.md) | `lab/model/tests/bad_days.rs::a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long`, `crates/provider/tests/together/unhelpful.rs::a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export` |
 | unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
+| unmined-misses-mweb-payments | fixed | [unmined-misses-mweb-payments.md](bugs/unmined-misses-mweb-payments.md) | `tests/launch/shops.rs::providers_hold_payments_into_and_out_of_mweb` |
 | unmined-passes-old-sale-as-new | fixed | [unmined-passes-old-sale-as-new.md](bugs/unmined-passes-old-sale-as-new.md) | `crates/wallet/tests/trading/unmined.rs::the_sale_of_an_offer_is_not_taken_for_a_new_payment` |
+| unnamed-sighash-refuses-all | fixed | [unnamed-sighash-refuses-all.md](bugs/unnamed-sighash-refuses-all.md) | `crates/wallet/tests/trading/watching.rs::a_signer_may_use_sighash_all_where_the_psbt_names_no_type` |
 | unopenable-index-file-freezes-totals | fixed | [unopenable-index-file-freezes-totals.md](bugs/unopenable-index-file-freezes-totals.md) | `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
 | unpinned-release-is-confirmed | fixed | [unpinned-release-is-confirmed.md](bugs/unpinned-release-is-confirmed.md) | `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
+| unreadable-answers-escape-waste-limit | fixed | [unreadable-answers-escape-waste-limit.md](bugs/unreadable-answers-escape-waste-limit.md) | `crates/messages/src/waste.rs::a_provider_rests_after_padding_garbage_or_a_large_answer_of_another_kind` |
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
+| unreadable-notices-pass-withdrawn-release | fixed | [unreadable-notices-pass-withdrawn-release.md](bugs/unreadable-notices-pass-withdrawn-release.md) | `tests/operator/downloads.rs::no_package_is_called_good_while_the_nodes_notices_cannot_be_read` |
+| unreadable-roster-revives-dropped-provider | fixed | [unreadable-roster-revives-dropped-provider.md](bugs/unreadable-roster-revives-dropped-provider.md) | `crates/node/src/services/roster/mod.rs::notices_that_cannot_be_read_are_tried_again_and_never_count_as_none` |
+| unreadable-votes-forget-dissents | fixed | [unreadable-votes-forget-dissents.md](bugs/unreadable-votes-forget-dissents.md) | `crates/node/src/driver/votes.rs::a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete`, `crates/protocol/tests/rules/noes.rs::a_node_that_has_lost_its_record_takes_the_unheard_to_have_said_no`, `crates/protocol/tests/rules/noes.rs::a_bar_outlasts_the_loss_of_the_record_of_blame` |
+| unresolved-provider-is-never-reported | fixed | [unresolved-provider-is-never-reported.md](bugs/unresolved-provider-is-never-reported.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
 | unseen-fork-hides-dead-ancestor | fixed | [unseen-fork-hides-dead-ancestor.md](bugs/unseen-fork-hides-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::such_a_swap_also_ends_for_a_maker_that_slept_through_the_fork` |
 | unsent-payment-reads-pending | fixed | [unsent-payment-reads-pending.md](bugs/unsent-payment-reads-pending.md) | `crates/wallet/tests/trading/replacing.rs::a_payment_that_no_provider_has_answered_for_says_so_and_is_sent_again_while_it_is_wanted`, `crates/messages/src/submitter.rs::silence_and_a_stale_providers_refusals_leave_a_transaction_unanswered` |
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | unshown-order-is-repeated | fixed | [unshown-order-is-repeated.md](bugs/unshown-order-is-repeated.md) | `crates/wallet/tests/trading/preview_keys.rs::a_repeat_shuts_out_an_order_that_no_provider_shows`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
+| unsigned-orders-share-change-address | fixed | [unsigned-orders-share-change-address.md](bugs/unsigned-orders-share-change-address.md) | `crates/wallet/tests/trading/watching.rs::orders_that_wait_together_have_their_own_change_addresses` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | unsynced-birth-misses-deposit | fixed | [unsynced-birth-misses-deposit.md](bugs/unsynced-birth-misses-deposit.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync` |
 | untied-swap-overfills-order | fixed | [untied-swap-overfills-order.md](bugs/untied-swap-overfills-order.md) | `crates/market/tests/market/trading/losers.rs::no_live_swap_follows_a_replacement_without_spending_its_change` |
@@ -824,8 +870,11 @@ The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fi
 | vouched-providers-ignore-a-later-archive | fixed | [vouched-providers-ignore-a-later-archive.md](bugs/vouched-providers-ignore-a-later-archive.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed` |
 | waiting-lock-cuts-command-short | fixed | [waiting-lock-cuts-command-short.md](bugs/waiting-lock-cuts-command-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it`, `tests/market/trading.rs::a_short_unlocking_cuts_no_swap_short`, `tests/market/seeds.rs::a_command_does_not_lean_on_an_unlocking_that_is_about_to_end` |
 | waiting-order-ignores-agreed-fee | fixed | [waiting-order-ignores-agreed-fee.md](bugs/waiting-order-ignores-agreed-fee.md) | `crates/wallet/tests/trading/watching.rs::a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed` |
+| waiting-orders-bar-cancellation | fixed | [waiting-orders-bar-cancellation.md](bugs/waiting-orders-bar-cancellation.md) | `crates/wallet/tests/trading/watching.rs::an_offer_can_be_cancelled_however_many_orders_wait` |
 | watch-only-previews-market-order | fixed | [watch-only-previews-market-order.md](bugs/watch-only-previews-market-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_watch_only_wallet_previews_nothing_that_it_would_refuse` |
+| whole-block-ration-hides-new-deposit | fixed | [whole-block-ration-hides-new-deposit.md](bugs/whole-block-ration-hides-new-deposit.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks` |
 | whole-table-tests-fail-under-load | fixed | [whole-table-tests-fail-under-load.md](bugs/whole-table-tests-fail-under-load.md) | `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
+| windows-misses-log-off | fixed | [windows-misses-log-off.md](bugs/windows-misses-log-off.md) | `crates/os/src/session.rs::the_end_of_a_session_is_heard_unless_it_is_called_off`, under Wine |
 | windows-renames-are-not-durable | fixed | [windows-renames-are-not-durable.md](bugs/windows-renames-are-not-durable.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | windows-secrets-are-readable | fixed | [windows-secrets-are-readable.md](bugs/windows-secrets-are-readable.md) | `crates/os/src/windows.rs::a_private_file_inherits_nothing_from_a_folder_that_is_open_to_everyone` |
 | withdrawing-by-a-fill-does-nothing | fixed | [withdrawing-by-a-fill-does-nothing.md](bugs/withdrawing-by-a-fill-does-nothing.md) | `crates/wallet/tests/trading/changes.rs::withdrawing_by_the_id_of_a_partial_fill_is_refused_and_names_the_quote` |

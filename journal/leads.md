@@ -71,6 +71,10 @@ This concerns the wallet's search:
 
 A new user met these with releases and packages:
 
-- `release sign` takes a leftover package such as `0.5.3-rc1` as part of 0.5.3.
 - `kestrel start` once said "running already" of a node that was stopping.
 - `kestrel status` does not name a proxy that is down. Only the log does.
+- Emptying `api.token`, in place of deleting it, locks commands out with a message that does not name the cause.
+- Under the heading `address,amount,date`, whole amounts are refused as ambiguous.
+- A put-back with `cp -u` over a replaced wallet once opened the replacement.
+- A pending migration's funds show both as pending and as not counted.
+- A restored watch-only backup lists a cancelled offer as waiting for its signer.
