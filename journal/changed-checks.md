@@ -321,18 +321,57 @@ A model that wrote none of these changes read each against the one that it repla
 
 ## Orders
 
-These changes have had no second reader yet.
+A model that wrote none of these changes read each against release 0.5.0.
 
-| Test (crates/wallet/tests/trading) | Commit | What changed and why |
-|---|---|---|
-| `batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` | 7d1f02ab | It expected "has spent the coin" at depth 0, which was the bug. It now wants "may yet be mined" until the spender is final, and "has spent" then |
-| `random_copies.rs::a_copy_with_two_items_for_one_part_of_a_list_names_neither_until_one_is_final` | 7d1f02ab | Now `a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part`. Same moves. It wants the right items at once and no spare item, in place of a refusal |
-| `watching.rs::two_equal_orders_are_not_both_acknowledged_by_one_payment` | 7d1f02ab | The two orders now have different transactions, so the second is refused as stale when submitted, and not when ordered. The count of payments is unchanged |
-| `cheating.rs::inputs_with_no_tokens_or_too_few` | 7d1f02ab | Set-up only: it removes the doubled input by outpoint, since one now has a tag |
-| `trader.rs`, `world.rs` | 7d1f02ab | Each started wallet gets a run of its own, as in a node |
-| `versions.rs::a_sellers_copy_of_a_purchase_is_no_version_of_it` | "Give the seller's copy the shape that passed for a purchase" | As first landed it passed without the fix. It now fails without the signature check |
+| Check | Verdict |
+|---|---|
+| `a_copy_does_not_call_a_batch_cancelled_…` | Stricter. It expected "has spent the coin" at depth 0, which was the bug. It now tests both sides of finality |
+| `a_copy_that_has_seen_two_chains_of_a_list_…` | Stricter: the same moves must give items at once, and no spare one. `a_list_of_release_0_5_0_gives_no_items_…` has the old refusal |
+| `two_equal_orders_are_not_both_acknowledged_…` | As strict. The refusal comes at submission, and the count of payments is the same |
+| `inputs_with_no_tokens_or_too_few`, the ladders' helper, and a run for each started wallet | As strict: set-up only |
+| `a_sellers_copy_of_a_purchase_is_no_version_of_it` | It replaces no released test. Its first form passed without the fix. Only its author has seen the present one fail |
+| `an_unheard_book_stops_a_listing_…` and `providers_show_the_book_…` | Stricter on crossing. **Weaker on availability, by design:** the old test required that an offer be made with no book |
 
-| Test | Commit | What changed and why |
-|---|---|---|
-| `tests/market/crossing.rs::an_unheard_book_stops_a_quote_and_delays_an_offer` | 7fe2e3fa | It asserted the bug's remainder: an offer is made with no book. It is now two tests. `an_unheard_book_stops_a_listing_unless_it_may_cross` also drops the providers' answers, and requires offers, quotes and limit orders to be refused unless allowed. `providers_show_the_book_that_peers_withhold` keeps the old fault, and requires `crossed` for the cheap offer and success for the dear one, with no sleep |
-| `crates/wallet/tests/trading/ladders.rs` (helper) | 7fe2e3fa | `set_ladder` lost its check argument, for which the helper passed a no-op. No assertion changed |
+## The gate, hearings, standing noes and wire 7
+
+A model that wrote none of these changes read those from df2338f7 to 5bea17f9. It ran nothing.
+
+| Check | Verdict |
+|---|---|
+| `a_false_commitment_holds_no_search_of_over_1_024_blocks` | **Weaker.** One of its two hiding helpers is now honest |
+| `a_helper_that_dawdles_does_not_keep_a_long_search_…` | **Weaker.** It must pass now, but its 1,000 blocks are no long search |
+| `tokens_come_right_in_the_end_…` is gone | **Weaker.** It required the right total from whole blocks that only a slow provider gives |
+| Four tests in `unhelpful.rs` give a helper a commitment | Stricter on time, though one allows 8 whole blocks for 0. **Weaker in reach:** they no longer try a roster with no commitment |
+| `tokens_stay_unknown_…` and `a_metered_line_reads_…` | The first is stricter, with three cases. The second now tries a false commitment in place of a missing one |
+| `a_commitment_that_is_missing_stale_odd_…` and `a_liar_that_keeps_regaining_…` | **Weaker on cost** than their first forms, which needed a rule that gave wrong totals. The second is as in 0.5.0, and an expected failure has the first's bound |
+| `a_liar_that_never_builds_on_what_it_rejected_…` | **Weaker on time.** The node trails by 2 blocks where it trailed by 1, which is within the promise. Its new cases are stricter |
+| `a_node_whose_clock_is_slow_goes_by_…` | **Weaker on availability.** Two fast clocks of three now hold the node, beside an honest provider |
+| `one_false_monitor_holds_no_node_and_two_…` | **Weaker on availability.** The honest provider's next block no longer ends the hold |
+| `a_frozen_liar_gains_nothing_…` | Stricter on safety, with the opposite result. **No test now requires** that an honest minority which rejects the monitors' chain be believed |
+| `a_provider_that_is_frozen_on_a_losing_block_…` | An expected failure again, with its bug open. Its other cases are as strict |
+| `nor_does_one_that_a_copy_from_the_last_release_has_undone` | Right for its name. **Weaker:** a copy that has lost only its note still opens the wrong journal, and this test no longer shows it |
+| `a_running_copy_spares_the_coin_…` | The same assertion, but **it may pass without the lists,** since its bare key now takes the oldest coin |
+| The scripts of fixed bugs are gone | Each bug's file names a Rust test, which was not compared with the script. **Weaker for two fleets:** the tests named for a change of roster and a deep fork count one node's calls |
+| Planted fault 3, `dissent-ignored` | It still blanks the dissents that a statement names. Only a run can show that it is still caught |
+| `changing_splits.rs` and the babbler draw new moves | The same assertions on more kinds of case. Their seeds play differently |
+| `a_node_that_hears_nobody_…` | As strict for the new rule: as many dials, and the kind of each |
+| `providers_ration_a_new_block_…` | As strict. The lower bound moved to a fleet whose timed relays are further apart, and both fleets have the upper one |
+| Three tests and the audit resume only by cursor | As strict for the new rule, and a number must be refused |
+| `last_release.rs` and `upgrading.rs` allow a payee that was null | As strict: the new value is checked too |
+| A link with an amount of 0, and a long label | Both are now valid, and have tests. Other bad inputs took their places |
+| `lots_that_a_fork_has_brought_back_…` waits an hour | As strict. The old set-up must now list the rest |
+| The descriptors' tests and readers | As strict for the new form |
+| `revoke_refuses_a_mistyped_pin_…` passes `--unlisted` | As strict: the refusal must hold despite the flag |
+| The journal's tests leave out `wallet-newest`, and the endings' tests read the disk | As strict |
+| The model's providers drop packets, and a pause is a stall | Harsher, and as in the product |
+| The traffic behind a router, a key's wait of 10 s, and tests that lose `should_panic` | Stricter. That of replayed statements now restarts its provider, as its name says |
+| `boot` in claims, the market's and the page's rigs, and the fuzzer's targets | Set-up or additions only |
+
+Four rules of the checker of clients' records changed after they had failed:
+
+| Rule | Verdict |
+|---|---|
+| M10 allows a limit order 20 swaps | As strict for market orders. **Weaker for limit orders,** as the manual now is |
+| M38 excuses a lot that was once `conflicted` | **Weaker than it need be.** It does not require that the order had placed those tokens anew |
+| H12 skips an item with no `batch` | As strict: the old rule could only crash there. Its guard is loose, since it takes any wallet with a copy for one that did not sign |
+| W17/W28 counts by address and amount | As strict on double payments. It no longer counts another payee's |

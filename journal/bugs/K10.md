@@ -22,3 +22,7 @@ A monitor that has a full node tells those worlds apart. It passes on the header
 A monitor without a full node sees only what the nodes see. A limit of 7 intervals would refuse about 0.1% of honest time and one of 3 about 5%, and either leaves a frozen tip `synced` for more than 2 blocks, so the limit stays.
 
 A second reader found no way round either argument. Three blocks can be mined in any span of time, so no limit on a tip's age keeps the promise.
+
+## Second reading
+
+The sentence on a paused virtual machine holds. If neither clock moves, the node has no sign of the pause. Only a provider's answer before every reply would close the gap, which the providers can't bear.

@@ -14,3 +14,8 @@ One frozen provider with a slow clock still undid that, which was first judged b
 
 **What remains** needs a slow clock on the laptop and on a frozen provider, and no majority in reach with the right time. Beside that provider alone, the node has the very bytes that it would have had when the block was new.
 The fault is bounded: the node is unsynced 13 intervals after it first shows a block, and at once if [monitors](stale-minority-is-believed.md) know of later blocks. The last test is the expected failure.
+
+## Second reading
+
+The remainder holds. Tried: the last saved time, which is only a lower bound, and relays' clocks, which anyone can supply.
+The fix weakens another promise: a lying majority can now keep a node whose clock is slow unsynced beside an honest provider. The node has the same bytes in both cases, so it can't keep both.

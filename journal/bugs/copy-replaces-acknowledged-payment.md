@@ -17,3 +17,7 @@ A first fix asked only in a wallet with a sign of another copy, which the origin
 It also misses one that only a slow provider lists. Asking anew for every order would narrow the first gap to a round trip, and no further, since two signers can't talk.
 
 Choosing other coins when providers refuse a transaction is no cure. A liar can refuse it and mine it later, and the order is then paid twice.
+
+## Second reading
+
+Only the last round trip, and an order that no provider lists in time, are beyond a fix. The gaps of 5 s and 10 s are a choice about load. Tried: giving each copy its own coins, which fails because a disk image does not know that it is a copy.

@@ -21,3 +21,7 @@ A preview's key is refused if its end, or any 24 letters of it, have been used a
 
 **What remains.** A piece that spells neither a txid nor the run is a bare key to a copy that never saw its key, and so is any piece of under 12 letters. Such a piece is random text, as a client's own key is.
 `a_copy_refuses_the_last_letters_of_a_key_that_it_never_saw` is its expected failure. A check letter after every few letters would mark longer pieces of new keys, and has not been tried.
+
+## Second reading
+
+The argument holds for short pieces and for keys already given out, since any short text is a valid bare key. It does not hold for long pieces of new keys, which a repeated mark would show.

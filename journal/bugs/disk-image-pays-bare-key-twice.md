@@ -25,3 +25,7 @@ Several lost orders conflict with their repeats if those come in the same order.
 | Chain every such order to the change of the one before | Not built. It closes the first case, but allows about 20 orders in a block, none beside an unmined swap, and each cancellation stops all later orders |
 | Any other rule that reads the chain | A fork can hide the coin from the image, as [the model](../idempotency-keys.md#the-model) shows |
 | Refuse all bare keys | It closes every case, and breaks every program that has keys of its own |
+
+## Second reading
+
+The second case holds, since the image has the same bytes whether or not the order was placed. The first has a cure at a price, and the third is only unbuilt. Neither of those is beyond a fix.

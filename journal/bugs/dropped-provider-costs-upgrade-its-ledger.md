@@ -16,3 +16,9 @@ The rest conflicts with O28, by which a later roster changes nothing about who m
 | Let relays pass on the new network file | The same |
 | Build the network file into the program | The program would be one token's. That is what the package already is |
 | Keep the ledger while the replay checks it | Its balances would rest on a release that nobody in the trader's file may have checked |
+
+## Second reading
+
+The argument holds. The provider that left may be the only honest one in the trader's file, so nothing that the maintainer and the others sign can stand in for it.
+Tried: a roster that the remaining providers countersign, their present ledger hashes, and the node's own earlier use of the release. None brings that provider's word on the pin.
+Only its signature, a replay or the trader's own choice of a new network file will do.

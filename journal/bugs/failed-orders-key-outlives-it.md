@@ -18,3 +18,7 @@ The next order in a copy that saw the failure spends the key's coin if it gives 
 | The key names every input | They don't fit in 200 bytes, and a higher fee or another maker changes them |
 
 None of these has been built.
+
+## Second reading
+
+The argument holds. Tried: providers that remember failed tags. They may never have seen the order, or may hide it, so that only narrows the case. The order is still carried out at most once.

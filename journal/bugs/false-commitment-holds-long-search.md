@@ -18,3 +18,8 @@ A node gets the same bytes from one silent liar beside honest providers as from 
 
 **What is left to try.** Monitors could hold the hearing, and report a provider that defaults to them. A liar that answers them is convicted, unless it shows them the true commitment, which they can hand to wallets to open.
 That needs a new report, and trusts two monitors not to call an honest index undefended.
+
+## Second reading
+
+The argument holds for today's statements, but another cure is untried, and needs no monitor. A provider that can't be called is still heard. Its heartbeats could carry, in turn, a hash of its index for each 1,024 blocks, which is 16 KB for two years.
+The wallet would then read one range in which two providers differ, and that convicts one of them. This was tried only on paper.

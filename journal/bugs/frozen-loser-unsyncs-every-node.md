@@ -12,3 +12,7 @@ One of five providers took a block that lost a race, and froze. When the other f
 An honest provider says just the same of an invalid branch whose backers withhold it. Such a branch was then confirmed at a lead of 1, where the promise demands 3. A liar could still cause the stall, by saying `rejected`.
 
 **Why it stays.** `one_dissent_keeps_a_node_off_a_long_branch_that_leads_by_two_or_less` gives the node the same bytes, and needs the opposite answer. No block is both undisputed and within 2 of each side's tip, so the node refuses until the lead is 3.
+
+## Second reading
+
+The argument holds. Tried: showing the fork point, which is 3 blocks old, and the dissenter's tip, which has won no vote. Fetching the branch shows that it can be had, but not that it is valid. The promise to sync and the hold of one dissent contradict each other here.

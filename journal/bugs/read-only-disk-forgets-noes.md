@@ -12,3 +12,8 @@ The data folder went read-only, and the node then heard four of five providers r
 
 **What remains** is the restart, and the second test is its expected failure. The disk is then exactly as after a power cut just before the noes came. A crash between a no and its write leaves the same.
 A node could distrust its record after every unclean stop. Each crash in an outage of half of the roster would then stop it for 100 blocks beside an honest provider, against the second promise. That was not built.
+
+## Second reading
+
+A fix is possible. The node can't tell the two disks apart, but the cure above gives no wrong answer, and where promises 2 and 3 collide the design has the node refuse. It already pays that price for a record that it can't read.
+Also tried: a second file outside the folder, which helps only if that disk still works.

@@ -15,3 +15,7 @@ No figure is wrong in any of these cases.
 
 The first two were bounded by excusing the provider, which gave wrong totals in [new blocks](whole-block-ration-hides-new-deposit.md) and in [old ones](long-search-can-excuse-honest-provider.md), and was taken out.
 By itself a node [can't tell](false-commitment-holds-long-search.md) that provider from the only honest one, so it must read the blocks or give no total. The last needs a bound on a reply that the transport enforces for each call.
+
+## Second reading
+
+The first row holds: only the block shows what a missing filter would have. The second has [an untried cure](false-commitment-holds-long-search.md#second-reading). The last two rows have no argument against a fix.

@@ -12,3 +12,7 @@ Eight of 14 providers were down, one was frozen and five were honest. A node beh
 
 **What remains** is a backer that takes far longer than that, and the second test is its expected failure. A dial that met a split looks the same, so to believe each provider's first dial would let backers that take turns carry an invalid block.
 A nonce in one datagram would tell the two apart, but not through a proxy.
+
+## Second reading
+
+The argument holds for a first dial through a proxy. Tried: measuring the round trip on the open connection, which a backer can lengthen at will. A direct line has the untried datagram, so the bug is not beyond a fix there.

@@ -12,3 +12,7 @@
 
 **What remains.** Separate transactions share a change key while 20 earlier keys are unmined. If the 21st had its own key and was the only one mined, other wallets would not find its change from the words.
 The token chains don't need that, but a copy tells a ring's laps apart by the same 20 keys.
+
+## Second reading
+
+The argument holds only for base-coin change of transactions that can be mined alone. One that spends unmined change is mined after its ancestors, so its 20 keys could count from their highest. The token chains' limit comes from the wallet's own way of telling laps apart, which could change.

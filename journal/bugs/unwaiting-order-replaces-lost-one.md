@@ -12,3 +12,7 @@ A model that tested the fixes for keys showed it on real nodes: a woken laptop's
 **Fix.** This was filed as having no fix, though waiting had not been tried. Every wallet now [asks before it chooses coins](copy-replaces-acknowledged-payment.md), and a migration leaves out the coins that most providers list.
 
 **What remains.** That bug's remainder is this one's too. Besides, a cancellation and a maker's fill ask for no new lists, since a wait could lose their race.
+
+## Second reading
+
+The argument holds only as far as [that bug's](copy-replaces-acknowledged-payment.md#second-reading). A maker could ask for lists in the background while it quotes, which narrows its gap with no wait. That is untried.
