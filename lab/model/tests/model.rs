@@ -343,10 +343,7 @@ fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
     };
     // A relay turns to a provider within 4 s, so only the ration keeps one waiting for 6.
     let (few, many) = (longest_wait(31, 0.9, 1), longest_wait(150, 0.9, 1));
-    assert!(few < 6.0 && many < 15.0, "{few} {many}");
-    // The 15 timed relays must be too far apart to feed each other.
-    let apart = longest_wait(300, 0.95, 1);
-    assert!((6.0..15.0).contains(&apart), "{apart}");
+    assert!(few < 6.0 && (6.0..15.0).contains(&many), "{few} {many}");
     // A leaf does so within 8 s.
     let (few, many) = (longest_wait(150, 0.1, 0), longest_wait(150, 0.5, 0));
     assert!(few < 9.0 && many < 15.0, "{few} {many}");
