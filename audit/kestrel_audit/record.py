@@ -144,6 +144,11 @@ class Call:
         return self.status == 200
 
     @property
+    def is_unsigned(self) -> bool:
+        """Whether it gave out an order for an outside signer."""
+        return self.status == 202 and "psbts" in self.reply
+
+    @property
     def route(self) -> str:
         return self.path.partition("?")[0]
 

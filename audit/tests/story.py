@@ -5,21 +5,24 @@ branch, the node is killed and paused, and all providers go away. The liar is th
 Long after the last readings, the full nodes are pruned and the chain grows old.
 """
 
+from base64 import b64encode
 from copy import deepcopy
 from dataclasses import replace
 from itertools import islice
 
 from kestrel_audit import record
 from kestrel_audit.address import taproot_address
+from kestrel_audit.bitcoin import sha256d, shown
 from kestrel_audit.judge.tree import Tree
 from kestrel_audit.judge.truth import Truth
 from kestrel_audit.keys import RING_KEYS, TOKEN_RECEIVING, output_keys, output_script
 from kestrel_audit.record import Call, Change, Event, Json, Line, What
 
-from .toy_chain import MARK, ToyChain
+from .toy_chain import MARK, ToyChain, transaction
 
 WORDS = "any words will do"
 PROVIDERS = ["p0", "p1", "liar"]
+HISTORIES = ["history", "history again", "last history"]
 TIP, INVALID, UNSHARED = 13, 95, 375
 EXPORT = "tokens,coin,fee\n1000,0.00099,0\n-10,0,0.0000051\n"
 BANK, PAYEE, DEALER = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2, 3))
@@ -33,6 +36,10 @@ FAR = output_script(next(output_keys(WORDS, TOKEN_RECEIVING, RING_KEYS)))
 
 def address(script: bytes) -> str:
     return taproot_address("kst", script[2:])
+
+
+def psbts(raw: bytes) -> list[str]:
+    return [b64encode(b"psbt\xff\x01\x00" + bytes([len(raw)]) + raw).decode()]
 
 
 class Story:
@@ -63,6 +70,9 @@ class Story:
         self._keep_shop()
         self._restart_a_maker()
         self._order_with_limits()
+        self._order_beside_the_book()
+        self._pay_a_list()
+        self._sign_outside()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -303,7 +313,7 @@ class Story:
     def _order_with_limits(self) -> None:
         """The purchase is also a limit order. An offer ends before 0, the time of all blocks."""
         reply: Json = {"tokens": "0", "price": "0", "fills": [], "order": {"id": 9}}
-        body = {"tokens": "50", "limit": "2000", "rest": {"kind": "standing"}}
+        body = {"tokens": "50", "limit": "2000", "max_fee": "170", "rest": {"kind": "standing"}}
         for name, at in (("limit", 21), ("limit again", 22)):
             self.call(name, at, "/v1/market/buy", reply, body=body, key="limit")
         cancelled = {"id": 9, "order": {"parts": [4]}}
@@ -311,6 +321,49 @@ class Story:
         offer = {"text": None, "open": False, "outpoint": f"{'33' * 32}:0", "ends": -1}
         self.item("copy's last history", 6)["offer"] = offer
         self.call("lone limit", 190, "/v1/market/sell", reply, 200, body, "lone").host = "maker"
+        order = {"side": "buy", "tokens": "50", "limit": "2000", "unplaced": "0", "parts": [4]}
+        item = {"id": 9, "kind": "order", "state": "final", "paused": None, "order": order}
+        event = {"number": 8, "type": "activity", "id": 9, "state": "final", "block": None}
+        self.lines.append(Event("node", 2, 24, event))
+        for name in HISTORIES:
+            self.calls[name].reply["items"].append(deepcopy(item))
+            self.calls[name].reply["event"] = event["number"]
+
+    def _order_beside_the_book(self) -> None:
+        """A wallet that is never read again bids under a lot, and buys a cheaper one."""
+        self.lines.append(record.Wallet(170, "maker", "a third wallet", "new"))
+        ask = {"id": "dear", "offer": "kstoffer1", "tokens": "100", "price": "5000", "own": False}
+        book = self.calls["book"].reply | {"asks": [ask], "ask_count": 1}
+        bid = {"side": "buy", "tokens": "100", "price": "4000"}
+        bought = self.items[6] | {"id": 2, "state": "pending", "tokens": "100", "coin": "-4500"}
+        terms = {"tokens": "100", "price": "4500"}
+        traded = terms | {"fills": [terms | {"row": "cheap", "kind": "live", "item": bought}]}
+        wish = {"tokens": "100", "limit": "9000"}
+        for call in (
+            self.call("book before", 171, "/v1/market/book", book),
+            self.call("low bid", 172, "/v1/market/quotes", self.items[5], 200, bid, "low"),
+            self.call("best buy", 172, "/v1/market/buy", traded, 200, wish, "best"),
+            self.call("book after", 173, "/v1/market/book", book),
+        ):
+            call.host = "maker"
+
+    def _pay_a_list(self) -> None:
+        """The payment is also a list of one payee."""
+        body = {"payees": [self.calls["send"].body]}
+        self.call("list", 20, "/v1/wallet/send-many", self.items[1], 200, body, "list")
+        for name in HISTORIES:
+            self.item(name, 2).update(deepcopy(body))
+
+    def _sign_outside(self) -> None:
+        raw = transaction([("44" * 32, 0)], [(DEALER, 1000)])
+        unsigned, item = (
+            {"psbts": psbts(raw)},
+            {"id": 1, "offer": None, "txid": shown(sha256d(raw))},
+        )
+        for name in ("unsigned", "unsigned again"):
+            self.call(name, 40, "/v1/wallet/outputs/split", unsigned, 202, {}, "cold")
+        for name in ("signed", "signed again"):
+            self.call(name, 41, "/v1/wallet/signed", item, body=unsigned)
 
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))

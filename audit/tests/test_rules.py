@@ -39,6 +39,7 @@ from .story import (
     UNSHARED,
     Story,
     address,
+    psbts,
 )
 from .toy_chain import transaction
 
@@ -313,7 +314,36 @@ def waste_a_fee_after_a_rest_has_ended(story: Story) -> None:
     item(4, state="cancelled")(story)
 
 
+def ask_for(call: str, **fields: object) -> Forgery:
+    return lambda story: story.calls[call].body.update(fields)
+
+
+def order_figures(**fields: object) -> Forgery:
+    return lambda story: story.item("last history", 9)["order"].update(fields)
+
+
+def leave_unplaced(story: Story) -> None:
+    story.item("history", 9)["order"]["unplaced"] = "10"
+    for at in range(60, 100):
+        story.call("idle", at, "/v1/wallet/history", story.calls["history"].reply)
+
+
+OTHER_PSBTS = psbts(transaction([("55" * 32, 0)], [(BANK, 1000)]))
+
 FORGERIES: dict[str, list[Forgery]] = {
+    "limit_orders_keep_to_their_fees": [item(4, fee="171"), item(3, part_of=9)],
+    "limit_orders_survive": [lose(9), order_figures(limit="2001"), order_figures(parts=[])],
+    "limit_orders_go_on_or_say_why": [leave_unplaced],
+    "listings_do_not_cross_the_book": [ask_for("low bid", price="15001")],
+    "purchases_take_the_best_lots": [reply("best buy", "fills", 0, price="5101")],
+    "lists_pay_nobody_twice": [pay_twice],
+    "lists_are_placed_whole": [lose(2), item(2, payees=[])],
+    "signed_orders_are_those_given_out": [
+        reply("signed", txid="55" * 32),
+        reply("signed again", id=2),
+        ask_for("signed", psbts=OTHER_PSBTS),
+    ],
+    "keys_give_the_same_psbts": [reply("unsigned again", psbts=OTHER_PSBTS)],
     "limit_orders_keep_to_amount_and_limit": [
         limit_order(tokens="49"),
         limit_order(limit="1999"),
@@ -573,7 +603,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "events_tell_the_history": [
         item(7, state="pending"),
-        reply("last history", event=8),
+        reply("last history", event=9),
         reply("last history", event=0),
     ],
     "stated_outcomes_hold": [answer("guard", 200, {}), reply("guard", code="bad_host")],

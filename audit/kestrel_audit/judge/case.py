@@ -33,6 +33,7 @@ _Kind = TypeVar("_Kind")
 
 MINED = ("confirmed", "final")
 FINAL_DEPTH = 6
+LIST = "/v1/wallet/send-many"
 _TAKE = "/v1/wallet/take"
 SIGNING = (
     "/v1/wallet/send",
@@ -201,6 +202,8 @@ class Case:
                 addresses |= set(found["balances"])
             elif call.route == "/v1/wallet/send" and call.key:
                 addresses.add(call.body["to"])
+            elif call.route == LIST:
+                addresses |= {payee["to"] for payee in call.body["payees"]}
         return set(map(script_of, addresses))
 
     def _purse(self, host: str, since: float, until: float) -> Purse | None:

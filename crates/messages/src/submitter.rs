@@ -136,6 +136,12 @@ impl Submitter {
         pauses.chain(polls.filter(|deadline| *deadline > self.polled_at)).min()
     }
 
+    /// Whether any of these providers has yet to answer for a transaction.
+    pub fn awaits(&self, providers: ProviderSet) -> bool {
+        let mut awaited = self.deliveries.iter().flat_map(|it| it.poll.awaited().iter());
+        awaited.any(|provider| providers.contains(provider))
+    }
+
     pub fn has_verdicts(&self) -> bool {
         !self.verdicts.is_empty()
     }
@@ -233,6 +239,16 @@ mod tests {
         assert_eq!(told(&mut submitter, REFUSAL_PATIENCE), [Some("lie").into()]);
         reply(&mut submitter, &calls[1], None, true);
         assert_eq!(told(&mut submitter, REFUSAL_PATIENCE), [Verdict::Accepted]);
+    }
+
+    #[test]
+    fn a_slow_provider_is_awaited_after_most_have_accepted() {
+        let (mut submitter, calls) = sending(3);
+        calls[..2].iter().for_each(|call| reply(&mut submitter, call, None, true));
+        assert_eq!(told(&mut submitter, 2 * REFUSAL_PATIENCE), [Verdict::Accepted]);
+        assert!(submitter.awaits(ProviderSet::all(3)) && !submitter.awaits(ProviderSet::all(2)));
+        reply(&mut submitter, &calls[2], None, true);
+        assert!(!submitter.awaits(ProviderSet::all(3)));
     }
 
     #[test]

@@ -101,6 +101,14 @@ impl Held {
     }
 }
 
+/// Whether an ending has the time of the `held` one, and pays so much more that it leaves under half.
+fn is_dearer(ending: &Ending, held: &Ending) -> bool {
+    let left = |ending: &Ending| -> u128 {
+        ending.transaction().output.iter().map(|to| u128::from(to.value.to_sat())).sum()
+    };
+    ending.time() == held.time() && 2 * left(ending) < left(held)
+}
+
 impl Shelf {
     fn new((register, records): (Register, Vec<Vec<u8>>)) -> Self {
         let mut shelf = Self { register, median_time: 0, held: BTreeMap::new() };
@@ -108,18 +116,19 @@ impl Shelf {
         shelf
     }
 
-    /// Of two endings for one output, the earlier counts.
+    /// Of two endings for one output, the earlier counts, and then the [dearer](is_dearer).
     fn load(&mut self, records: &[Vec<u8>]) {
         for ending in records.iter().filter_map(|raw| Ending::decode(raw)) {
-            if self.held.get(&ending.lot()).is_none_or(|held| ending.time() < held.ending.time()) {
+            let held = self.held.get(&ending.lot()).map(|held| &held.ending);
+            if held.is_none_or(|held| ending.time() < held.time() || is_dearer(&ending, held)) {
                 // Until the ledger has been read, these outrank whatever comes new.
                 self.held.extend([Held::new(ending, u64::MAX)]);
             }
         }
     }
 
-    /// An output gets one ending, and another only if that is due at once. So each write to the disk has
-    /// cost somebody a fee.
+    /// An output gets one ending, and another only if that is due at once or [dearer](is_dearer). So one fee
+    /// pays for only a few writes to the disk.
     fn add(&mut self, endings: Vec<Option<Ending>>) -> Option<Vec<bool>> {
         let mut new = BTreeMap::new();
         let takes = |ending: Option<Ending>| {
@@ -127,6 +136,7 @@ impl Shelf {
             let held = new.get(&ending.lot()).or(self.held.get(&ending.lot()));
             let is_due = |ending: &Ending| ending.time() < self.median_time;
             match held.map(|held: &Held| &held.ending) {
+                Some(held) if is_dearer(&ending, held) => new.extend([Held::new(ending, 0)]),
                 Some(held) if held.time() <= ending.time() || is_due(held) => return true,
                 Some(_) if !is_due(&ending) => return false,
                 _ => new.extend([Held::new(ending, 0)]),
@@ -222,6 +232,20 @@ mod tests {
         let taken = shelf.add(times.map(|time| Some(ending_at(0, time))).into());
         assert_eq!(taken.unwrap(), [false, true, true, true]);
         assert_eq!(saved(&disk), [ending_at(0, END - 60)]);
+    }
+
+    #[test]
+    fn only_a_much_dearer_ending_takes_the_place_of_one_with_its_time() {
+        let leaving = |sats| {
+            let value = bitcoin::Amount::from_sat(sats);
+            let output = vec![bitcoin::TxOut { value, ..bitcoin::TxOut::NULL }];
+            Ending::new(Transaction { output, ..ending(0).transaction().clone() })
+        };
+        let (mut shelf, disk) = shelf_with(0);
+        for (sats, kept) in [(2_200, 2_200), (2_000, 2_200), (660, 660), (2_200, 660)] {
+            shelf.add(vec![leaving(sats)]).unwrap();
+            assert_eq!(saved(&disk), [leaving(kept).unwrap()]);
+        }
     }
 
     #[test]

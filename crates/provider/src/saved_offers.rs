@@ -1,7 +1,7 @@
 //! Keeps the book's standing offers on disk. Their sellers may be away, and all who carry the book may
 //! restart together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use kestrel_market::Offer;
@@ -42,7 +42,7 @@ async fn run(
             unlisted.retain(|lot, _| !matches!(view.ledger.entry(lot), Ok(Some(_))));
             let (base, lots) = (base.clone(), Vec::from_iter(unlisted.keys().copied()));
             let (_, gone) = blocking(move || sort(&base, &lots)).await;
-            unlisted.retain(|lot, _| !gone.contains(lot));
+            forget(&mut unlisted, &gone);
         }
         let all = unlisted.values().cloned().chain(market.standing_offers().await);
         let all = Offers::from_iter(all.map(|listed| (listed.0.outpoint, listed)));
@@ -55,6 +55,14 @@ async fn run(
         }
         sleep(OFFER_CHECK).await;
     }
+}
+
+/// Drops the offers whose every version is `gone`. A raised fee makes a version, and any may be mined.
+fn forget(offers: &mut Offers, gone: &BTreeSet<OutPoint>) {
+    let terms = |offer: &Offer| (offer.prevout().script_pubkey, offer.tokens, offer.price);
+    let standing = offers.iter().filter(|(lot, _)| !gone.contains(lot));
+    let standing = BTreeSet::from_iter(standing.map(|(_, (offer, _))| terms(offer)));
+    offers.retain(|_, (offer, _)| standing.contains(&terms(offer)));
 }
 
 fn read(records: &[Vec<u8>]) -> Offers {
@@ -74,4 +82,29 @@ fn save(register: &mut Register, saved: &Offers, all: &Offers) -> Option<()> {
     register.append(&Vec::from_iter(gone.chain(new).map(record)))?;
     register.compact(all.keys().map(record));
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{ScriptBuf, TxOut};
+    use kestrel_ledger::Tokens;
+    use kestrel_wallet::Network;
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_version_is_kept_for_as_long_as_another_stands() {
+        let network = Network::new([0; 32], "bc", 0x4b, 0).unwrap();
+        let lot = |vout| OutPoint { vout, ..OutPoint::null() };
+        let mut offers = Offers::from([(0, 1), (1, 1), (2, 2)].map(|(vout, owner)| {
+            let output = TxOut { script_pubkey: ScriptBuf::from(vec![owner; 34]), ..TxOut::NULL };
+            let offer =
+                Offer::new(&network, (lot(vout), &output), Tokens(9), 900, &output.script_pubkey);
+            (lot(vout), (offer, 0))
+        }));
+        forget(&mut offers, &[0, 2].map(lot).into());
+        assert!(offers.keys().copied().eq([0, 1].map(lot)));
+        forget(&mut offers, &[0, 1].map(lot).into());
+        assert!(offers.is_empty());
+    }
 }

@@ -4,7 +4,7 @@
 //! It spends only the offer's output and pays the whole [reserve](crate::reserve), since nobody will be
 //! there to raise its fee. The wallet treats it as a transaction only once a block has it.
 //!
-//! A cancellation that a fork could undo has a *spare*, which is an ending that is due at once. Providers
+//! Each cancellation has a *spare*, which is an ending that is due at once and costs no more. Providers
 //! hold that too, so the offer stays cancelled whatever becomes of this wallet.
 
 use std::collections::BTreeMap;
@@ -41,7 +41,8 @@ pub fn is_valid_ending(ending: &Ending, lot: TxOut) -> bool {
 #[derive(Clone, Default)]
 pub(crate) struct Endings {
     signed: BTreeMap<OutPoint, Presigned>,
-    spares: BTreeMap<OutPoint, Presigned>,
+    /// A raised fee brings a dearer one, and a provider may send any.
+    spares: BTreeMap<OutPoint, Vec<Presigned>>,
     /// How many providers of the roster have taken each since the start. It is not saved.
     holders: BTreeMap<OutPoint, usize>,
     /// The seconds by which this computer's clock was last ahead of the providers'. It is not saved.
@@ -57,7 +58,7 @@ impl Endings {
     /// Takes a cancellation that is kept back, if it has the form of an ending.
     pub fn note_spare(&mut self, spare: &Presigned) {
         if Ending::is_form_of(&spare.tx) {
-            self.spares.insert(spare.tx.input[0].previous_output, spare.clone());
+            self.spares.entry(spare.tx.input[0].previous_output).or_default().push(spare.clone());
         }
     }
 
@@ -78,7 +79,8 @@ impl Endings {
     /// for another copy's.
     pub fn recognise(&self, tx: &Transaction) -> Option<(Transaction, Option<Made>)> {
         let lot = &tx.input.first()?.previous_output;
-        let mut signed = self.signed.get(lot).into_iter().chain(self.spares.get(lot));
+        let spares = self.spares.get(lot).into_iter().flatten();
+        let mut signed = self.signed.get(lot).into_iter().chain(spares);
         let same = signed.find(|signed| signed.tx.compute_txid() == tx.compute_txid())?;
         Some((same.tx.clone(), Some(same.made.clone())))
     }
@@ -121,12 +123,12 @@ impl Wallet {
         let ends = open.filter_map(|item| self.endings.get(&self.listing(item)?.0));
         let may_return =
             |lot: &OutPoint| !self.graph.txs[&lot.txid].dead && !self.is_gone_for_good(*lot);
-        let spares = self.endings.spares.iter().filter(|(lot, spare)| {
+        let spares = self.endings.spares.iter().filter(|(lot, _)| may_return(lot));
+        let spares = spares.filter_map(|(lot, spares)| {
             // Providers send it while the ledger has the offer, so it must not outbid the cancellation.
-            may_return(lot)
-                && self.last_cancellation(lot).is_none_or(|(_, made)| made.fee > spare.made.fee)
+            spares.iter().rfind(|spare| spare.made.fee <= self.most_for_spare(lot))
         });
-        ends.chain(spares.filter_map(|(_, spare)| Ending::new(spare.tx.clone()))).collect()
+        ends.chain(spares.filter_map(|spare| Ending::new(spare.tx.clone()))).collect()
     }
 
     /// The item of the offer on `lot`, if that stands.
@@ -181,13 +183,18 @@ impl Wallet {
     pub(crate) fn draft_ending(&self, offer: &Offer, end: u64) -> Result<Psbt, Error> {
         let draft =
             self.draft_to_self(vec![(self.input(offer.outpoint), offer.prevout())], offer.tokens.0);
-        let (psbt, _) = self.pay_from_reserve(draft).ok_or(Error::BadOffer("it has no reserve"))?;
+        let (psbt, _) =
+            self.pay_from_reserve(draft, u64::MAX).ok_or(Error::BadOffer("it has no reserve"))?;
         self.locked_until(psbt, end.try_into().map_err(Error::unsafe_because)?)
     }
 
-    /// Makes a spare of a cancellation that spends nothing but its offer's output.
+    /// Makes a spare of a cancellation that spends nothing but its offer's output. All spares of an output
+    /// have one time, so that a provider takes a dearer one in place of the first.
     pub(crate) fn draft_spare(&self, ledger: &dyn Ledger, psbt: Psbt) -> Option<Psbt> {
-        let time = ledger.recent_chain()?.median_time().checked_sub(SPARE_BACKDATING_SECONDS)?;
+        let time = match self.endings.spares.get(&psbt.unsigned_tx.input.first()?.previous_output) {
+            Some(earlier) => earlier.first()?.tx.lock_time.to_consensus_u32(),
+            None => ledger.recent_chain()?.median_time().checked_sub(SPARE_BACKDATING_SECONDS)?,
+        };
         self.locked_until(psbt, time).ok().filter(|psbt| Ending::is_form_of(&psbt.unsigned_tx))
     }
 

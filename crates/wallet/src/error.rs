@@ -102,6 +102,8 @@ pub enum Error {
     WrongState(String),
     #[error("the order can't go on, because {0}")]
     OrderHeld(&'static str),
+    #[error("the node is stopping")]
+    Stopping,
     #[error("that idempotency key belongs to another request, or to another wallet")]
     KeyReused,
     #[error(
@@ -173,6 +175,7 @@ impl Error {
             Self::NoFreshAddress { .. } => "no_fresh_address",
             Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",
             Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",
+            Self::Stopping => "stopping",
             Self::KeyReused => "key_reused",
             Self::KeyUsedElsewhere(_) => "key_used_elsewhere",
             Self::KeyUnverifiable(_) => "key_unverifiable",

@@ -40,6 +40,8 @@ pub(crate) struct Requests {
     /// The newest served key that names each coin, and its item.
     on_coins: BTreeMap<OutPoint, (Binding, u64)>,
     pub named: NamedCoins,
+    /// See [`Wallet::close`].
+    pub is_closed: bool,
 }
 
 impl Requests {

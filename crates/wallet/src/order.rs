@@ -509,6 +509,9 @@ impl Wallet {
 
     /// Also refuses while the node shows an older block than the wallet has followed.
     pub fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+        if self.requests.is_closed {
+            return Err(Error::Stopping);
+        }
         self.ready(ledger)?;
         if self.is_at(ledger) { Ok(()) } else { Err(Error::Unsynced) }
     }

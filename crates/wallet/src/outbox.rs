@@ -96,13 +96,25 @@ impl Wallet {
     }
 
     /// The items with a transaction that the wallet sends, and that has had no verdict since the start.
-    pub fn unsent_items(&self) -> BTreeSet<u64> {
-        let unanswered = self.view().iter().filter(|(txid, open)| {
-            !open.is_withdrawn
-                && !self.verdicts.is_accepted(*txid)
-                && !self.verdicts.is_refused(*txid)
-        });
-        let known = unanswered.map(|(txid, _)| &self.graph.txs[&txid]);
+    pub fn unanswered_items(&self) -> BTreeSet<u64> {
+        self.items_sending(|txid| {
+            !self.verdicts.is_accepted(txid) && !self.verdicts.is_refused(txid)
+        })
+    }
+
+    /// Those, and the items with a transaction that providers refuse.
+    pub fn unaccepted_items(&self) -> BTreeSet<u64> {
+        self.items_sending(|txid| !self.verdicts.is_accepted(txid))
+    }
+
+    /// Signs nothing more until the wallet is opened again, since its node would not send that.
+    pub fn close(&mut self) {
+        self.requests.is_closed = true;
+    }
+
+    fn items_sending(&self, is_such: impl Fn(Txid) -> bool) -> BTreeSet<u64> {
+        let sent = self.view().iter().filter(|(txid, open)| !open.is_withdrawn && is_such(*txid));
+        let known = sent.map(|(txid, _)| &self.graph.txs[&txid]);
         known
             .filter(|it| it.made.is_some() && it.is_complete())
             .filter_map(|it| it.activity)

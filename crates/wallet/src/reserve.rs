@@ -2,8 +2,8 @@
 //!
 //! A cancellation that spends nothing else is valid on every chain on which the offer is, so no race
 //! or fork can take its fee away. One that must pay more than the reserve adds a coin, and can be
-//! lost with that coin. The wallet then also signs one that pays just the reserve, and keeps it back as a
-//! [spare](crate::ending).
+//! lost with that coin. Mempools may drop either. So the wallet also signs one that pays from the reserve
+//! alone, and keeps it back as a [spare](crate::ending).
 
 use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
 use serde::{Deserialize, Serialize};
@@ -42,18 +42,18 @@ impl Wallet {
         output(self.network.dust + reserve, self.next_script(Branch::Offer))
     }
 
-    /// Finishes a draft that takes back an offer's output, with all of its reserve as the fee.
-    pub(crate) fn pay_from_reserve(&self, draft: Draft) -> Option<(Psbt, u64)> {
+    /// Finishes a draft that takes back an offer's output, with up to `most` of its reserve as the fee.
+    pub(crate) fn pay_from_reserve(&self, draft: Draft, most: u64) -> Option<(Psbt, u64)> {
         let ((_, lot), dust) = (draft.inputs.first()?, self.network.dust);
-        let fee = lot.value.to_sat().checked_sub(2 * dust)?;
-        let change = output(dust, self.next_script(Branch::CoinChange));
+        let fee = lot.value.to_sat().checked_sub(2 * dust)?.min(most);
+        let change = output(lot.value.to_sat() - dust - fee, self.next_script(Branch::CoinChange));
         let draft = Some(draft).filter(|draft| !draft.amounts.is_empty())?;
         Some((draft.finish(Some(change), self.network.mark).ok()?, fee))
     }
 
     /// The dearest cancellation of the offer on `lot` that needs no other coin.
     pub(crate) fn spend_reserve(&self, lot: OutPoint) -> Option<Funded> {
-        let (psbt, fee) = self.pay_from_reserve(self.draft_withdrawal(lot))?;
+        let (psbt, fee) = self.pay_from_reserve(self.draft_withdrawal(lot), u64::MAX)?;
         // An order that names this rate must cost no more. It pays for an unmined opening too, and rounds up twice.
         let (paid, vbytes) = self.graph.weigh(&ancestry(&self.graph, [lot.txid]));
         let with_parents =
@@ -98,7 +98,10 @@ impl Wallet {
             draft.inputs.push((self.input(coin), self.graph.output(&coin)?.clone()));
             self.fund(draft, Vec::new(), Fee::at(self.fee_estimate())).ok()
         });
-        cancellations.collect()
+        let last = self.last_cancellation(&lot).map(|(tx, _)| tx);
+        let is_new =
+            |it: &Funded| last.is_none_or(|tx| spends(tx).ne(spends(&it.psbt.unsigned_tx)));
+        cancellations.filter(is_new).collect()
     }
 
     /// Whether another copy of the wallet has ended the offer on `lot` with a coin that a fork could take.
@@ -135,15 +138,22 @@ impl Wallet {
         let lots = item.offers.iter().map(|(lot, _)| *lot);
         let ended = lots.filter(|lot| self.may_reopen(lot) || may_return(lot));
         for lot in Vec::from_iter(open.chain(ended)) {
-            let reserve = self.spend_reserve(lot).map(|funded| {
-                let psbt = self.draft_spare(ledger, funded.psbt.clone()).unwrap_or(funded.psbt);
-                vec![Funded { psbt, ..funded }]
+            let spare =
+                self.pay_from_reserve(self.draft_withdrawal(lot), self.most_for_spare(&lot));
+            let spare = spare.map(|(psbt, fee)| {
+                let psbt = self.draft_spare(ledger, psbt.clone()).unwrap_or(psbt);
+                vec![Funded { psbt, fee, rate: fee * 1000 / CANCELLATION_VBYTES, change: true }]
             });
-            for funded in reserve.unwrap_or_else(|| self.spend_each_coin(lot)) {
+            for funded in spare.unwrap_or_else(|| self.spend_each_coin(lot)) {
                 // If the gate refuses it, the next order tries again.
                 let _ = self.presign(ledger, id, funded);
             }
         }
+    }
+
+    /// Any provider can send a spare, so it costs no more than the cancellation that it stands in for.
+    pub(crate) fn most_for_spare(&self, lot: &OutPoint) -> u64 {
+        self.last_cancellation(lot).map_or(u64::MAX, |(_, made)| made.fee)
     }
 
     /// The last spend of an offer's output that this wallet has signed and sent.
@@ -153,18 +163,21 @@ impl Wallet {
         Some((&known.tx, known.made.as_ref()?))
     }
 
-    /// Does nothing if the wallet has kept back a cancellation with the same inputs, or its latest has them.
+    /// Does nothing if the wallet has kept back a cancellation with the same inputs, unless that is a cheaper spare.
     fn presign(&mut self, ledger: &dyn Ledger, id: u64, funded: Funded) -> Result<(), Error> {
-        let inputs = Vec::from_iter(spends(&funded.psbt.unsigned_tx));
-        let sent = self.last_cancellation(&inputs[0]).map(|(tx, _)| tx);
-        let kept = self.activities.get(id)?.presigned.iter().map(|kept| &kept.tx);
-        if sent.into_iter().chain(kept).any(|tx| spends(tx).eq(inputs.iter().copied())) {
+        let Funded { psbt, fee, change, .. } = funded;
+        let inputs = Vec::from_iter(spends(&psbt.unsigned_tx));
+        let serves = |kept: &Presigned| {
+            spends(&kept.tx).eq(inputs.iter().copied())
+                && (inputs.len() > 1 || kept.made.fee >= fee)
+        };
+        if self.activities.get(id)?.presigned.iter().any(serves) {
             return Ok(());
         }
         // It may wait for a block, so its chain need have no room for it now.
-        let least = Net::default().after_fee(funded.fee);
-        let checked = self.check_signed(ledger, funded.psbt, Vec::new(), |_| true, least)?;
-        let made = checked.made(funded.fee, funded.change);
+        let least = Net::default().after_fee(fee);
+        let checked = self.check_signed(ledger, psbt, Vec::new(), |_| true, least)?;
+        let made = checked.made(fee, change);
         let tx = self.sign(&checked)?;
         let cancellation = Presigned { tx, made, moved: checked.moved }.into();
         self.record(Record::SignedAhead { id, cancellation });
@@ -181,8 +194,8 @@ impl Wallet {
                 && !self.graph.txs.contains_key(&kept.tx.compute_txid())
                 && spends(&kept.tx).skip(1).all(|coin| self.is_as_safe_as(coin, lot))
         };
-        let Some(Presigned { tx, made, moved }) = item.presigned.iter().find(is_of_use).cloned()
-        else {
+        let dearest = item.presigned.iter().rev().filter(is_of_use).max_by_key(|it| it.made.fee);
+        let Some(Presigned { tx, made, moved }) = dearest.cloned() else {
             return false;
         };
         self.enter(id, Role::Cancel, tx, made, moved);

@@ -18,8 +18,10 @@ from . import (
     market,
     money,
     orders,
+    prices,
     quotes,
     service,
+    shops,
 )
 
 _MODULES = (
@@ -36,7 +38,9 @@ _MODULES = (
     money,
     market,
     limits,
+    prices,
     quotes,
+    shops,
     events,
     service,
 )

@@ -6,7 +6,7 @@ from statistics import median_high
 
 from ...bitcoin import unshown
 from ...record import Call
-from ..case import Case, Purse, is_limit_order
+from ..case import MINED, Case, Purse, is_limit_order
 from ..rule import Check
 from ..terms import LADDER, QUOTES, lot
 from ..tree import Link
@@ -15,6 +15,10 @@ from ..tree import Link
 _ENDING_BLOCKS = 5
 # For this long after it was overtaken, a synced node may still show a block.
 _LAG_S = 60
+# An order races for at most 30 s.
+_WORK_S = 35
+# A host that has answered nothing for this long was off or paused.
+_AWAY_S = 3
 _OTHER_ROUTES = {"buy": "/v1/wallet/take", "sell": "/v1/wallet/sell"}
 
 
@@ -47,6 +51,47 @@ def lone_limit_orders_hold_on_every_fork(case: Case) -> Iterator[Check]:
             swaps = [t for t, move in moves.items() if move.spent and move.is_shared]
             txids = [txid for txid in swaps if sign * moves[txid].tokens > 0]
             yield Check(_keeps_to(case, purse, call, leaf, txids), call, (leaf.height, txids))
+
+
+def limit_orders_keep_to_their_fees(case: Case) -> Iterator[Check]:
+    """An order's swaps and open lots cost at most its `max_fee`, unless its owner amends one."""
+    for purse, call in _placed(case):
+        for view in purse.views_after(call) if "max_fee" in call.body else ():
+            number = call.reply["order"]["id"]
+            parts = [item for item in view.items.values() if item.get("part_of") == number]
+            if parts and not any(purse.amendments(item["id"]) for item in parts):
+                fees = [int(i["fee"] or 0) for i in parts if i["state"] in (*MINED, "signed")]
+                yield Check(sum(fees) <= int(call.body["max_fee"]), view.call, (call.body, fees))
+
+
+def limit_orders_survive(case: Case) -> Iterator[Check]:
+    """An acknowledged limit order is in every later history, with its terms and its parts."""
+    for purse, call in _placed(case):
+        asked = [call.route.rpartition("/")[2], call.body["tokens"], call.body["limit"]]
+        parts: set[int] = set()
+        for view in purse.views_after(call):
+            order = view.orders.get(call.reply["order"]["id"], {}).get("order", {})
+            terms = [order.get(field) for field in ("side", "tokens", "limit")]
+            earlier, parts = parts, set(order.get("parts", ()))
+            yield Check(terms == asked and earlier <= parts, view.call, (call.body, order))
+
+
+def limit_orders_go_on_or_say_why(case: Case) -> Iterator[Check]:
+    """A wallet that gives balances leaves none of an order unplaced for 35 s without a cause."""
+    for purse in case.purses:
+        unplaced: dict[int, tuple[list[int], float]] = {}
+        views, last = {id(view.call): view for view in purse.views}, 0.0
+        for call in purse.calls:
+            is_refused = call.route == "/v1/wallet/balance" and not call.ok
+            if is_refused or call.got > last + _AWAY_S:
+                unplaced.clear()
+            last = call.got
+            for number, item in view.orders.items() if (view := views.get(id(call))) else ():
+                order, (parts, since) = item["order"], unplaced.pop(number, ([], call.got))
+                since = since if parts == order["parts"] else call.got
+                if int(order["unplaced"]) and not item["paused"]:
+                    unplaced[number] = order["parts"], since
+                yield Check(number not in unplaced or call.sent < since + _WORK_S, call, item)
 
 
 def keys_give_the_same_limit_order(case: Case) -> Iterator[Check]:

@@ -2,6 +2,7 @@
 
 from . import (
     crowds,
+    desk,
     dissent,
     full_nodes,
     limits,
@@ -33,6 +34,7 @@ RUNS = [
     wallets.RING,
     money.MONEY,
     limits.LIMITS,
+    desk.DESK,
     makers.RACES,
     makers.LADDER,
     makers.BOOK,

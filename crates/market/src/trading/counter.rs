@@ -113,6 +113,7 @@ impl Counter {
             && turn.has_reached(self.maker.all_over_at())
             && turn.has_reached(self.sending_until)
         {
+            turn.wallet.close();
             waiters.drain(..).for_each(|waiter| turn.emit(Effect::Drained { waiter }));
         }
     }

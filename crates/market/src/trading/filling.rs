@@ -9,7 +9,7 @@ use kestrel_wallet::{Asset, Error, Fate, FeeLimit, Intent, Offer, Quote, Terms};
 
 use super::Turn;
 use super::chooser::{Choice, Chooser};
-use super::order::{Progress, STOPPING, Ticket};
+use super::order::{Progress, Ticket};
 use super::races::Races;
 use super::remainders::Remainders;
 use super::roll_call::RollCall;
@@ -80,6 +80,7 @@ impl From<Error> for Failure {
             | Error::KeyUndecided(_)
             | Error::KeyExpired
             | Error::OrderHeld(_)
+            | Error::Stopping
             | Error::KeyUsedElsewhere(_) => Self::Own(error),
             Error::InsufficientCoin { .. }
             | Error::InsufficientTokens { .. }
@@ -260,7 +261,7 @@ impl Filling {
             let may_sign = self.races.poll(turn)?;
             let (fill, made) = match &mut self.stage {
                 Stage::Syncing | Stage::Choosing if turn.is_closing && !self.wish.is_filled() => {
-                    return Poll::Ready(Err(STOPPING));
+                    return Poll::Ready(Err(Error::Stopping));
                 }
                 Stage::Syncing => {
                     let ready = turn.wallet.ready_to_sign(turn.ledger);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 use kestrel_messages::Ending;
 use kestrel_messages::limits::MAX_QUERY_ENDINGS;
@@ -113,13 +113,13 @@ impl Handover {
         let numbers = BTreeMap::from_iter(old.iter().map(|(number, it)| (it.name(), *number)));
         let offers = turn.wallet.coming_offers().into_iter().map(Deposit::Offer);
         for deposit in offers.chain(turn.wallet.open_endings().into_iter().map(Deposit::Ending)) {
-            let name @ (_, end) = deposit.name();
-            let known = numbers.get(&name).copied();
+            let is_early = matches!(&deposit, Deposit::Ending(it) if it.time() > turn.time());
+            let known = numbers.get(&deposit.name()).copied();
             self.last_number += u64::from(known.is_none());
             let number = known.unwrap_or(self.last_number);
             self.deposits.insert(number, deposit);
             // A provider that has taken an ending gets it again only once it is due.
-            let lacks = |it: &&mut Courier| end <= Some(turn.time()) || !it.held.contains(&number);
+            let lacks = |it: &&mut Courier| !is_early || !it.held.contains(&number);
             if known.is_none() || is_new_round {
                 self.couriers
                     .values_mut()
@@ -204,11 +204,11 @@ impl Courier {
 }
 
 impl Deposit {
-    /// Its lot, and for an ending its time.
-    fn name(&self) -> (OutPoint, Option<u64>) {
+    /// Its lot, and for an ending its txid.
+    fn name(&self) -> (OutPoint, Option<Txid>) {
         match self {
             Self::Offer(offer) => (offer.outpoint, None),
-            Self::Ending(ending) => (ending.lot(), Some(ending.time())),
+            Self::Ending(ending) => (ending.lot(), Some(ending.transaction().compute_txid())),
         }
     }
 }

@@ -8,7 +8,7 @@ use kestrel_wallet::limits::{MAX_LOTS, QUOTE_SECONDS};
 use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet};
 
 use super::filling::Filling;
-use super::order::{Progress, STOPPING, Ticket};
+use super::order::{Progress, Ticket};
 use super::unspent::Probe;
 use super::{OrderError, Turn};
 use crate::api::{Fill, Rest, Resting, RowKind, Traded};
@@ -86,7 +86,7 @@ pub(super) fn admit(
 /// to show that the node is not cut off.
 pub(super) fn may_list(turn: &mut Turn, probe: &mut Probe) -> Poll<Result<(), Error>> {
     if turn.is_closing {
-        return Poll::Ready(Err(STOPPING));
+        return Poll::Ready(Err(Error::Stopping));
     }
     probe.poll(turn).map(|has_answer| has_answer.then_some(()).ok_or(Error::Unsynced))
 }

@@ -16,7 +16,6 @@ use super::{Effect, Turn, limit};
 use crate::api::{self, Traded};
 use crate::limits::MAX_FILLS;
 
-pub(super) const STOPPING: Error = Error::OrderHeld("the node is stopping");
 const UNTRIED: &str = "the rest of the book, since the order ran out of time or tries";
 const PLACED_ELSEWHERE: &str =
     "any swap that is not yet mined, since another copy of this wallet placed the order";

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
-use kestrel_market::limits::SWAP_TIME;
+use kestrel_market::limits::{HANDOVER_TIME, SWAP_TIME};
 use kestrel_market::{Effect, OrderError, Situation, Trading};
 use kestrel_os::Awake;
 use kestrel_protocol::{PeerId, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::under_way::Slot;
 use super::{Market, lock};
@@ -60,9 +60,12 @@ impl Market {
     pub async fn close(&self) -> Vec<u64> {
         let closing = async || {
             let (reply, over) = oneshot::channel();
+            let deadline = Instant::now() + HANDOVER_TIME;
             let _ = self.0.trading.send(Input::Close(reply));
             // A disk that hangs must not keep the node from stopping.
-            timeout(SWAP_TIME, over).await.ok().and_then(Result::ok).unwrap_or_default()
+            let undelivered = timeout(SWAP_TIME, over).await.ok().and_then(Result::ok);
+            let _ = timeout_at(deadline, self.0.purse.finish_sending()).await;
+            undelivered.unwrap_or_default()
         };
         self.0.closed.get_or_init(closing).await.clone()
     }

@@ -41,7 +41,7 @@ impl From<Error> for ApiError {
             | Unsafe(_)
             | AlteredPsbt(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Unsynced | BookUnknown | Rescanning(_) | MissedBlocks(_) | MempoolUnread => {
+            Unsynced | BookUnknown | Rescanning(_) | MissedBlocks(_) | MempoolUnread | Stopping => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
             Storage(_) | InDoubt(_) => StatusCode::INSUFFICIENT_STORAGE,

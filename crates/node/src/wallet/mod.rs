@@ -69,6 +69,8 @@ struct Shared {
     least_fee_rate: watch::Sender<u64>,
     /// Marked whenever the wallet has been given verdicts. An acceptance makes no event.
     verdicts: watch::Sender<()>,
+    /// Whether a current provider has yet to answer for a transaction.
+    is_sending: watch::Sender<bool>,
     parcels: mpsc::UnboundedSender<Parcel>,
     /// Tells the search that there may be work.
     search: Notify,
@@ -121,6 +123,7 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
         least_fee_rate: watch::Sender::new(0),
         unlocked: watch::Sender::new(None),
         verdicts: watch::Sender::new(()),
+        is_sending: watch::Sender::new(false),
         parcels,
         search: Notify::new(),
         scanned: watch::Sender::new(0),

@@ -9,6 +9,13 @@ use tokio::time::sleep;
 
 use super::Purse;
 
+impl Purse {
+    /// Waits for every current provider's answer. Those that gave a verdict first may all be lying.
+    pub(crate) async fn finish_sending(&self) {
+        let _ = self.0.is_sending.subscribe().wait_for(|is_sending| !is_sending).await;
+    }
+}
+
 pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parcel>) {
     let (mut submitter, mut calls) = (Submitter::default(), JoinSet::new());
     // One task at a time keeps the verdicts in order, and a busy wallet holds up no call.
@@ -35,6 +42,7 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
                 purse.0.verdicts.send_replace(());
             });
         }
+        purse.0.is_sending.send_replace(submitter.awaits(attendance().current));
         let pause = submitter.deadline().map(|due| due.saturating_sub(now()));
         tokio::select! {
             parcel = parcels.recv() => {

@@ -108,3 +108,45 @@ fn providers_can_end_a_cancelled_offer_whose_cancellation_a_fork_undoes() {
         seller.audit(&mut floor.world);
     }
 }
+
+#[test]
+fn each_cancellation_leaves_a_spare_that_costs_no_more() {
+    for (is_bumped, nth) in [(false, 0), (true, 0), (true, 1)] {
+        let mut floor = Floor::new();
+        let (id, _) = floor.nodes[TAKER].trader.list(&mut floor.world, 100, 9_000);
+        let bump = kestrel_wallet::Order { fee_rate: Some(9.0), ..Action::Bump(id).into() };
+        let mut spares = Vec::new();
+        for order in [Action::Cancel(id).into()].into_iter().chain(is_bumped.then_some(bump)) {
+            let fee = floor.nodes[TAKER].trader.place(&mut floor.world, order).fee;
+            floor.turn(TAKER);
+            floor.run(seconds(1.0));
+            let (_, endings) = floor.nodes[TAKER].kept.pop().expect("the provider has a spare");
+            spares.push((deserialize(&endings[0]).unwrap(), fee));
+        }
+        floor.mine();
+        floor.world.reorganise(1, Vec::new());
+        floor.world.base.forget_pending();
+        let (spare, fee) = spares.remove(nth);
+        floor.world.send(spare).unwrap();
+        floor.mine();
+        let seller = &mut floor.nodes[TAKER].trader;
+        let (item, other_copy) =
+            (seller.wallet.activity(id).unwrap(), seller.wallet.info().other_copy);
+        assert_eq!((item.state, item.fee, other_copy), (State::Cancelled, fee, None));
+        seller.audit(&mut floor.world);
+    }
+}
+
+#[test]
+fn a_stop_names_an_item_that_providers_refuse_and_then_takes_no_order() {
+    let mut floor = Floor::new();
+    let seller = &mut floor.nodes[TAKER].trader;
+    let [id, other] = [100, 200].map(|tokens| seller.list(&mut floor.world, tokens, 9_000).0);
+    let txid = seller.place(&mut floor.world, Action::Cancel(id)).txid.unwrap();
+    seller.wallet.submitted(txid, Some("mempool min fee not met"));
+    floor.nodes[TAKER].trading.close(1);
+    floor.run_until(|floor| !floor.drained.is_empty());
+    assert_eq!(floor.nodes[TAKER].trading.undelivered(), [id]);
+    let late = floor.nodes[TAKER].trader.order(&mut floor.world, Action::Cancel(other));
+    assert_eq!(late, Err(Error::Stopping));
+}

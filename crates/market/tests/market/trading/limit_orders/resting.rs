@@ -210,3 +210,21 @@ fn a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch() {
     let preview = floor_with_batched_coin().place_order(TAKER, Side::Buy, order).unwrap();
     assert_eq!(preview.rest.unwrap().fee, Units(0), "the rest is not free");
 }
+
+/// Release 0.5.0 saved orders with such a `max_fee`.
+#[test]
+fn a_saved_sale_keeps_to_a_max_fee_that_leaves_out_the_endings_of_its_lots() {
+    let mut floor = floor_with_bid();
+    let order = limit_order(800, 720_000);
+    let preview = floor.place_order(TAKER, Side::Sell, Order { dry_run: true, ..order.clone() });
+    let max_fee = preview.unwrap().max_fee;
+    floor.nodes[TAKER].lead = Duration::from_secs(1_800_000_000);
+    let rest = Some(Rest { seconds: Some(36_000), ..Rest::default() });
+    floor.place_order(TAKER, Side::Sell, Order { rest, max_fee, ..order }).unwrap();
+    floor.restart_taker(9);
+    floor.mine();
+    floor.run(seconds(20.0));
+    let Activity { order, paused, .. } = floor.own_order();
+    assert_eq!(floor.progress(), (State::Negotiating, [100, 0, 700]));
+    assert!(order.unwrap().fee <= max_fee && paused.unwrap().contains("fee"));
+}

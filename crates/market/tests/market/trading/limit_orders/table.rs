@@ -1,14 +1,15 @@
-//! Every kind of order that trades or lists, with each kind of fault at each of its steps. Every cell
-//! of that table must keep all the rules in [`Cell::check`].
+//! Every kind of order, with each kind of fault at each step of the order and of its
+//! cancellation. Every cell of that table must keep all the rules in [`Cell::check`].
 
-use kestrel_wallet::PreviewKey;
-use kestrel_wallet::api::{Ladder, Rung};
+use kestrel_wallet::api::{Ladder, Payee, Placement, Rung};
+use kestrel_wallet::{PreviewKey, Signer, read_psbts};
 
 use super::*;
 
 /// Each message takes this long, so a step is one hop.
 const HOP: Duration = Duration::from_millis(200);
 const AMOUNT: u64 = 300;
+const CANCELLATION_STEPS: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Form {
@@ -18,6 +19,10 @@ enum Form {
     Offer,
     Quote,
     Ladder,
+    List,
+    /// These two are a watch-only wallet's.
+    OutsideTaking,
+    OutsideOffer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,9 +34,18 @@ enum Fault {
     Fork,
     /// Full nodes also lose the replaced block's transactions.
     LossyFork,
+    /// The next save fails.
+    FullDisk,
+    /// No provider answers for a time.
+    Cut,
     MakerPause,
     MakerCrash,
 }
+
+const OWN_FAULTS: [Fault; 8] = {
+    use Fault::*;
+    [Repeat, Pause, Stop, Crash, Fork, LossyFork, FullDisk, Cut]
+};
 
 struct Cell {
     floor: Floor,
@@ -39,6 +53,10 @@ struct Cell {
     form: Form,
     /// The maker's offer of all that is wanted.
     offer: Option<kestrel_wallet::Offer>,
+    payee: String,
+    signer: Option<Signer>,
+    /// While it is, an order's PSBTs wait.
+    is_signer_away: bool,
     key: String,
     max_fee: Option<Units>,
     /// The taker's tokens and coin before the order.
@@ -54,17 +72,25 @@ impl Cell {
         };
         let mut floor = Floor::with(2, posting(1_000));
         let (maker, world) = (&mut floor.nodes[MAKER].trader, &mut floor.world);
-        let offer = (form == Form::Taking).then(|| maker.list(world, AMOUNT, AMOUNT * 1_000).1);
+        let offer = matches!(form, Form::Taking | Form::OutsideTaking)
+            .then(|| maker.list(world, AMOUNT, AMOUNT * 1_000).1);
+        let payee = maker.wallet.receive(false).token_address;
         match side {
             Side::Buy => [49_000, 49_500].into_iter().for_each(|it| _ = maker.list(world, 50, it)),
             Side::Sell => _ = maker.wallet.quote(&world.shown(), 0, &posting(990)).unwrap(),
         }
         floor.nodes[TAKER].lead = Duration::from_secs(1_800_000_000);
+        let signer = matches!(form, Form::OutsideTaking | Form::OutsideOffer).then(|| {
+            let taker = &mut floor.nodes[TAKER].trader;
+            let watcher = taker.watched(&mut floor.world);
+            Signer::new(&std::mem::replace(taker, watcher).seed(), 1)
+        });
         floor.tells_provider = true;
         floor.mine();
         floor.run(seconds(5.0));
-        let (key, max_fee, before) = Default::default();
-        let mut cell = Self { floor, side, form, offer, key, max_fee, before };
+        let (is_signer_away, key, max_fee, before) = Default::default();
+        let mut cell =
+            Self { floor, side, form, offer, payee, signer, is_signer_away, key, max_fee, before };
         let (key, max_fee) = cell.preview();
         (cell.key, cell.max_fee) = (key.issued([0; 8], [1; 8]).to_string(), max_fee);
         cell.before = cell.holdings();
@@ -92,6 +118,10 @@ impl Cell {
     }
 
     fn action(&self) -> kestrel_wallet::Order {
+        if self.form == Form::List {
+            let payee = Payee { to: self.payee.clone(), amount: Units(5) };
+            return Action::SendMany(vec![payee; AMOUNT as usize / 5]).into();
+        }
         let (tokens, price) = (AMOUNT.into(), self.terms().price.into());
         let sell = Action::Sell { tokens, price, seconds: Some(36_000) };
         self.offer.clone().map_or(sell, Action::Take).into()
@@ -104,7 +134,7 @@ impl Cell {
                 let preview = self.floor.place_order(TAKER, self.side, order).unwrap();
                 (preview.key.unwrap(), preview.max_fee)
             }
-            Form::Taking | Form::Offer => {
+            Form::Taking | Form::Offer | Form::List | Form::OutsideTaking | Form::OutsideOffer => {
                 let (order, time) = (self.action(), self.time());
                 let order = kestrel_wallet::Order { dry_run: true, ..order };
                 let wallet = &mut self.floor.nodes[TAKER].trader.wallet;
@@ -125,8 +155,8 @@ impl Cell {
         let wallet = &mut taker.trader.wallet;
         match self.form {
             Form::Market | Form::Limit(_) => _ = taker.trading.order(self.side, order, key),
-            Form::Taking | Form::Offer => {
-                wallet.place(&shown, time, &kestrel_wallet::Order { key, ..action }).unwrap();
+            Form::Taking | Form::Offer | Form::List | Form::OutsideTaking | Form::OutsideOffer => {
+                self.place(&kestrel_wallet::Order { key, ..action })
             }
             Form::Quote => {
                 let posting = Posting::new(terms, Tokens(10), 36_000);
@@ -143,6 +173,29 @@ impl Cell {
             }
         }
         self.floor.turn(TAKER);
+    }
+
+    /// Places an order, by way of the signer if there is one.
+    fn place(&mut self, order: &kestrel_wallet::Order) {
+        let (time, shown) = (self.time(), self.floor.world.shown());
+        let wallet = &mut self.floor.nodes[TAKER].trader.wallet;
+        let placement = wallet.place_or_prepare(&shown, time, order, true).unwrap();
+        if let (Placement::Unsigned(waiting), false) = (placement, self.is_signer_away) {
+            let mut psbts = read_psbts(&waiting.psbts.join("\n")).unwrap();
+            for psbt in &mut psbts {
+                self.signer.as_ref().unwrap().sign_psbt(&self.floor.world.network, psbt).unwrap();
+            }
+            wallet.place_signed(&shown, time, waiting.unsigned, &psbts).unwrap();
+        }
+    }
+
+    /// Cancels an item on its preview's terms, and gives the fee in those.
+    fn cancel(&mut self, id: u64) -> i128 {
+        let Preview { agreed, fee_rate, fee, .. } = self.floor.preview_cancel(id, None);
+        let fee_rate = Some(fee_rate);
+        self.place(&kestrel_wallet::Order { agreed, fee_rate, ..Action::Cancel(id).into() });
+        self.floor.turn(TAKER);
+        fee.0
     }
 
     fn suffer(&mut self, fault: Fault) {
@@ -165,6 +218,18 @@ impl Cell {
                 let coming = taker.trader.wallet.coming_offers();
                 assert!(coming.iter().all(|offer| expected.contains(&offer.outpoint)));
                 self.restart();
+            }
+            Fault::FullDisk | Fault::Cut => {
+                let taker = &mut self.floor.nodes[TAKER];
+                taker.is_disk_full = fault == Fault::FullDisk;
+                if fault == Fault::Cut {
+                    (taker.providers, taker.is_sending) = (vec![Habit::Silent], true);
+                }
+                self.floor.run(seconds(6.0));
+                let taker = &mut self.floor.nodes[TAKER];
+                (taker.is_disk_full, taker.is_sending) = (false, false);
+                taker.providers = vec![Habit::Honest];
+                self.floor.settle();
             }
             Fault::Crash => self.restart(),
             Fault::Fork => self.fork(false),
@@ -278,12 +343,34 @@ impl Cell {
         assert_eq!(self.items(), items, "a repeat changes nothing");
 
         if cancels {
-            listings.iter().for_each(|&(id, _)| _ = self.floor.cancel(id, None));
+            listings.iter().for_each(|&(id, _)| _ = self.cancel(id));
             self.fork(true);
             self.restart();
             self.calm_down();
         }
-        let open = if cancels { 0 } else { listed };
+        self.check_end(traded, if cancels { 0 } else { listed });
+    }
+
+    /// Cancels the order, and has a fault follow after `step` hops. The last step comes after a block.
+    fn check_cancellation(mut self, fault: Fault, step: u32) {
+        let listings = self.listings();
+        let listed: i128 = listings.iter().map(|(_, tokens)| tokens).sum();
+        let mut agreed = self.max_fee.unwrap().0;
+        for &(id, _) in &listings {
+            agreed += self.cancel(id);
+        }
+        self.floor.run(HOP * step);
+        if step == CANCELLATION_STEPS {
+            self.floor.mine();
+        }
+        self.suffer(fault);
+        self.calm_down();
+        self.post();
+        assert!(listed > 0 && self.fees() <= agreed, "{} in fees for {listed}", self.fees());
+        self.check_end(i128::from(AMOUNT) - listed, 0);
+    }
+
+    fn check_end(mut self, traded: i128, open: i128) {
         assert_eq!(self.rival_takes_all(), open, "the book has what the items say");
         assert_eq!((self.traded(), self.listings()), (traded + open, vec![]));
         self.floor.nodes[TAKER].trader.audit(&mut self.floor.world);
@@ -301,7 +388,7 @@ impl Drop for Place {
     }
 }
 
-/// The last step comes after the block that follows the order.
+/// The order's last step comes after the block that follows it. Those of its cancellation follow.
 fn fill_row(side: Side, form: Form) {
     let mut calm = Cell::new(side, form);
     calm.post();
@@ -310,21 +397,35 @@ fn fill_row(side: Side, form: Form) {
         calm.floor.run(HOP);
         hops += 1;
     }
-    let mut faults =
-        vec![Fault::Repeat, Fault::Pause, Fault::Stop, Fault::Crash, Fault::Fork, Fault::LossyFork];
+    let mut faults = OWN_FAULTS.to_vec();
     if matches!(form, Form::Market | Form::Limit(_)) {
         faults.extend([Fault::MakerPause, Fault::MakerCrash]);
     }
     for (nth, fault) in faults.into_iter().enumerate() {
         for step in 0..=hops + 1 {
             let (_place, mut cell) = (Place(fault, step), Cell::new(side, form));
+            cell.is_signer_away = step == 0;
             cell.post();
+            cell.is_signer_away = false;
             cell.floor.run(HOP * step as u32);
             if step > hops {
                 cell.floor.mine();
             }
             cell.suffer(fault);
             cell.check(fault, (nth + step) % 2 == 1);
+        }
+    }
+    let faults = OWN_FAULTS.into_iter().filter(|_| !matches!(form, Form::Market | Form::Taking));
+    for (fault, is_mined) in faults.flat_map(|fault| [(fault, false), (fault, true)]) {
+        for step in 0..=CANCELLATION_STEPS {
+            let (_place, mut cell) =
+                (Place(fault, hops + 2 + step as usize), Cell::new(side, form));
+            cell.post();
+            cell.floor.run(HOP * hops as u32);
+            if is_mined {
+                cell.floor.mine();
+            }
+            cell.check_cancellation(fault, step);
         }
     }
 }
@@ -349,4 +450,8 @@ rows! {
     a_bid_keeps_every_rule: Buy, Form::Quote;
     an_ask_keeps_every_rule: Sell, Form::Quote;
     a_ladder_keeps_every_rule: Sell, Form::Ladder;
+    a_ladder_of_bids_keeps_every_rule: Buy, Form::Ladder;
+    a_list_keeps_every_rule: Sell, Form::List;
+    a_taking_with_an_outside_signer_keeps_every_rule: Buy, Form::OutsideTaking;
+    an_offer_with_an_outside_signer_keeps_every_rule: Sell, Form::OutsideOffer;
 }
