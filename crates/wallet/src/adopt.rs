@@ -68,6 +68,7 @@ impl Wallet {
                 let id = self.open_activity(None, time, None);
                 self.record(Record::Linked { id, txid, role: Role::Deal });
             }
+            self.join_by_tag(txid);
         }
     }
 

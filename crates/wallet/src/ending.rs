@@ -43,6 +43,7 @@ pub(crate) struct Endings {
     signed: BTreeMap<OutPoint, Presigned>,
     /// A raised fee brings a dearer one, and a provider may send any.
     spares: BTreeMap<OutPoint, Vec<Presigned>>,
+    spares_signed: usize,
     /// How many providers of the roster have taken each since the start. It is not saved.
     holders: BTreeMap<OutPoint, usize>,
     /// The seconds by which this computer's clock was last ahead of the providers'. It is not saved.
@@ -59,6 +60,7 @@ impl Endings {
     pub fn note_spare(&mut self, spare: &Presigned) {
         if Ending::is_form_of(&spare.tx) {
             self.spares.entry(spare.tx.input[0].previous_output).or_default().push(spare.clone());
+            self.spares_signed += 1;
         }
     }
 
@@ -129,6 +131,11 @@ impl Wallet {
             spares.iter().rfind(|spare| spare.made.fee <= self.most_for_spare(lot))
         });
         ends.chain(spares.filter_map(|spare| Ending::new(spare.tx.clone()))).collect()
+    }
+
+    /// How many spares the wallet has signed. A raised fee brings one, and no event.
+    pub fn spares_signed(&self) -> usize {
+        self.endings.spares_signed
     }
 
     /// The item of the offer on `lot`, if that stands.

@@ -33,8 +33,8 @@ const NO_ITEM: u64 = 0;
 pub(crate) struct Requests {
     /// Each idempotency key's request, and the item that it made.
     done: BTreeMap<String, (Fingerprint, u64)>,
-    /// The key whose tag a quote's fills get.
-    of_quotes: BTreeMap<u64, String>,
+    /// The key whose tag a quote's fills, or a limit order's parts, get.
+    of_items: BTreeMap<u64, String>,
     /// Those of the orders that are at work, and may yet make an item. They are not saved.
     reserved: BTreeMap<String, Fingerprint>,
     /// The newest served key that names each coin, and its item.
@@ -45,9 +45,9 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub fn insert(&mut self, key: String, request: Fingerprint, id: u64, is_quote: bool) {
-        if is_quote {
-            self.of_quotes.entry(id).or_insert_with(|| key.clone());
+    pub fn insert(&mut self, key: String, request: Fingerprint, id: u64, signs_later: bool) {
+        if signs_later {
+            self.of_items.entry(id).or_insert_with(|| key.clone());
         }
         // An amendment's key names a coin of its item too, and must not hide the order's.
         if let Some(binding) = PreviewKey::binding_of(Some(&key))
@@ -73,8 +73,8 @@ impl Requests {
         self.done.keys().chain(self.reserved.keys()).map(String::as_str)
     }
 
-    pub fn of_quote(&self, quote: u64) -> Option<&str> {
-        self.of_quotes.get(&quote).map(String::as_str)
+    pub fn of_item(&self, item: u64) -> Option<&str> {
+        self.of_items.get(&item).map(String::as_str)
     }
 
     /// A key that names a coin has its own hash of what is ordered, and holds at any fee or limit.

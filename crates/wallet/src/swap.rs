@@ -277,7 +277,7 @@ impl Wallet {
         let mut funded = self.fund(draft, coin, fee)?;
         ties.check(&funded.psbt.unsigned_tx)?;
         self.check_line(ties.order, &funded.psbt.unsigned_tx, terms.tokens)?;
-        self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
+        self.tag(&mut funded.psbt, self.key_to_tag(ties).as_deref(), fee.key_coin)?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
         fees.check(funded.fee)?;
         let least = least.after_fee(funded.fee);

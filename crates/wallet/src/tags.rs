@@ -131,7 +131,9 @@ impl Wallet {
         quote: u64,
         spent: impl Iterator<Item = OutPoint>,
     ) -> Option<Sequence> {
-        Some(self.tagger(self.requests.of_quote(quote)?).tag(self.first_without_lock(spent)?))
+        let of_order = self.limit_orders.order_of(quote).and_then(|it| self.key_of_order(it));
+        let key = of_order.as_deref().or(self.requests.of_item(quote))?;
+        Some(self.tagger(key).tag(self.first_without_lock(spent)?))
     }
 
     pub(crate) fn first_without_lock(

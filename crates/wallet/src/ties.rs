@@ -103,7 +103,7 @@ impl Wallet {
         let mut funded = self.fund(draft, Coins::of(self).for_trade().coin, fee)?;
         ties.check(&funded.psbt.unsigned_tx)?;
         self.check_line(ties.order, &funded.psbt.unsigned_tx, offer.tokens)?;
-        self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
+        self.tag(&mut funded.psbt, self.key_to_tag(ties).as_deref(), fee.key_coin)?;
         fees.check(funded.fee)?;
         let (tokens, coin) = (offer.tokens.0.into(), -i128::from(offer.price));
         let plan = Plan::new(Kind::Buy, None, funded, tokens, coin);

@@ -381,7 +381,8 @@ impl Wallet {
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.note_stocked(id, is_live)?,
             Record::Keyed { key, request, id } => {
-                self.requests.insert(key, request, id, self.postings.get(id).is_some())
+                let signs_later = self.postings.get(id).is_some() || self.limit_orders.contains(id);
+                self.requests.insert(key, request, id, signs_later)
             }
             Record::Copied => {
                 self.copies.note_copy();

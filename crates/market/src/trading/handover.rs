@@ -27,8 +27,8 @@ type Deposits = BTreeMap<u64, Deposit>;
 
 #[derive(Default)]
 pub(super) struct Handover {
-    /// The block and the wallet's last event when the deposits were read.
-    basis: Option<(BlockId, u64)>,
+    /// The block, the wallet's last event and its count of spares when the deposits were read.
+    basis: Option<(BlockId, u64, usize)>,
     deposits: Deposits,
     last_number: u64,
     /// One for each provider of the roster, by its key.
@@ -104,11 +104,11 @@ impl Handover {
     /// Each block brings a new round, for the providers that were away or have lost their files.
     fn read_wallet(&mut self, turn: &Turn) {
         let (block, event) = (turn.ledger.block(), turn.wallet.last_event());
-        let last = self.basis.replace((block, event));
+        let last = self.basis.replace((block, event, turn.wallet.spares_signed()));
         if last == self.basis {
             return;
         }
-        let is_new_round = last.is_none_or(|(last, _)| last != block);
+        let is_new_round = last.is_none_or(|(last, ..)| last != block);
         let old = std::mem::take(&mut self.deposits);
         let numbers = BTreeMap::from_iter(old.iter().map(|(number, it)| (it.name(), *number)));
         let offers = turn.wallet.coming_offers().into_iter().map(Deposit::Offer);

@@ -118,6 +118,9 @@ pub(super) fn preview(
         Some(obstacle) => _ = done.note_obstacle(obstacle),
         None => {}
     }
+    if done.fills.is_empty() && mandate.lots.is_none() {
+        turn.wallet.root_for_quote(mandate.terms.side)?;
+    }
     let cost = turn.wallet.rest_cost(mandate, left, gain)?;
     // The order keeps to its limit and not to these rows, so it may make as many swaps as any order.
     let more_vbytes = MAX_FILLS.saturating_sub(done.fills.len()) as u64 * LIVE_VBYTES;

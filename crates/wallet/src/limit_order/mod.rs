@@ -12,7 +12,7 @@ mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::line::Tips;
@@ -136,6 +136,35 @@ impl Wallet {
         self.record(Record::Joined { order, part });
         self.restate();
         Ok(order)
+    }
+
+    /// The key whose tag an order's parts get. It is the same in every copy that has saved the order.
+    pub(crate) fn key_of_order(&self, order: u64) -> Option<String> {
+        let root = self.limit_orders.get(order).ok()?.root;
+        let time = self.activities.get(order).ok()?.time;
+        let own = || format!("\0order {order} {time} {root}");
+        Some(self.requests.of_item(order).map_or_else(own, String::from))
+    }
+
+    /// The key to tag a new swap or lot with.
+    pub(crate) fn key_to_tag(&self, ties: &Ties) -> Option<String> {
+        let order = ties.order.filter(|_| ties.replaces.is_none());
+        ties.new_key().map(String::from).or_else(|| self.key_of_order(order?))
+    }
+
+    /// Gives an order the part that another copy of the wallet has signed for it.
+    pub(crate) fn join_by_tag(&mut self, txid: Txid) {
+        let known = &self.graph.txs[&txid];
+        if let Some(part) = known.activity.filter(|&it| self.limit_orders.order_of(it).is_none())
+            && self.tagged_input(&known.tx).is_some()
+            && !self.only_takes_back(known)
+            && let Some(&order) = self.limit_orders.all.keys().rfind(|&&order| {
+                let key = self.key_of_order(order);
+                key.is_some_and(|key| self.tagger(&key).has_tagged(txid, &known.tx))
+            })
+        {
+            self.record(Record::Joined { order, part });
+        }
     }
 
     /// Keeps an order from signing any further swap or listing. Its parts go on.

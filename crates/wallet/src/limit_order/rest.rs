@@ -195,12 +195,10 @@ impl Wallet {
     ) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
         if mandate.lots.is_none() {
-            let stock = Coins::of(self).for_swap().of_side(mandate.terms.side);
             let root = match ties.order {
                 Some(order) => self.line_coin(order)?,
                 None if let Some(root) = ties.root.filter(|root| self.can_swap(root)) => root,
-                None => (self.best_root(stock.iter().map(|output| output.outpoint)))
-                    .ok_or(Error::OrderHeld("all that it could trade waits for a block"))?,
+                None => self.root_for_quote(mandate.terms.side)?,
             };
             let fee = self.fee_for_stake();
             self.fee_limit(ties, mandate).check(fee)?;
@@ -230,6 +228,13 @@ impl Wallet {
         Ok(())
     }
 
+    /// The coin at which the line begins, if an order's first part is a quote.
+    pub fn root_for_quote(&self, side: Side) -> Result<OutPoint, Error> {
+        let stock = Coins::of(self).for_swap().of_side(side);
+        (self.best_root(stock.iter().map(|output| output.outpoint)))
+            .ok_or(Error::OrderHeld("all that it could trade waits for a block"))
+    }
+
     fn fee_limit(&self, ties: &Ties, mandate: &Mandate) -> FeeLimit {
         let most = ties.order.map_or(mandate.max_fee, |order| self.fees_left(order));
         FeeLimit { rate: mandate.fee_rate, most }
@@ -242,7 +247,7 @@ impl Wallet {
         let mut plan = self.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
         fees.check(plan.funded.fee + self.fee_to_end_lot(mandate))?;
         self.check_line(ties.order, &plan.funded.psbt.unsigned_tx, lot.tokens)?;
-        self.tag_plan(&mut plan, ties.new_key(), fee.key_coin)?;
+        self.tag_plan(&mut plan, self.key_to_tag(ties).as_deref(), fee.key_coin)?;
         Ok(plan)
     }
 }

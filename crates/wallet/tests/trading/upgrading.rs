@@ -323,12 +323,27 @@ fn offers_with_no_reserve_are_listed_taken_and_cancelled_also_by_what_was_signed
 
 #[test]
 fn a_locked_wallet_ends_an_offer_with_no_reserve_whose_cancellation_has_lost_its_coin() {
+    lose_cancellation_without_reserve(true);
+}
+
+#[test]
+#[should_panic(expected = "the offer is still open")]
+fn a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin() {
+    lose_cancellation_without_reserve(false);
+}
+
+fn lose_cancellation_without_reserve(keeps_coin: bool) {
     let (mut world, fixture) = replay("a42652a4/seller");
     world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
     let mut seller = Trader::new(&mut world, 3);
     seller.writes = upgraded(&world, "a42652a4/seller").writes;
     seller.restart(&world);
     tend(&mut world, &mut seller);
+    if !keeps_coin {
+        seller.unlock();
+        seller.place(&mut world, Action::Send { to: crate::steps::stranger(1).0, amount: None });
+        wait(&mut world, &mut seller, 8);
+    }
     let payer = Cheat::new(&Trader::new(&mut world, 1).restored(&mut world, 0));
     let rival = shaky_deposit(&mut world, &payer, &seller.wallet.receive(true).coin_script, 50_000);
     wait(&mut world, &mut seller, 1);
@@ -338,7 +353,11 @@ fn a_locked_wallet_ends_an_offer_with_no_reserve_whose_cancellation_has_lost_its
     seller.restart(&world);
     fork(&mut world, &mut seller, 1, vec![rival]);
     (0..2).for_each(|_| tend(&mut world, &mut seller));
-    assert_eq!((seller.wallet.info().locked, seller.state(5)), (true, State::Cancelled));
+    assert_eq!(
+        (seller.wallet.info().locked, seller.state(5)),
+        (true, State::Cancelled),
+        "the offer is still open"
+    );
     assert_ne!(seller.wallet.activity(5).unwrap().txid, lost);
 }
 

@@ -228,3 +228,48 @@ fn a_saved_sale_keeps_to_a_max_fee_that_leaves_out_the_endings_of_its_lots() {
     assert_eq!(floor.progress(), (State::Negotiating, [100, 0, 700]));
     assert!(order.unwrap().fee <= max_fee && paused.unwrap().contains("fee"));
 }
+
+#[test]
+fn a_disk_image_counts_the_fills_that_came_after_it() {
+    for (limit, taken) in [(18_000, 0), (50_000, 300)] {
+        let (mut floor, _) = floor_with(&[]);
+        floor.place_order(TAKER, Side::Buy, limit_order(taken + 200, limit)).unwrap();
+        let image = floor.nodes[TAKER].trader.folder();
+        assert_eq!([100, 100].map(|it| floor.rival_trades(Side::Sell, it, 9_000)), [100, 100]);
+        floor.nodes[TAKER].trader.put_back(&floor.world, &image);
+        floor.mine();
+        assert_eq!(floor.progress(), (State::Confirmed, [i128::from(taken) + 200, 0, 0]));
+    }
+}
+
+#[test]
+fn a_disk_image_counts_the_swap_that_made_up_for_a_lost_one() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.outrun(limit_order(100, 9_500), None, &offers[0]);
+    floor.nodes[TAKER].trader.save();
+    let image = floor.nodes[TAKER].trader.folder();
+    floor.world.mine(1);
+    floor.restart_taker(9);
+    floor.settle();
+    floor.run(seconds(5.0));
+    floor.world.mine(1);
+    floor.nodes[TAKER].trader.put_back(&floor.world, &image);
+    floor.settle();
+    assert_eq!(floor.progress(), (State::Confirmed, [100, 0, 0]));
+}
+
+#[test]
+fn a_preview_refuses_a_live_sale_whose_tokens_wait_for_a_block_as_its_order_does() {
+    let (mut floor, _) = floor_with(&[]);
+    let taker = &mut floor.nodes[TAKER];
+    let (id, _) = taker.trader.list(&mut floor.world, 1_000, 900_000);
+    taker.trader.place(&mut floor.world, Action::Cancel(id));
+    let rest = Some(Rest { kind: Some(RowKind::Live), ..Rest::default() });
+    let [preview, order] = [true, false].map(|dry_run| {
+        floor
+            .place_order(TAKER, Side::Sell, Order { dry_run, rest, ..limit_order(100, 90_000) })
+            .err()
+    });
+    assert_eq!(preview, order);
+    assert!(matches!(order, Some(OrderError::Wallet(Error::OrderHeld(_)))), "{order:?}");
+}

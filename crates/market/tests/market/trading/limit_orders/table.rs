@@ -295,6 +295,10 @@ impl Cell {
         let [tokens, coin] = self.holdings();
         let (tokens, price) =
             ((tokens - self.before[0]).abs(), coin - self.before[1] + self.fees());
+        if self.form == Form::List {
+            assert_eq!(-price, tokens / 5 * i128::from(self.floor.world.network.dust));
+            return tokens;
+        }
         let limit = i128::from(self.terms().price) * tokens / i128::from(AMOUNT);
         assert!(
             price >= if self.side == Side::Buy { -limit } else { limit },
@@ -415,7 +419,9 @@ fn fill_row(side: Side, form: Form) {
             cell.check(fault, (nth + step) % 2 == 1);
         }
     }
-    let faults = OWN_FAULTS.into_iter().filter(|_| !matches!(form, Form::Market | Form::Taking));
+    let faults = OWN_FAULTS.into_iter().filter(|_| {
+        !matches!(form, Form::Market | Form::Taking | Form::OutsideTaking | Form::List)
+    });
     for (fault, is_mined) in faults.flat_map(|fault| [(fault, false), (fault, true)]) {
         for step in 0..=CANCELLATION_STEPS {
             let (_place, mut cell) =
