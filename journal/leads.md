@@ -78,3 +78,8 @@ A new user met these with releases and packages:
 - A put-back with `cp -u` over a replaced wallet once opened the replacement.
 - A pending migration's funds show both as pending and as not counted.
 - A restored watch-only backup lists a cancelled offer as waiting for its signer.
+
+These concern orders, and were read from the code:
+
+- A bare key that is repeated at another fee rate gets `key_reused`, and nothing is signed. Only a preview's key holds at other terms.
+- A revived item has no `paused` text while a later order of the wallet races it. That order ends it as a cancellation would.

@@ -261,9 +261,10 @@ fn a_disk_image_counts_the_swap_that_made_up_for_a_lost_one() {
 #[test]
 fn a_preview_refuses_a_live_sale_whose_tokens_wait_for_a_block_as_its_order_does() {
     let (mut floor, _) = floor_with(&[]);
-    let taker = &mut floor.nodes[TAKER];
-    let (id, _) = taker.trader.list(&mut floor.world, 1_000, 900_000);
-    taker.trader.place(&mut floor.world, Action::Cancel(id));
+    let to = floor.nodes[MAKER].trader.wallet.receive(false).token_address;
+    let taker = &mut floor.nodes[TAKER].trader;
+    let payment = taker.place(&mut floor.world, crate::trader::send(&to, 10));
+    taker.wallet.submitted(payment.txid.unwrap(), Some("mempool min fee not met"));
     let rest = Some(Rest { kind: Some(RowKind::Live), ..Rest::default() });
     let [preview, order] = [true, false].map(|dry_run| {
         floor
