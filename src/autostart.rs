@@ -30,7 +30,8 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let is_own = |command: &Vec<String>| {
         option(command, "--data-dir").is_some_and(|named| resolved(&named) == resolved(&folder))
     };
-    let command = || login::command(config).context("cannot read what starts at login");
+    let entry = || login::command(config).context("cannot read what starts at login");
+    let command = || anyhow::Ok(entry()?.and_then(|(words, is_on)| is_on.then_some(words)));
     match (args.switch, command()?) {
         (Some(Switch::On), Some(other)) if !is_own(&other) => bail!(
             "another data folder starts at login, by the command {}; run `kestrel autostart off` with that --data-dir first",
@@ -40,7 +41,8 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             eprintln!("Another data folder starts at login, by the command {}", other.join(" "));
             Ok(())
         }
-        (Some(Switch::On), own) => {
+        (Some(Switch::On), _) => {
+            let own = entry()?.map(|(words, _)| words).filter(is_own);
             let program = std::env::current_exe().context("cannot find this program's file")?;
             let named_file = keep_settings(context, own.and_then(|it| option(&it, "--config")))?;
             let mut arguments = vec!["start", "--data-dir", unicode(&folder)?];

@@ -266,6 +266,9 @@ fn a_second_autostart_keeps_the_settings_file_of_the_first() {
     let mut enable = laptop.command("autostart on");
     json(enable.env("KESTREL_CONFIG", laptop.path("tor.toml")).output().unwrap()).unwrap();
     laptop.json("autostart on");
+    let entry = laptop.path(".config/autostart/kestrel.desktop");
+    fs::write(&entry, fs::read_to_string(&entry).unwrap() + "Hidden=true\n").unwrap();
+    laptop.json("autostart on");
     laptop.log_in();
     assert!(fs::read_to_string(laptop.data("node.log")).unwrap().contains("through the proxy"));
 }

@@ -67,7 +67,7 @@ pub fn is_exact_copy(raw: &[u8], hash: BlockHash, mark: u8) -> bool {
 pub fn read_unmined(raw: &[u8]) -> Option<Transaction> {
     let (version, rest) = raw.split_first_chunk::<4>()?;
     let (rest, lock_time) = rest.split_last_chunk::<4>()?;
-    let mut body = if let [0, _flags, body @ ..] = rest { body } else { rest };
+    let mut body = if let [0, _flags @ 1..=255, body @ ..] = rest { body } else { rest };
     Some(Transaction {
         version: deserialize(version).ok()?,
         input: Vec::consensus_decode(&mut body).ok()?,
@@ -124,4 +124,13 @@ fn strip(reader: &mut Reader<'_>, list: &mut List) -> Option<u8> {
     }
     list.push_appended(outputs_at);
     Some(flags)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data() {
+        let tx = super::read_unmined(&[2, 0, 0, 0, 0, 0, 7, 0, 0, 0]).unwrap();
+        assert_eq!((tx.input.len(), tx.output.len(), tx.lock_time.to_consensus_u32()), (0, 0, 7));
+    }
 }

@@ -26,15 +26,16 @@ pub fn disable(config: &Path) -> io::Result<()> {
     }
 }
 
-/// The command's words. None also if the user has turned it off in the system's own settings.
-pub fn command(config: &Path) -> io::Result<Option<Vec<String>>> {
+/// The command's words, and whether it is on. The user can turn it off in the system's own settings.
+pub fn command(config: &Path) -> io::Result<Option<(Vec<String>, bool)>> {
     const OFF: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
     let entry = match fs::read_to_string(entry_file(config)?) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         entry => entry?,
     };
     let command = entry.lines().find_map(|line| line.strip_prefix("Exec="));
-    Ok(command.filter(|_| !entry.lines().any(|line| OFF.contains(&line))).map(words))
+    let is_on = !entry.lines().any(|line| OFF.contains(&line));
+    Ok(command.map(|command| (words(command), is_on)))
 }
 
 fn words(command: &str) -> Vec<String> {

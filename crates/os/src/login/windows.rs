@@ -27,10 +27,11 @@ pub fn disable(_config: &Path) -> io::Result<()> {
     remove_from(RUN)
 }
 
-pub fn command(_config: &Path) -> io::Result<Option<Vec<String>>> {
+pub fn command(_config: &Path) -> io::Result<Option<(Vec<String>, bool)>> {
     let approval = value(APPROVED).and_then(|bytes| bytes.first().copied());
-    let command = value(RUN).filter(|_| approval.is_none_or(|flags| flags & 1 == 0));
-    Ok(command.map(String::try_from).transpose()?.as_deref().map(words))
+    let is_on = approval.is_none_or(|flags| flags & 1 == 0);
+    let command = value(RUN).map(String::try_from).transpose()?;
+    Ok(command.map(|command| (words(&command), is_on)))
 }
 
 fn words(command: &str) -> Vec<String> {
