@@ -65,6 +65,11 @@ These come from [the runs on many machines](scale.md#the-run-with-traders-failed
 - With relays starved, 45% of hits of a live quote found the maker unreachable, although makers and takers had cores to spare. A third of the traders were cut off for a minute, and a third lost power twice.
 - A provider that had just restarted said that it was waiting for itself, while it was synced.
 
+These suspicions about the wallet's search are ruled out:
+
+- `unheard_providers` counts a pruned provider for good. That is right: it may be the only honest one, and it was never searched over the blocks that it lacks.
+- A deep fork's filters come from the swarm, which might let liars hide a deposit. Each provider's filters are still checked against a digest that it signed for a block of the node's chain. `liars_hide_no_deposit_in_a_surge_from_a_wallet_that_hears_a_slow_honest_provider` tries it.
+
 This concerns the wallet's search:
 
 - With 2,000 nodes, the first block that a new dissenter holds gets its base-coin total [5 s after its tokens](unhelpful-providers.md#frozen-providers-and-held-tips). Relays' first calls for addenda time out, probably in a circle. In the one trace that was read, the provider had closed the first relay's connection 0.2 s after the block, so that relay had no provider to ask.

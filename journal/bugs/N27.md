@@ -10,4 +10,7 @@ risk, and the manual says what providers learn.
 No change to the search can cure it. A wallet that pays or swaps sends the transaction to every provider from its own address, so that one honest provider is enough. That links its inputs, its change and
 its IP address, whatever the search hides. Asking for each proof in a call of its own would pass the test and hide nothing, since the calls come from one address.
 
-A cure needs an anonymous transport, and for the search either every whole block, which is the download that a lite node exists to avoid, or private information retrieval. Those are new subsystems, and neither was built.
+A [proxy](../proxy.md) now hides the IP address, and gives each provider a circuit of its own. A separate circuit for each lookup and broadcast was weighed, and not built, since the contents link them anyway.
+One lookup names all of a wallet's keys, by 24 to 30 bits each. A provider can match a broadcast's inputs and change against those, and two lookups against each other, whatever circuits they came by.
+
+A cure needs either every whole block, which is the download that a lite node exists to avoid, or private information retrieval. That is a new subsystem, and was not built.

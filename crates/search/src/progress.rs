@@ -533,8 +533,10 @@ impl Search {
     /// Notes a payment in the block at `height`. Those that had that block and have passed it hid it, and don't
     /// count among the providers that answer until the others have reached the tip.
     pub fn found_payment(&mut self, height: u32) {
-        let had_it = |key| self.pruned.get(key).is_none_or(|&first| first <= height);
-        let passed = self.answering.iter().filter(|key| self.cursor(key) >= height && had_it(*key));
+        let passed = self
+            .answering
+            .iter()
+            .filter(|key| self.cursor(key) >= height && self.may_have(key, height));
         self.hiding.extend(passed.copied().collect::<Vec<_>>());
         self.answering.retain(|key| !self.hiding.contains(key));
     }
@@ -594,8 +596,13 @@ impl Search {
         Some(lost.end)
     }
 
+    /// False if `provider` is known to lack the block at `height`.
+    pub(crate) fn may_have(&self, provider: &ProviderKey, height: u32) -> bool {
+        self.pruned.get(provider).is_none_or(|&first| first <= height)
+    }
+
     pub fn lacks_next(&self, provider: &ProviderKey) -> bool {
-        self.pruned.get(provider).is_some_and(|&first| first > self.cursor(provider) + 1)
+        !self.may_have(provider, self.cursor(provider) + 1)
     }
 
     /// The first block that any of `providers` has, if none has the block that it is to search next.
@@ -693,7 +700,13 @@ impl Search {
         let expected = others.iter().map(|key| self.cursor(key).max(self.completeness.whole));
         self.set_whole(present.chain(expected).fold(self.searched(), u32::min));
         let all = witnesses.present.iter().chain(others).copied();
-        self.hindmost = all.filter(|key| self.cursor(key) <= self.completeness.whole).collect();
+        let is_last = |key: &ProviderKey| self.cursor(key) <= self.completeness.whole;
+        let mut hindmost = Vec::from_iter(all.filter(is_last));
+        // A stuck provider is no witness, but sets the pace once it has caught all others hiding.
+        if hindmost.is_empty() {
+            hindmost.extend(self.answering.iter().copied().filter(is_last));
+        }
+        self.hindmost = hindmost;
     }
 
     fn set_whole(&mut self, height: u32) {

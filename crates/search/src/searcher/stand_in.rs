@@ -38,7 +38,7 @@ pub(super) struct StandIn {
 #[derive(Default)]
 struct Job {
     provider: ProviderKey,
-    /// The witnesses that are ahead of it.
+    /// The witnesses that are ahead of it, and have its next block.
     helpers: Vec<ProviderKey>,
     /// The one that is asked, and when it last answered or was first asked.
     helper: Option<(ProviderKey, Duration)>,
@@ -120,7 +120,9 @@ impl StandIn {
                 && is_able
                 && (has_work || pace.are_blocks_due(context))
             {
-                overdue.push((context.cursor(), !is_served, key, field.ahead));
+                let (mut helpers, cursor) = (field.ahead, context.cursor());
+                helpers.retain(|it| context.wallet.progress().may_have(it, cursor + 1));
+                overdue.extend((!helpers.is_empty()).then_some((cursor, !is_served, key, helpers)));
             }
         }
         let next = overdue.into_iter().min();

@@ -111,6 +111,20 @@ fn a_very_deep_fork_makes_no_running_wallet_look_its_keys_up() {
 }
 
 #[test]
+fn liars_hide_no_deposit_in_a_surge_from_a_wallet_that_hears_a_slow_honest_provider() {
+    for (depth, blocks) in [(20, 0), (0, 40), (45, 30)] {
+        let (world, mut trader, mut line) = surge(depth, blocks);
+        line.providers[0].delay = 2 * SEARCH_GRACE;
+        line.providers[1..].iter_mut().for_each(|it| it.behaviour = Provider::hiding().behaviour);
+        for _ in 0..30 {
+            sign_tip(&mut line, &world);
+            run(&mut line, &world, &mut trader, SEARCH_GRACE);
+        }
+        assert!(is_whole(&world, &mut trader), "{depth} {blocks}");
+    }
+}
+
+#[test]
 fn a_swarm_that_refuses_or_stalls_in_a_surge_leaves_it_to_lookups() {
     for delay in [ROUND_TRIP, Duration::MAX / 4] {
         let (world, mut trader, mut line) = surge(0, 30);

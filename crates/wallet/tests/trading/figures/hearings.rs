@@ -482,6 +482,16 @@ fn a_frozen_provider_does_not_keep_the_helper_from_a_silent_one() {
 }
 
 #[test]
+fn no_helper_is_asked_about_blocks_that_it_has_pruned() {
+    let (world, mut trader) = missed(false, 600);
+    let mut line = signing(&world, [(); 8].map(|()| Provider::pruned(500)));
+    line.providers[6].behaviour = Provider::honest().behaviour;
+    line.providers[7].behaviour = failing().behaviour;
+    wait_for_total(&mut line, &world, &mut trader);
+    assert!(!line.providers[..6].iter().flat_map(|it| &it.asked).any(Query::is_for_stand_in));
+}
+
+#[test]
 fn a_slow_helper_gives_way_to_a_quick_one() {
     for slow in 0..2 {
         let (mut world, mut trader, _) = market();

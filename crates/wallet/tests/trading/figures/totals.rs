@@ -360,5 +360,6 @@ fn a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_other
         assert!(Some(trader.balance(&world).coin.block.height) >= stuck_at);
         // Those that were caught hiding the deposit vouch for no later block.
         assert_eq!(is_current(&world, &mut trader), !others_lie);
+        assert!(!others_lie || trader.wallet.awaited_providers() == [[3; 32]]);
     }
 }
