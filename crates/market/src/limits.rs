@@ -184,7 +184,7 @@ pub(crate) const DRAWN_ROWS: usize = 4;
 pub(crate) const DRAW_DEPTH: usize = 2_048;
 /// In a crowd, a shortlist ends after this many rows of a useful size. The drawn ones come on top.
 pub(crate) const CROWDED_SHORTLIST_ROWS: usize = 6;
-/// How long providers have to say whether coins are unspent, and to overrule most that say not.
+/// How long providers have to say whether coins are unspent, and to weigh ancestors that the first could not.
 pub(crate) const UNSPENT_TIMEOUT: Duration = ms(3_000);
 pub(crate) const UNSPENT_DOUBT: Duration = ms(1_000);
 /// How long one that has answered, and seems to be behind, has to prove current. It is then asked again.

@@ -2,7 +2,7 @@
 //! before the wallet signs it.
 //!
 //! One provider's yes is enough, so liars can't stop a trade that an honest one vouches for. Without
-//! a yes nothing is signed. A no ends the wait early only if it outnumbers those still to answer, since
+//! a yes nothing is signed. Noes do not shorten the wait for the others, since
 //! lies come quicker than the truth. No coin rests on the answer: it only saves time and fees. The
 //! calls also open the connections on which the swap is about to be sent.
 
@@ -109,7 +109,7 @@ impl UnspentCheck {
         }
         let is_denied =
             poll.meets(Rule::Most(|found| matches!(found, Finding::Spent | Finding::Underpaid)));
-        if is_denied || poll.meets(Rule::Any(|found| *found == Finding::Unweighed)) {
+        if poll.meets(Rule::Any(|found| *found == Finding::Unweighed)) {
             *limit = (*limit).min(turn.now() + UNSPENT_DOUBT);
         }
         let underpaid = self.count(Finding::Underpaid);

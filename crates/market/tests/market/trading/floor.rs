@@ -1,6 +1,6 @@
 //! Wallets, hosts and providers that trade with each other in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_ledger::Tokens;
@@ -64,6 +64,10 @@ pub enum Habit {
     Garbling,
     /// A provider that names this shortfall for any coins.
     Misweighing(Option<u64>),
+    /// A provider that calls every coin spent.
+    Denying,
+    /// An honest provider that takes this long over a question about coins.
+    Slow(Duration),
 }
 
 /// A maker, its takers, three hosts and one honest provider.
@@ -89,6 +93,8 @@ pub struct Floor {
     pub now: Duration,
     pub effects: BTreeMap<(Duration, usize), (usize, Effect)>,
     pub emitted: usize,
+    /// The nodes' calls that a slow provider has put off.
+    put_off: BTreeSet<(usize, u64)>,
     pub drained: Vec<Duration>,
     pub hosts_wanted: usize,
     pub dials_on_request: bool,
@@ -159,6 +165,7 @@ impl Floor {
             now,
             effects,
             emitted,
+            put_off: BTreeSet::new(),
             drained,
             callers,
             results,
@@ -320,6 +327,14 @@ impl Floor {
                 };
                 let mut answer = self.world.base.outspends(&asked);
                 match habit {
+                    Habit::Slow(delay) if self.put_off.insert((index, call)) => {
+                        let to = Callee::Provider(provider);
+                        let effect = Effect::Ask { call, to, service, body };
+                        self.emitted += 1;
+                        self.effects.insert((self.now + delay, self.emitted), (index, effect));
+                        return;
+                    }
+                    Habit::Denying => answer.outputs.fill(Outspend::Gone),
                     Habit::Garbling => answer.outputs.fill(Outspend::Unspent),
                     Habit::Misweighing(shortfall) if asked.least_fee_rate() > 0 => {
                         answer.shortfall = shortfall
@@ -344,7 +359,10 @@ impl Floor {
                 match &mut self.hosts[host] {
                     (board, Habit::Honest) => board.called(caller, peer, Origin::own(1), &body),
                     (_, Habit::Garbling) => self.nodes[index].trading.answered(call, Some(body)),
-                    (_, Habit::Silent | Habit::Misweighing(_)) => {}
+                    (
+                        _,
+                        Habit::Silent | Habit::Misweighing(_) | Habit::Denying | Habit::Slow(_),
+                    ) => {}
                 }
             }
             Effect::Reply { caller, body } => {

@@ -98,3 +98,11 @@ fn a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider() 
     });
     assert_eq!((honest.0, honest), (State::Cancelled, lying));
 }
+
+#[test]
+fn quick_liars_stop_no_trade_that_an_honest_provider_vouches_for_in_time() {
+    let mut floor = Floor::new();
+    let honest = Habit::Slow(std::time::Duration::from_millis(1_500));
+    floor.nodes[TAKER].providers = vec![Habit::Denying, Habit::Denying, honest];
+    assert_eq!(floor.order(purchase(100, 10_000)).unwrap().price, Some(Units(10_000)));
+}
