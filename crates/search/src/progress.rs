@@ -541,6 +541,19 @@ impl Search {
         self.answering.retain(|key| !self.hiding.contains(key));
     }
 
+    /// Notes a new transaction at `height`. A provider that lacked that block may be honest though it has
+    /// passed it, and has yet to be asked what became of the transaction's outputs.
+    pub fn found_news(&mut self, height: u32) {
+        self.forget_matches_above(height.saturating_sub(1));
+        for key in Vec::from_iter(self.findings.skipped.keys().copied()) {
+            let last = self.pruned.get(&key).map_or(height, |first| height.max(first - 1));
+            if self.cursor(&key) > last {
+                self.position.cursors.insert(key, last);
+                self.completeness.whole = self.completeness.whole.min(last);
+            }
+        }
+    }
+
     pub fn pruned(&mut self, provider: ProviderKey, first: u32) {
         self.pruned.insert(provider, first);
         self.revisiting.remove(&provider);

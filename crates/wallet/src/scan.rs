@@ -114,7 +114,7 @@ impl Wallet {
         }
         if news {
             let below = block.height.saturating_sub(1);
-            self.search.forget_matches_above(below);
+            self.search.found_news(block.height);
             self.widen(watched);
             self.read_entries(ledger);
             self.settle(ledger);

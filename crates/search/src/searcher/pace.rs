@@ -97,6 +97,12 @@ fn first_claimed(context: &Context) -> u32 {
     commitment.map_or(u32::MAX, |it| it.lowest_floor(genesis)).min(tip + 1 - NEAR_BLOCKS / 2)
 }
 
+impl Wait {
+    fn is_agreed(&self, context: &Context) -> bool {
+        self.agreed.is_some_and(|it| covers_next(&it, context))
+    }
+}
+
 impl Pace {
     pub fn answered(&mut self) {
         self.wait.patience.answered();
@@ -129,8 +135,7 @@ impl Pace {
         let mut signed = context.listed().commitment.into_iter().chain(wait.signed);
         let tip = context.ledger.block().height;
         wait.signed = signed.find(|it| covers_next(it, context) && is_current(it, tip, context));
-        let is_open = wait.agreed.is_none_or(|it| !covers_next(&it, context))
-            && (is_long(context) || !wait.is_unprovable);
+        let is_open = !wait.is_agreed(context) && (is_long(context) || !wait.is_unprovable);
         let signed =
             wait.signed.filter(|_| is_held && is_far && is_open && !field.ahead.is_empty());
         let verdict = match (&mut wait.hearing, signed) {
@@ -210,7 +215,7 @@ impl Pace {
         let is_uncommitted =
             self.wait.signed.is_none() && self.has_waited(further.max(INDEX_PATIENCE));
         context.is_ready
-            && (is_uncommitted || self.wait.is_unprovable)
+            && (is_uncommitted || self.wait.is_unprovable && !self.wait.is_agreed(context))
             && (!is_long(context) || self.may_read_many(context))
     }
 

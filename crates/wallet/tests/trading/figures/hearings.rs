@@ -406,6 +406,7 @@ fn pruned_helpers_answer_for_blocks_below_their_oldest_part() {
     let (world, mut trader, mut line) = beside_pruned_helpers(1_320);
     pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
     assert!(is_current(&world, &mut trader));
+    assert!(whole_blocks(&line) < 1_320 - 1_024, "{}", whole_blocks(&line));
 }
 
 #[test]

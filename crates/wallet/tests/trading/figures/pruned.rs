@@ -7,7 +7,8 @@ use kestrel_wallet::{Action, Archive, Error};
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::preview_keys::{RUN, with_key};
 use crate::providers::{Line, Provider};
-use crate::trader::{COIN, Trader, market, sell, send};
+use crate::reach::{paid_past_its_keys, unsearched_total};
+use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
 #[test]
@@ -283,4 +284,43 @@ fn a_key_whose_coin_came_and_went_in_pruned_blocks_is_unverifiable() {
     pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
     let repeat = copy.wallet.require_verifiable_key(&order.key.unwrap(), [9; 8]);
     assert!(matches!(repeat, Err(Error::KeyUnverifiable(_))), "{repeat:?}");
+}
+
+#[test]
+fn a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late() {
+    for restarts in [false, true] {
+        let (mut world, mut payee, _) = market();
+        let mut trader = Trader::new(&mut world, 3);
+        world.pay(&trader.wallet.receive(false).coin_script, COIN, 0);
+        world.mine(60);
+        let (mut copy, to) = (trader.copied(&world), payee.wallet.receive(false).coin_address);
+        copy.sync(&mut world);
+        copy.place(&mut world, Action::Send { to, amount: None });
+        world.mine(40);
+        trader.skip(&world);
+        let mut line = Line::to([Provider::pruned(30), Provider::hiding(), failing()]);
+        pass(&mut line, &world, &mut trader, &[0, 1], 50);
+        assert!(is_current(&world, &mut trader));
+        if restarts {
+            trader.save();
+            trader.restart(&world);
+            line.begin_anew();
+        }
+        line.providers[2] = frozen(50);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 70);
+        assert!(is_current(&world, &mut trader));
+        assert_eq!(trader.items().len(), 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug pruned-gap-hides-far-tokens")]
+fn no_token_total_is_wrong_while_every_provider_has_pruned_the_missed_blocks() {
+    let (mut world, lost) = paid_past_its_keys();
+    world.mine(40);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    super::unhelpful::listen(&mut Line::to([Provider::pruned(30)]), &world, &mut trader, 10);
+    let total = unsearched_total(&mut trader, &world);
+    let is_right = total.is_none_or(|it| it == i128::from(TOKENS) + 5);
+    assert!(is_right, "open bug pruned-gap-hides-far-tokens");
 }
