@@ -8,7 +8,7 @@ One provider hid a deposit while the other two were down. After 45 s, `kestrel b
 
 **Cause.** Only the JSON had `unheard_providers`.
 
-**Fixed in part.** The command and the page call such a total unsure, and say why. The page no longer marks it "Confirmed". `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` and `tests/page/odd-replies.js` cover that.
+**Fixed in part.** The command and the page call such a total unsure, and say why. The page also puts a badge beside the figure. `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` and `tests/page/odd-replies.js` cover that.
 
 **What remains.** The total is still given, and can be wrong. That is the first limit of promise 1. It also holds if the only honest provider is stuck, and takes over 45 s for an answer or four minutes in all.
 

@@ -58,6 +58,7 @@ export function oddReplies(world, browser) {
   it("calls the total of base coin unsure while providers are unheard", async () => {
     await alter("/v1/wallet/balance", ({ coin }) => ({ coin: { ...coin, unheard_providers: 9 } }));
     await tab.sees("with 9 of the providers", tab.region("Balance"));
+    await tab.sees("Not certain", tab.region("Balance"));
   });
 
   it("shows the notice of a release as text, until it is withdrawn", async () => {

@@ -30,6 +30,7 @@ export function balance() {
     );
   }
   const { tokens, coin } = held;
+  const isUnsure = coin.total !== null && coin.unheard_providers > 0;
   return card(
     "Balance",
     coin.total === null ? badge("warn", "Partly known") : badge("good", "Confirmed"),
@@ -38,12 +39,11 @@ export function balance() {
       ["Detached", tokens.detached],
       ["In blocks that providers have pruned", tokens.pruned],
     ]),
-    holding("coin", coin.block, { ...coin, awaited: held.waiting_for }, [
+    holding("coin", coin.block, { ...coin, awaited: held.waiting_for, isUnsure }, [
       ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(held.offer_reserves))],
       ["Held to cancel offers", held.offer_reserves],
     ]),
-    coin.total !== null &&
-      coin.unheard_providers > 0 &&
+    isUnsure &&
       h(
         "p.hint",
         {},
@@ -63,7 +63,7 @@ export function balance() {
  * The total and what is pending add up to what can be spent and the other lines.
  * @param {Asset} asset
  * @param {Block} block
- * @param {Holding & { total: Units | null, unknown?: string | null, awaited?: string[] }} figures
+ * @param {Holding & { total: Units | null, unknown?: string | null, awaited?: string[], isUnsure?: boolean }} figures
  * @param {[string, Units][]} more The lines that only this asset has.
  */
 function holding(asset, block, figures, more) {
@@ -81,6 +81,7 @@ function holding(asset, block, figures, more) {
       h("small", {}, ASSET_NAMES[asset]),
     ),
     h("p.hint", {}, unknown ? sentence(unknown) : ["at ", blockTag(block)]),
+    figures.isUnsure && h("p", {}, badge("warn", "Not certain")),
     waitingFor(figures.awaited),
     facts([
       ["Pending", pending !== "0" && change(pending, asset)],
