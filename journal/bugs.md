@@ -1,34 +1,44 @@
 # Bugs
 
-The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 33 open, 17 no fix possible, 13 not a bug, 854 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
+| K13 | open | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
+| K4 | open | [K4.md](bugs/K4.md) | `crates/wallet/tests/trading/upgrading.rs::a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin`, and for what is fixed `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses` |
 | K7 | open | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
-| copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` |
+| copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment`. `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked` is expected to fail |
 | cut-preview-key-pays-twice | open | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::no_part_of_a_previews_key_places_its_order_again` |
 | dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
-| disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `tests/open-bugs/disk-image-pays-bare-key-twice.py` |
+| disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_images_repeats_conflict_with_orders_that_no_provider_shows`. `a_disk_image_that_repeats_only_the_later_of_two_unshown_orders_pays_it_once` is expected to fail |
 | dropped-provider-costs-upgrade-its-ledger | open | [dropped-provider-costs-upgrade-its-ledger.md](bugs/dropped-provider-costs-upgrade-its-ledger.md) | `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py` |
 | equal-payments-both-read-final | open | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump` |
+| failed-orders-key-outlives-it | open | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | fast-blocks-unsync-beside-honest-providers | open | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
+| fleet-that-wakes-together-takes-over-a-minute | open | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
+| fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say` |
+| frozen-loser-unsyncs-every-node | open | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
+| locked-upgrade-exports-old-descriptors | open | [locked-upgrade-exports-old-descriptors.md](bugs/locked-upgrade-exports-old-descriptors.md) | `tests/open-bugs/locked-upgrade-exports-old-descriptors.py` |
 | outbid-order-stops | open | [outbid-order-stops.md](bugs/outbid-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_that_is_outbid_after_its_reply_takes_the_next_row` |
+| pruned-gap-hides-far-tokens | open | [pruned-gap-hides-far-tokens.md](bugs/pruned-gap-hides-far-tokens.md) | `crates/wallet/tests/trading/figures/pruned.rs::no_token_total_is_wrong_while_every_provider_has_pruned_the_missed_blocks` |
+| read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | restart-ends-order | open | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart` |
 | restore-misses-coin-before-genesis | open | [restore-misses-coin-before-genesis.md](bugs/restore-misses-coin-before-genesis.md) | `tests/open-bugs/restore-misses-coin-before-genesis.py` |
 | silent-liar-delays-restored-tokens | open | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens` |
 | silent-provider-costs-whole-blocks | open | [silent-provider-costs-whole-blocks.md](bugs/silent-provider-costs-whole-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole` |
-| sleep-leaves-list-half-paid | open | [sleep-leaves-list-half-paid.md](bugs/sleep-leaves-list-half-paid.md) | `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync` |
-| split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `tests/open-bugs/split-repeats-change-address.py` |
-| undone-put-back-opens-wrong-wallet | open | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`. `nor_does_one_that_a_copy_from_the_last_release_has_undone` is expected to fail |
+| sleep-leaves-list-half-paid | open | [sleep-leaves-list-half-paid.md](bugs/sleep-leaves-list-half-paid.md) | `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync`. `crates/wallet/src/batch/placed.rs::a_list_that_the_last_release_cut_short_needs_no_new_order` is expected to fail |
+| slow-dials-cannot-outvote-a-no | open | [slow-dials-cannot-outvote-a-no.md](bugs/slow-dials-cannot-outvote-a-no.md) | `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial` |
+| split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
+| unwaiting-order-replaces-lost-one | open | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/repeats.rs::a_migration_leaves_out_what_another_copy_is_paying_with`. `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked` is expected to fail |
+| very-deep-fork-swamps-providers | open | [very-deep-fork-swamps-providers.md](bugs/very-deep-fork-swamps-providers.md) | `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K11 | no fix possible | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
-| K13 | no fix possible | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
 | K14 | no fix possible | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults/races.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
 | K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
@@ -38,14 +48,12 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
-| N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it` |
+| N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_with_it` |
 | absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
-| failed-orders-key-outlives-it | no fix possible | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | fast-clock-waits-at-a-first-start | no fix possible | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | None, since the two worlds give the node the same bytes |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
-| unwaiting-order-replaces-lost-one | no fix possible | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/preview_keys.rs::previews_name_different_coins_and_are_each_carried_out_once` |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
 | audit-leaves-dissenters-on-a-dead-fork | not a bug | [audit-leaves-dissenters-on-a-dead-fork.md](bugs/audit-leaves-dissenters-on-a-dead-fork.md) | the audit's act `dissenters_side_is_dead` |
 | audit-misses-restart-in-place | not a bug | [audit-misses-restart-in-place.md](bugs/audit-misses-restart-in-place.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
@@ -59,7 +67,6 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | refused-genesis-keeps-its-deposit | not a bug | [refused-genesis-keeps-its-deposit.md](bugs/refused-genesis-keeps-its-deposit.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
 | repaired-provider-takes-a-minute | not a bug | [repaired-provider-takes-a-minute.md](bugs/repaired-provider-takes-a-minute.md) | `scenarios/all-lie.toml` |
 | unbudgeted-fill-stays-open | not a bug | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
-| unpublished-roster-stops-nodes | not a bug | [unpublished-roster-stops-nodes.md](bugs/unpublished-roster-stops-nodes.md) | None. Both cases were repeated with real processes, and the node stayed `unsynced` |
 | G1 | fixed | [G1.md](bugs/G1.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | G10 | fixed | [G10.md](bugs/G10.md) | `tests/page/consent.js`, "does not carry a row's fee rate over to the next row" |
 | G11 | fixed | [G11.md](bugs/G11.md) | `tests/page/consent.js`, "says what a payment to oneself is", `tests/page/making.js`, "lists, splits and merges outputs" |
@@ -108,7 +115,6 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | K26 | fixed | [K26.md](bugs/K26.md) | `lab/model/tests/model.rs::no_lead_makes_a_minoritys_invalid_branch_shown`, `crates/protocol/tests/rules/votes.rs::providers_that_are_heard_and_cannot_be_asked_keep_their_votes` |
 | K27 | fixed | [K27.md](bugs/K27.md) | `crates/chain/tests/suite/copies.rs::no_other_bytes_pass_for_a_block` |
 | K3 | fixed | [K3.md](bugs/K3.md) | `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
-| K4 | fixed | [K4.md](bugs/K4.md) | `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses` |
 | K5 | fixed | [K5.md](bugs/K5.md) | `crates/wallet/tests/trading/restoring.rs::amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay` |
 | K6 | fixed | [K6.md](bugs/K6.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
 | N1 | fixed | [N1.md](bugs/N1.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
@@ -231,6 +237,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | copy-bump-evicts-placed-order | fixed | [copy-bump-evicts-placed-order.md](bugs/copy-bump-evicts-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | copy-calls-half-filled-order-cancelled | fixed | [copy-calls-half-filled-order-cancelled.md](bugs/copy-calls-half-filled-order-cancelled.md) | `crates/market/tests/market/trading/keys.rs::a_copy_gives_the_mined_swap_of_an_order_whose_later_swap_was_cancelled` |
 | copy-calls-lost-purchase-placed | fixed | [copy-calls-lost-purchase-placed.md](bugs/copy-calls-lost-purchase-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another` |
+| copy-calls-migration-a-detachment | fixed | [copy-calls-migration-a-detachment.md](bugs/copy-calls-migration-a-detachment.md) | `crates/wallet/tests/trading/reach.rs::a_copy_takes_no_migration_of_tokens_and_plain_coin_for_a_detachment` |
 | copy-calls-own-purchase-unknown | fixed | [copy-calls-own-purchase-unknown.md](bugs/copy-calls-own-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_for_the_purchase_of_an_offer` |
 | copy-calls-replaced-order-placed | fixed | [copy-calls-replaced-order-placed.md](bugs/copy-calls-replaced-order-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | copy-cancel-takes-held-coin | fixed | [copy-cancel-takes-held-coin.md](bugs/copy-cancel-takes-held-coin.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
@@ -270,6 +277,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | discarded-payment-confirms-corrected-one | fixed | [discarded-payment-confirms-corrected-one.md](bugs/discarded-payment-confirms-corrected-one.md) | `crates/wallet/tests/trading/watching.rs::the_key_of_a_discarded_order_stays_bound_to_its_terms_and_its_coin` |
 | discarded-price-buys-corrected-offer | fixed | [discarded-price-buys-corrected-offer.md](bugs/discarded-price-buys-corrected-offer.md) | `crates/wallet/tests/trading/versions.rs::offers_at_two_prices_under_one_bare_key_have_two_lots` |
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
+| disk-image-hides-limit-orders-fills | fixed | [disk-image-hides-limit-orders-fills.md](bugs/disk-image-hides-limit-orders-fills.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_disk_image_counts_the_fills_that_came_after_it` |
 | disk-image-repeats-event-numbers | fixed | [disk-image-repeats-event-numbers.md](bugs/disk-image-repeats-event-numbers.md) | `crates/wallet/tests/trading/images.rs::a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | done-order-goes-on | fixed | [done-order-goes-on.md](bugs/done-order-goes-on.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_that_has_read_as_done_for_lack_of_a_coin_stays_so_if_that_comes_back` |
@@ -347,8 +355,8 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | free-port-lacks-udp | fixed | [free-port-lacks-udp.md](bugs/free-port-lacks-udp.md) | `crates/node/src/net/mod.rs::a_listener_leaves_a_port_that_is_taken_for_udp_unless_it_was_asked_to_have_that_one` |
 | fresh-address-repeats | fixed | [fresh-address-repeats.md](bugs/fresh-address-repeats.md) | `crates/wallet/tests/trading/outputs.rs::each_fresh_address_is_new_and_is_found_by_a_restore` |
 | fresh-comes-round | fixed | [fresh-comes-round.md](bugs/fresh-comes-round.md) | `crates/wallet/tests/trading/addresses.rs::an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so` |
+| fresh-copy-put-back-keeps-replacement | fixed | [fresh-copy-put-back-keeps-replacement.md](bugs/fresh-copy-put-back-keeps-replacement.md) | `crates/store/tests/journal_put_back.rs::a_copy_from_just_before_a_replacement_opens` |
 | frozen-archive-stops-wallet-beside-pruned | fixed | [frozen-archive-stops-wallet-beside-pruned.md](bugs/frozen-archive-stops-wallet-beside-pruned.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody` |
-| frozen-loser-unsyncs-every-node | fixed | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | frozen-provider-holds-totals-six-blocks | fixed | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
 | frozen-provider-starves-helper | fixed | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one` |
 | frozen-rejecter-keeps-node-synced | fixed | [frozen-rejecter-keeps-node-synced.md](bugs/frozen-rejecter-keeps-node-synced.md) | `crates/protocol/tests/rules/noes.rs::a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed` |
@@ -420,6 +428,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | late-commitment-doubles-liars-time | fixed | [late-commitment-doubles-liars-time.md](bugs/late-commitment-doubles-liars-time.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_commits_late_and_draws_out_its_hearing_holds_no_restore` |
 | late-first-key-gets-short-wait | fixed | [late-first-key-gets-short-wait.md](bugs/late-first-key-gets-short-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | late-objection-undoes-shown-blocks | fixed | [late-objection-undoes-shown-blocks.md](bugs/late-objection-undoes-shown-blocks.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_by_naming_it_just_before_the_deadline` |
+| late-old-coin-skips-pruned-provider | fixed | [late-old-coin-skips-pruned-provider.md](bugs/late-old-coin-skips-pruned-provider.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late` |
 | late-remined-payment-announced-reorged | fixed | [late-remined-payment-announced-reorged.md](bugs/late-remined-payment-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_removed` |
 | late-report-revives-lag | fixed | [late-report-revives-lag.md](bugs/late-report-revives-lag.md) | `crates/protocol/tests/rules/monitors.rs::a_late_report_revives_no_time_for_a_lag_that_the_node_has_seen_end` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
@@ -439,6 +448,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | limit-order-skips-makers-better-quote | fixed | [limit-order-skips-makers-better-quote.md](bugs/limit-order-skips-makers-better-quote.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_that_has_used_up_a_quote_goes_on_with_its_makers_others` |
 | limit-preview-misses-crossing | fixed | [limit-preview-misses-crossing.md](bugs/limit-preview-misses-crossing.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_refuses_a_rest_that_crosses_or_warns_of_it_if_that_is_allowed` |
 | limit-preview-omits-fee-warning | fixed | [limit-preview-omits-fee-warning.md](bugs/limit-preview-omits-fee-warning.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_weighs_the_fees_of_its_lots` |
+| limit-preview-passes-waiting-funds | fixed | [limit-preview-passes-waiting-funds.md](bugs/limit-preview-passes-waiting-funds.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_preview_refuses_a_live_sale_whose_tokens_wait_for_a_block_as_its_order_does` |
 | limit-receipt-says-order-again | fixed | [limit-receipt-says-order-again.md](bugs/limit-receipt-says-order-again.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_reply_never_says_to_order_again_what_the_order_makes_up_for` |
 | link-reads-tokens-as-coin | fixed | [link-reads-tokens-as-coin.md](bugs/link-reads-tokens-as-coin.md) | `crates/wallet/src/link.rs::a_pasted_link_reads_like_a_clean_one` |
 | link-with-open-amount-is-refused | fixed | [link-with-open-amount-is-refused.md](bugs/link-with-open-amount-is-refused.md) | `crates/wallet/src/link.rs::a_payment_keeps_to_the_amount_of_its_link` |
@@ -565,6 +575,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
+| page-says-paid-order-is-not-placed | fixed | [page-says-paid-order-is-not-placed.md](bugs/page-says-paid-order-is-not-placed.md) | `tests/page/placed-elsewhere.js`, and `tests/page/shops.js` for the look-up |
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
 | page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/standby.rs::a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order` |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
@@ -579,6 +590,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | pcp-nonce-is-lost-in-a-crash | fixed | [pcp-nonce-is-lost-in-a-crash.md](bugs/pcp-nonce-is-lost-in-a-crash.md) | `tests/routers/main.rs::mapping` |
 | pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
 | placed-ladder-reads-unplaced | fixed | [placed-ladder-reads-unplaced.md](bugs/placed-ladder-reads-unplaced.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
+| plain-serial-hides-mweb-payment | fixed | [plain-serial-hides-mweb-payment.md](bugs/plain-serial-hides-mweb-payment.md) | `crates/chain/src/block.rs::a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data` |
 | planted-faults-go-stale | fixed | [planted-faults-go-stale.md](bugs/planted-faults-go-stale.md) | None, since the faults were in the checks. Run `scripts/planted-faults.sh` |
 | postdated-dissents-are-never-false | fixed | [postdated-dissents-are-never-false.md](bugs/postdated-dissents-are-never-false.md) | `crates/protocol/tests/rules/false_dissents.rs::a_liar_that_postdates_the_evidence_of_its_dissents_is_discounted_all_the_same` |
 | pre-upgrade-copy-pays-twice | fixed | [pre-upgrade-copy-pays-twice.md](bugs/pre-upgrade-copy-pays-twice.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
@@ -598,14 +610,17 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | provider-moves-onto-release | fixed | [provider-moves-onto-release.md](bugs/provider-moves-onto-release.md) | `crates/store/tests/store/false_release.rs::a_release_does_not_replace_the_nodes_own_snapshot_at_its_block` |
 | provider-on-dead-fork-is-never-searched | fixed | [provider-on-dead-fork-is-never-searched.md](bugs/provider-on-dead-fork-is-never-searched.md) | `crates/wallet/tests/trading/figures/laggards.rs::a_provider_on_a_dead_fork_is_searched_up_to_the_fork`, `crates/wallet/tests/trading/figures/laggards.rs::a_restore_waits_for_a_stuck_provider_while_it_keeps_answering` |
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
+| provider-restart-forgets-first-opening | fixed | [provider-restart-forgets-first-opening.md](bugs/provider-restart-forgets-first-opening.md) | `crates/provider/src/saved_offers.rs::a_replaced_version_is_kept_for_as_long_as_another_stands` |
 | providers-command-fails-on-old-node | fixed | [providers-command-fails-on-old-node.md](bugs/providers-command-fails-on-old-node.md) | `crates/node/src/api/providers.rs::an_entry_from_a_node_of_release_5b2e521_can_be_read` |
 | pruned-backup-counts-tokens-twice | fixed | [pruned-backup-counts-tokens-twice.md](bugs/pruned-backup-counts-tokens-twice.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_payment_whose_tokens_have_moved_in_pruned_blocks_does_not_count_them_again` |
 | pruned-backup-freezes-tokens | fixed | [pruned-backup-freezes-tokens.md](bugs/pruned-backup-freezes-tokens.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_coin_that_was_spent_in_pruned_blocks_ties_up_no_tokens` |
 | pruned-full-node-is-called-unreachable | fixed | [pruned-full-node-is-called-unreachable.md](bugs/pruned-full-node-is-called-unreachable.md) | `crates/provider/tests/together/following.rs::a_new_provider_beside_a_pruned_full_node_names_pruning` |
 | pruned-helpers-cannot-answer-for-silent-provider | fixed | [pruned-helpers-cannot-answer-for-silent-provider.md](bugs/pruned-helpers-cannot-answer-for-silent-provider.md) | `crates/wallet/tests/trading/figures/hearings.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part` |
+| pruned-helpers-cost-every-block | fixed | [pruned-helpers-cost-every-block.md](bugs/pruned-helpers-cost-every-block.md) | `crates/wallet/tests/trading/figures/hearings.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part` |
 | pruned-majority-excuses-busy-archive | fixed | [pruned-majority-excuses-busy-archive.md](bugs/pruned-majority-excuses-busy-archive.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_busy_provider_beside_pruned_ones_keeps_its_say_against_a_slow_liar` |
 | pruned-opening-drops-its-fee | fixed | [pruned-opening-drops-its-fee.md](bugs/pruned-opening-drops-its-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks` |
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
+| pruned-provider-is-chosen-as-helper | fixed | [pruned-provider-is-chosen-as-helper.md](bugs/pruned-provider-is-chosen-as-helper.md) | `crates/wallet/tests/trading/figures/hearings.rs::no_helper_is_asked_about_blocks_that_it_has_pruned` |
 | pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach` |
 | psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
 | purchase-puts-tokens-on-coin-change | fixed | [purchase-puts-tokens-on-coin-change.md](bugs/purchase-puts-tokens-on-coin-change.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
@@ -622,6 +637,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | put-back-folder-skips-events | fixed | [put-back-folder-skips-events.md](bugs/put-back-folder-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_keeps_both` |
 | quic-answers-too-much | fixed | [quic-answers-too-much.md](bugs/quic-answers-too-much.md) | `lab/fuzz/src/quic.rs::one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram` |
 | quic-that-only-greets-blocks-tcp | fixed | [quic-that-only-greets-blocks-tcp.md](bugs/quic-that-only-greets-blocks-tcp.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
+| quick-liars-call-coins-spent | fixed | [quick-liars-call-coins-spent.md](bugs/quick-liars-call-coins-spent.md) | `crates/market/tests/market/trading/faults/liars.rs::quick_liars_stop_no_trade_that_an_honest_provider_vouches_for_in_time` |
 | quick-presses-turn-one-page | fixed | [quick-presses-turn-one-page.md](bugs/quick-presses-turn-one-page.md) | `tests/page/odd-replies.js`, "turns back from a page of the book or the history that is no longer there" |
 | quote-key-not-refused | fixed | [quote-key-not-refused.md](bugs/quote-key-not-refused.md) | `tests/market/guards.rs::a_key_serves_only_the_quote_that_it_was_first_used_for` |
 | quote-reads-open-while-unsynced | fixed | [quote-reads-open-while-unsynced.md](bugs/quote-reads-open-while-unsynced.md) | `crates/wallet/tests/trading/changes.rs::a_quote_reads_paused_while_the_node_is_not_synced` |
@@ -629,7 +645,10 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | quote-stays-unlisted-after-an-absence | fixed | [quote-stays-unlisted-after-an-absence.md](bugs/quote-stays-unlisted-after-an-absence.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_listed_once_the_search_has_caught_up_after_an_absence` |
 | read-only-old-folder-gives-no-words | fixed | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `crates/provider/tests/together/release/corrections.rs::a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it` |
 | rebuilt-provider-loses-say-on-new-blocks | fixed | [rebuilt-provider-loses-say-on-new-blocks.md](bugs/rebuilt-provider-loses-say-on-new-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_was_excused_keeps_its_say_on_new_blocks_and_is_searched_once_it_answers` |
+| recanted-majority-spends-its-own-noes | fixed | [recanted-majority-spends-its-own-noes.md](bugs/recanted-majority-spends-its-own-noes.md) | `crates/protocol/tests/rules/noes.rs::a_majority_that_recants_one_by_one_has_not_outvoted_its_own_noes` |
+| receipts-total-omits-cancellation-fee | fixed | [receipts-total-omits-cancellation-fee.md](bugs/receipts-total-omits-cancellation-fee.md) | `tests/page/figures.js`, "counts a cancellation in the fees of a list" and "counts a child in the fees of a list" |
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
+| reenabled-autostart-drops-the-proxy | fixed | [reenabled-autostart-drops-the-proxy.md](bugs/reenabled-autostart-drops-the-proxy.md) | `tests/operator/installed.rs::a_second_autostart_keeps_the_settings_file_of_the_first` |
 | refusal-test-runs-on-real-time | fixed | [refusal-test-runs-on-real-time.md](bugs/refusal-test-runs-on-real-time.md) | None, since the fault was in a test: "keeps a refusal for long enough to read" in `tests/page/odd-replies.js` |
 | refusals-fill-the-uplink | fixed | [refusals-fill-the-uplink.md](bugs/refusals-fill-the-uplink.md) | `crates/protocol/tests/rules/crowds.rs::ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them` |
 | refused-build-replaces-snapshot | fixed | [refused-build-replaces-snapshot.md](bugs/refused-build-replaces-snapshot.md) | `tests/snapshot.rs::gather_takes_mailed_signatures_and_names_whoever_is_missing` |
@@ -671,6 +690,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | rescan-beside-rebuild-reads-whole-past | fixed | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_commitment_that_is_missing_stale_odd_or_changing_holds_no_restore` |
 | reserve-cancel-refuses-its-own-preview | fixed | [reserve-cancel-refuses-its-own-preview.md](bugs/reserve-cancel-refuses-its-own-preview.md) | `crates/wallet/tests/trading/reserves.rs::a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview` |
 | reserves-cannot-cancel-unmined-order | fixed | [reserves-cannot-cancel-unmined-order.md](bugs/reserves-cannot-cancel-unmined-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::in_a_fee_spike_each_lot_that_no_coin_can_pay_for_is_cancelled_with_its_whole_reserve` |
+| resigned-lists-cancel-hides-stopped-part | fixed | [resigned-lists-cancel-hides-stopped-part.md](bugs/resigned-lists-cancel-hides-stopped-part.md) | `crates/wallet/tests/trading/list_fees.rs::cancelling_a_part_of_a_list_that_was_signed_anew_names_the_later_parts_as_stopped` |
 | restart-calls-invalid-block-verified | fixed | [restart-calls-invalid-block-verified.md](bugs/restart-calls-invalid-block-verified.md) | `crates/provider/tests/together/following.rs::a_restart_calls_no_block_verified_that_has_won_no_vote` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
 | restart-replays-newest-blocks-from-proof | fixed | [restart-replays-newest-blocks-from-proof.md](bugs/restart-replays-newest-blocks-from-proof.md) | `crates/worker/tests/runs/main.rs::a_restart_takes_by_proof_only_the_blocks_that_lie_deep_enough_under_logged_ones` |
@@ -690,12 +710,14 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | restored-sweep-reads-conflicted | fixed | [restored-sweep-reads-conflicted.md](bugs/restored-sweep-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_restored_wallets_sweep_keeps_its_item_if_a_fork_mines_its_other_version` |
 | resume-reply-breaks-its-schema | fixed | [resume-reply-breaks-its-schema.md](bugs/resume-reply-breaks-its-schema.md) | `crates/provider/tests/together/api.rs`, in the test of the OpenAPI file |
 | resumed-quotes-cross-each-other | fixed | [resumed-quotes-cross-each-other.md](bugs/resumed-quotes-cross-each-other.md) | `tests/market/crossing.rs::quotes_that_are_resumed_together_are_compared_with_each_other` |
+| retracted-rejection-hides-later-ones | fixed | [retracted-rejection-hides-later-ones.md](bugs/retracted-rejection-hides-later-ones.md) | `crates/protocol/tests/rules/false_dissents.rs::a_rejection_that_the_full_node_has_taken_back_hides_no_later_one` |
 | returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | returned-provider-left-unasked | fixed | [returned-provider-left-unasked.md](bugs/returned-provider-left-unasked.md) | `crates/protocol/tests/rules/crowds.rs::a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat` |
 | returning-provider-ends-quotes | fixed | [returning-provider-ends-quotes.md](bugs/returning-provider-ends-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
 | returning-provider-holds-coin-total | fixed | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole` |
 | returning-providers-abstain-on-every-block | fixed | [returning-providers-abstain-on-every-block.md](bugs/returning-providers-abstain-on-every-block.md) | `crates/protocol/tests/rules/noes.rs::absent_providers_that_return_with_a_new_block_do_not_abstain_while_its_header_comes` |
 | returning-relay-forgets-restaking-sheet | fixed | [returning-relay-forgets-restaking-sheet.md](bugs/returning-relay-forgets-restaking-sheet.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them` |
+| reused-address-goes-by-height | fixed | [reused-address-goes-by-height.md](bugs/reused-address-goes-by-height.md) | `crates/wallet/tests/trading/addresses.rs::an_address_passes_on_only_when_its_deposits_are_known_and_no_fork_mixes_up_its_payers` |
 | revived-item-outlives-its-ancestor | fixed | [revived-item-outlives-its-ancestor.md](bugs/revived-item-outlives-its-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_that_a_fork_has_revived_ends_if_that_fork_has_replaced_its_ancestor` |
 | revived-lots-read-listed | fixed | [revived-lots-read-listed.md](bugs/revived-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_makes_up_for_lots_that_a_fork_has_brought_back` |
 | revived-split-freezes-stock | fixed | [revived-split-freezes-stock.md](bugs/revived-split-freezes-stock.md) | `crates/wallet/tests/trading/making.rs::a_split_of_the_stock_is_sent_again_once_a_fork_has_brought_its_deposit_back` |
@@ -739,6 +761,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
 | signer-sent-order-is-called-a-copys | fixed | [signer-sent-order-is-called-a-copys.md](bugs/signer-sent-order-is-called-a-copys.md) | `crates/wallet/tests/trading/repeats.rs::an_order_that_its_signer_has_sent_is_not_taken_for_another_copys` |
 | signer-sent-order-is-half-recorded | fixed | [signer-sent-order-is-half-recorded.md](bugs/signer-sent-order-is-half-recorded.md) | `crates/wallet/tests/trading/watching.rs::an_order_that_its_signer_has_sent_is_recorded_like_any_other` |
+| signers-old-transaction-lacks-its-key | fixed | [signers-old-transaction-lacks-its-key.md](bugs/signers-old-transaction-lacks-its-key.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_gives_the_item_of_a_signers_transaction_that_was_never_tied_to_it` |
 | silent-dissenters-are-forgotten | fixed | [silent-dissenters-are-forgotten.md](bugs/silent-dissenters-are-forgotten.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::one_no_holds_a_minoritys_block_until_two_lie_on_it` |
 | silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_tokens_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_come_right_in_the_end_beside_a_provider_that_never_answers` |
 | silent-outage-uses-up-a-round | fixed | [silent-outage-uses-up-a-round.md](bugs/silent-outage-uses-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_firewall_that_swallows_dials_lets_no_minority_carry_a_block` |
@@ -766,7 +789,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | spoilt-ending-keeps-offer-open | fixed | [spoilt-ending-keeps-offer-open.md](bugs/spoilt-ending-keeps-offer-open.md) | `crates/wallet/tests/trading/endings.rs::no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach` |
 | stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |
 | stale-fee-estimate | fixed | [stale-fee-estimate.md](bugs/stale-fee-estimate.md) | `crates/wallet/tests/trading/figures/totals.rs::a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median` |
-| stale-minority-is-believed | fixed | [stale-minority-is-believed.md](bugs/stale-minority-is-believed.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks` |
+| stale-minority-is-believed | fixed | [stale-minority-is-believed.md](bugs/stale-minority-is-believed.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks`, `crates/protocol/tests/rules/stale_minority.rs::a_frozen_liar_gains_nothing_against_the_monitors_by_rejecting_the_next_block`, `crates/protocol/tests/rules/stale_minority.rs::a_provider_that_trails_and_still_moves_is_believed_only_once_it_has_caught_up` |
 | stale-provider-lets-cut-off-node-sign | fixed | [stale-provider-lets-cut-off-node-sign.md](bugs/stale-provider-lets-cut-off-node-sign.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign` |
 | stale-psbt-pays-twice | fixed | [stale-psbt-pays-twice.md](bugs/stale-psbt-pays-twice.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_whose_psbt_has_gone_stale_pays_once_if_its_signer_sends_that` |
 | stale-refusal-hides-bumped-payment | fixed | [stale-refusal-hides-bumped-payment.md](bugs/stale-refusal-hides-bumped-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back` |
@@ -779,7 +802,10 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | starved-fleet-swamps-providers | fixed | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines` |
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
 | stat-error-lets-create-replace-keys | fixed | [stat-error-lets-create-replace-keys.md](bugs/stat-error-lets-create-replace-keys.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |
+| stop-acknowledges-unsent-payment | fixed | [stop-acknowledges-unsent-payment.md](bugs/stop-acknowledges-unsent-payment.md) | `crates/market/tests/market/trading/handover.rs::a_stop_names_an_item_that_providers_refuse_and_then_takes_no_order` |
 | stop-after-sell-leaves-offer-unlisted | fixed | [stop-after-sell-leaves-offer-unlisted.md](bugs/stop-after-sell-leaves-offer-unlisted.md) | `crates/market/tests/market/trading/handover.rs::a_stop_waits_until_providers_have_a_new_offer_or_names_its_item` |
+| stop-passes-refused-cancellation-as-delivered | fixed | [stop-passes-refused-cancellation-as-delivered.md](bugs/stop-passes-refused-cancellation-as-delivered.md) | `crates/market/tests/market/trading/handover.rs::a_stop_names_an_item_that_providers_refuse_and_then_takes_no_order` |
+| stop-skips-slow-honest-provider | fixed | [stop-skips-slow-honest-provider.md](bugs/stop-skips-slow-honest-provider.md) | `crates/messages/src/submitter.rs::a_slow_provider_is_awaited_after_most_have_accepted` |
 | stopped-item-advises-needless-cancellation | fixed | [stopped-item-advises-needless-cancellation.md](bugs/stopped-item-advises-needless-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::a_stopped_item_advises_no_cancellation_while_that_of_its_parent_is_on_its_way_back`, `crates/wallet/tests/trading/random.rs::a_revived_swap_says_so_if_providers_refuse_the_order_that_has_taken_its_coin` |
 | stopped-item-still-confirms | fixed | [stopped-item-still-confirms.md](bugs/stopped-item-still-confirms.md) | `crates/wallet/tests/trading/cancelling.rs::a_preview_does_not_say_that_it_stops_an_item_with_a_version_that_goes_on` |
 | stopped-lots-are-offered-again | fixed | [stopped-lots-are-offered-again.md](bugs/stopped-lots-are-offered-again.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_does_not_remake_the_lots_that_another_items_cancellation_has_stopped` |
@@ -813,6 +839,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
 | total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring`, `crates/wallet/tests/trading/reach.rs::a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks`, `crates/wallet/tests/trading/reach.rs::copies_agree_after_random_payments_to_any_index_and_forks` |
+| total-waits-for-unnamed-provider | fixed | [total-waits-for-unnamed-provider.md](bugs/total-waits-for-unnamed-provider.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
 | trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
 | trims-stall-nodes-of-one-process | fixed | [trims-stall-nodes-of-one-process.md](bugs/trims-stall-nodes-of-one-process.md) | `crates/node/src/tuning.rs::no_trim_begins_during_another_or_soon_after_a_slow_one` |
 | true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
@@ -826,10 +853,14 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | unanswered-survey-never-ends | fixed | [unanswered-survey-never-ends.md](bugs/unanswered-survey-never-ends.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
 | unbumped-opening-is-never-listed | fixed | [unbumped-opening-is-never-listed.md](bugs/unbumped-opening-is-never-listed.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_whichever_opening_is_mined_unless_the_offer_was_cancelled` |
 | unconfirmed-tip-gets-silent-votes | fixed | [unconfirmed-tip-gets-silent-votes.md](bugs/unconfirmed-tip-gets-silent-votes.md) | `crates/protocol/tests/rules/votes.rs::silent_providers_do_not_vote_for_the_block_at_which_the_ledger_stood_at_the_start` |
+| undone-put-back-opens-wrong-wallet | fixed | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open` |
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
 | unheard-book-lets-listing-cross | fixed | [unheard-book-lets-listing-cross.md](bugs/unheard-book-lets-listing-cross.md) | `tests/market/crossing.rs::an_unheard_book_stops_a_listing_unless_it_may_cross` |
+| unheard-dissenters-are-never-barred | fixed | [unheard-dissenters-are-never-barred.md](bugs/unheard-dissenters-are-never-barred.md) | `crates/protocol/tests/rules/noes.rs::liars_that_renew_their_noes_and_answer_no_nonce_are_barred`, `crates/protocol/tests/rules/noes.rs::a_relay_gets_no_provider_barred_with_a_dissent_from_before_the_nodes_start` |
+| unheard-liar-delays-every-block | fixed | [unheard-liar-delays-every-block.md](bugs/unheard-liar-delays-every-block.md) | `crates/protocol/tests/rules/noes.rs::a_liar_that_answers_no_nonce_is_discounted` |
 | unheard-providers-read-current | fixed | [unheard-providers-read-current.md](bugs/unheard-providers-read-current.md) | `tests/market/providers.rs::no_provider_reads_current_while_the_node_hears_none` |
 | unhelpful-provider-holds-totals | fixed | [unhelpful-provider-holds-totals.md](bugs/unhelpful-provider-holds-totals.md) | `lab/model/tests/bad_days.rs::a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long`, `crates/provider/tests/together/unhelpful.rs::a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export` |
+| unit-beside-amounts-is-paid-as-coin | fixed | [unit-beside-amounts-is-paid-as-coin.md](bugs/unit-beside-amounts-is-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_unit_beside_the_amounts_is_never_passed_over` |
 | unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
 | unmined-misses-mweb-payments | fixed | [unmined-misses-mweb-payments.md](bugs/unmined-misses-mweb-payments.md) | `tests/launch/shops.rs::providers_hold_payments_into_and_out_of_mweb` |
@@ -838,6 +869,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | unopenable-index-file-freezes-totals | fixed | [unopenable-index-file-freezes-totals.md](bugs/unopenable-index-file-freezes-totals.md) | `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
 | unpinned-release-is-confirmed | fixed | [unpinned-release-is-confirmed.md](bugs/unpinned-release-is-confirmed.md) | `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
+| unpublished-roster-stops-nodes | fixed | [unpublished-roster-stops-nodes.md](bugs/unpublished-roster-stops-nodes.md) | `crates/protocol/tests/rules/main.rs::a_provider_that_passes_on_the_word_of_an_unpublished_one_is_kept` |
 | unreadable-answers-escape-waste-limit | fixed | [unreadable-answers-escape-waste-limit.md](bugs/unreadable-answers-escape-waste-limit.md) | `crates/messages/src/waste.rs::a_provider_rests_after_padding_garbage_or_a_large_answer_of_another_kind` |
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
 | unreadable-notices-pass-withdrawn-release | fixed | [unreadable-notices-pass-withdrawn-release.md](bugs/unreadable-notices-pass-withdrawn-release.md) | `tests/operator/downloads.rs::no_package_is_called_good_while_the_nodes_notices_cannot_be_read` |
@@ -858,6 +890,7 @@ The index of every known bug: 22 open, 20 no fix possible, 14 not a bug, 828 fix
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | upnp-laptops-trade-one-port | fixed | [upnp-laptops-trade-one-port.md](bugs/upnp-laptops-trade-one-port.md) | `crates/node/src/net/mapping/tests.rs::a_laptop_that_slept_past_its_lease_leaves_the_port_to_its_new_holder` |
 | usual-address-is-a-payers | fixed | [usual-address-is-a-payers.md](bugs/usual-address-is-a-payers.md) | `crates/wallet/tests/trading/addresses.rs::a_labelled_address_is_given_to_nobody_else_when_the_others_have_run_out` |
+| usual-cancellation-leaves-no-spare | fixed | [usual-cancellation-leaves-no-spare.md](bugs/usual-cancellation-leaves-no-spare.md) | `crates/market/tests/market/trading/handover.rs::each_cancellation_leaves_a_spare_that_costs_no_more` |
 | utf-16-files-are-refused | fixed | [utf-16-files-are-refused.md](bugs/utf-16-files-are-refused.md) | `src/trade/secret.rs::words_and_large_backups_are_read_as_powershell_saves_them` |
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release/audits.rs::a_damaged_verdict_is_reached_anew` |
 | verify-passes-older-than-installed | fixed | [verify-passes-older-than-installed.md](bugs/verify-passes-older-than-installed.md) | `tests/operator/installed.rs::a_new_package_counts_as_installed_before_its_first_start` |
