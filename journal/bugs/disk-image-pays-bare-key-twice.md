@@ -9,7 +9,7 @@ The repeat was signed from the new deposit, and the payee was paid twice.
 
 **Cause.** A bare key names no coin, and the usual choice of coins changes with each deposit.
 
-**Fix.** A payment, a list, an offer or the taking of one now spends the wallet's oldest free mined coin if it has a bare key. No later deposit changes that, so the repeat conflicts with the lost order.
+**Fix.** A payment, a list, an offer, the taking of one or a market order's first swap now spends the wallet's oldest free mined coin if it has a bare key. No later deposit changes that, so the repeat conflicts with the lost order.
 Several lost orders conflict with their repeats if those come in the same order.
 
 **Cost.** Such an order may need one more input, which costs 58 virtual bytes and links two coins. If its preview lacked the key, an order with `agreed` then gets `changed`.
@@ -18,7 +18,7 @@ Several lost orders conflict with their repeats if those come in the same order.
 
 - The image repeats a later lost order without the earlier ones, or places another order first at a fee that providers take.
 - The lost order found the oldest coin busy or no mined coin free, or a fork has since changed which coin is oldest.
-- It is a market order, a limit order or a quote. Their previews and funding do not know of the oldest coin yet.
+- It is a quote, or a market order's later swap that does not rest on the first.
 
 | Option | Verdict |
 |---|---|

@@ -344,6 +344,26 @@ fn a_disk_images_repeats_conflict_with_orders_that_no_provider_shows() {
 }
 
 #[test]
+fn a_disk_images_repeat_of_a_market_order_conflicts_with_the_lost_swap() {
+    let (mut world, mut maker, mut taker) = market();
+    let ([first, second], mut image) =
+        ([(); 2].map(|()| maker.list(&mut world, 100, 9_000).1), taker.copied(&world));
+    let ties = kestrel_wallet::Ties { key: Some("k".into()), ..Default::default() };
+    let buy = |world: &mut World, buyer: &mut Trader, offer| {
+        buyer.sync(world);
+        let id = buyer.wallet.take(&world.shown(), (0, &ties), offer, None.into()).unwrap();
+        buyer.flush(world);
+        signed(world, &buyer.wallet.activity(id).unwrap())
+    };
+    let lost = buy(&mut world, &mut taker, &first);
+    world.base.forget_pending();
+    deposit(&mut world, &mut image, COIN / 10);
+    buy(&mut world, &mut image, &second);
+    world.mine(1);
+    world.send(lost).unwrap_err();
+}
+
+#[test]
 #[should_panic(expected = "open bug disk-image-pays-bare-key-twice")]
 fn a_disk_image_that_repeats_only_the_later_of_two_unshown_orders_pays_it_once() {
     assert_eq!(payments_after_image(&[2])[1], 1, "open bug disk-image-pays-bare-key-twice");
