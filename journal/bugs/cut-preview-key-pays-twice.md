@@ -19,8 +19,8 @@ A preview's key is refused if its end, or any 24 letters of it, have been used a
 
 **What failed.** A first fix refused every key with 64 varied letters of Bech32, though clients' own keys may have them. It also let two pieces of one key pay twice.
 
-**What remains.** A piece that spells neither a txid nor the run is a bare key to a copy that never saw its key, and so is any piece of under 12 letters. Such a piece is random text, as a client's own key is.
-`a_copy_refuses_the_last_letters_of_a_key_that_it_never_saw` is its expected failure. A check letter after every few letters would mark longer pieces of new keys, and has not been tried.
+**What remains.** A piece that spells neither a txid nor the run is a bare key to a disk image that never saw its key, until the order is mined. A piece of under 12 letters is one to any wallet. Such a piece is random text, as a client's own key is.
+`a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key` is its expected failure. A check letter after every few letters would mark longer pieces of new keys, and has not been tried.
 
 ## Second reading
 

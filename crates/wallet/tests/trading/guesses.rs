@@ -99,6 +99,21 @@ fn restored_item(world: &mut World, trader: &Trader, txid: Txid) -> Activity {
 }
 
 #[test]
+#[should_panic(expected = "open bug restore-believes-lookalike-transfer")]
+fn a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout() {
+    let (mut world, mut trader, mut other) = market();
+    let change = change_script(&mut world, &mut trader, &mut other);
+    let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));
+    let [to, on] = [&mut trader, &mut other].map(|it| it.wallet.receive(false).token_script);
+    let void = pay_with(&mut world, &stranger, &to, payload(&[(0, 500_000)], 1));
+    let carrier = output(world.network.dust, &on);
+    let outputs = vec![carrier, payload(&[(0, 500_000)], 2), output(90_000, &change)];
+    world.mine_only(vec![own.sign(&world, build(&[void], outputs))]);
+    let tokens = restored_item(&mut world, &trader, void.txid).tokens;
+    assert_ne!(tokens, Some(Units(500_000)), "open bug restore-believes-lookalike-transfer");
+}
+
+#[test]
 fn void_recoveries_do_not_make_a_void_transfer_a_receipt_of_tokens() {
     let (mut world, mut trader, other) = market();
     let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));

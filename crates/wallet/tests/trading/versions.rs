@@ -278,16 +278,16 @@ fn two_pieces_of_one_previews_key_pay_once_in_either_order() {
 
 #[test]
 #[should_panic(expected = "open bug cut-preview-key-pays-twice")]
-fn a_copy_refuses_the_last_letters_of_a_key_that_it_never_saw() {
+fn a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key() {
     let (mut world, mut payer, _) = market();
+    crate::steps::deposit(&mut world, &mut payer, 50_000);
     let mut image = payer.copied(&world);
     let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
     payer.place(&mut world, order.clone());
-    world.mine(1);
-    image.sync(&mut world);
     let key = order.key.as_ref().map(|key| key[key.len() - 16..].into());
-    let repeat = image.order(&mut world, Order { key, ..order });
-    assert!(repeat.is_err(), "open bug cut-preview-key-pays-twice");
+    let _ = image.order(&mut world, Order { key, ..order });
+    world.mine(1);
+    assert_eq!(world.payments_to(&stranger(1).1), 1, "open bug cut-preview-key-pays-twice");
 }
 
 #[test]
