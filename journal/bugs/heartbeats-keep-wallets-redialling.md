@@ -1,7 +1,7 @@
 # heartbeats-keep-wallets-redialling: After a 20-block fork, a full fleet's wallets swamp the providers and get no base-coin totals
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers`
+- **Test:** `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers`, `lab/model/tests/overload.rs::a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day`
 - **Found by:** a model that ran stress tests
 
 220 real nodes with wallets ran beside 14 providers on lines scaled to 100 Mbit/s for 200,000. After 20 blocks were replaced by 21, each provider was offered 3,200 Mbit/s, and no wallet had its base-coin total after 400 s.

@@ -9,5 +9,8 @@ Each provider was offered about four times its line meanwhile. The fleet recover
 
 **Cause.** Relays pass on filters only for the newest 80 blocks, and a fork of over 64 sets a search back by 256. So every wallet sends a lookup to every provider at once. Even with no loss, those take a line two minutes.
 
+A wallet also falls back on lookups as soon as one of its calls for a filter fails. That happened among 300 modelled homes after a fork of only 20, and their totals took up to 201 s.
+The model's scaled lines carry the members' unscaled copies too, which probably delayed those filters.
+
 **Why it stays.** [The door's charge for lost questions](../gate.md#lost-questions) shortens the wait, and is all that was tried. A longer reach for the swarm's filters only moves the edge, and a relay keeps about 32 of them.
 Spreading the lookups over two minutes has not been built. It might halve the wait.

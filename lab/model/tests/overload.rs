@@ -122,7 +122,7 @@ const NAP: &str = "
 
 /// Among 300 nodes, each has as much of these lines as one of 200,000 has of 100 Mbit/s.
 /// The measured block comes 200 s after the nap.
-fn on_scaled_lines(providers: u32, nodes: u32, disturbance: &str) -> Report {
+fn scaled_world(providers: u32, disturbance: &str) -> String {
     let scenario = "
         [run]
         give_up_s = 60
@@ -149,8 +149,11 @@ fn on_scaled_lines(providers: u32, nodes: u32, disturbance: &str) -> Report {
         do = 'mine'
         event = 'main'";
     let line = "line = { down_mbit = 0.15, up_mbit = 0.15, round_trip_ms = 80 }";
-    let scenario = format!("{scenario}{disturbance}\n[providers]\ncount = {providers}\n{line}");
-    let report = report(&scenario, nodes);
+    format!("{scenario}{disturbance}\n[providers]\ncount = {providers}\n{line}")
+}
+
+fn on_scaled_lines(providers: u32, nodes: u32, disturbance: &str) -> Report {
+    let report = report(&scaled_world(providers, disturbance), nodes);
     assert_eq!(report.wrong_balances, 0, "{report}");
     report
 }
@@ -170,17 +173,19 @@ fn a_full_fleet_recovers_from_a_nap() {
 }
 
 /// One provider is dead and one hangs.
+const BAD_DAY: &str = "
+    [[step]]
+    at_s = 0
+    do = 'kill'
+    providers = [3]
+    [[step]]
+    at_s = 0
+    do = 'pause'
+    providers = [6]";
+
 fn recovers_on_a_bad_day(how: &str, seconds: u32) -> Report {
     let disturbance = format!(
-        "
-        [[step]]
-        at_s = 0
-        do = 'kill'
-        providers = [3]
-        [[step]]
-        at_s = 0
-        do = 'pause'
-        providers = [6]
+        "{BAD_DAY}
         [[step]]
         at_s = 350
         do = '{how}'
@@ -211,4 +216,25 @@ fn a_full_fleet_that_wakes_together_is_synced_within_a_minute() {
         let is_in_time = report.waits["back"].max_s < 60.0;
         assert!(is_in_time, "open bug fleet-that-wakes-together-takes-over-a-minute\n{report}");
     }
+}
+
+#[test]
+fn a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day() {
+    let fork = "
+        [[step]]
+        at_s = 350
+        do = 'reorg'
+        depth = 20
+        blocks = 21
+        event = 'back'
+        [[step]]
+        at_s = 700
+        do = 'mine'
+        event = 'late'";
+    let scenario = scaled_world(14, &format!("{BAD_DAY}{fork}"))
+        .replace("wallets = false", "wallets = true")
+        .replace("snapshot_age_blocks = 2", "snapshot_age_blocks = 30");
+    let report = report(&scenario, 300);
+    assert!(report.passed() && report.waits["back"].never == 0, "{report}");
+    assert!(report.waits["late"].max_s < 10.0, "{report}");
 }
