@@ -1,7 +1,7 @@
 # undone-put-back-opens-wrong-wallet: a put-back that was undone before a start opened the wrong wallet
 
-- **State:** fixed
-- **Test:** `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`
+- **State:** open
+- **Test:** `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`. `nor_does_one_that_a_copy_which_lost_its_note_has_undone` is expected to fail
 - **Found by:** a model that tried to break a fix
 
 An empty wallet's folder was copied over a funded one by mistake, and a saved copy of the funded one over that. The node opened the empty wallet, and set the other aside.
@@ -14,3 +14,5 @@ Release 0.5.0 wrote no note, and `rsync` can undo a put-back without changing a 
 or if a copy with no note brings a wallet that this folder has replaced. `nor_does_one_that_a_copy_from_the_last_release_has_undone` and `a_mirror_from_the_last_release_does_not_bring_back_the_journal_that_was_replaced` test those.
 
 **Cost.** In those two cases an owner who did mean the put-back must move the other journal's files away.
+
+**What remains.** If the saved copy has lost its note, as on a full disk, the folder has the same files as after a put-back that was meant. The wrong journal opens, the other is set aside whole, and another put-back opens it.

@@ -181,11 +181,12 @@ fn copy_in_place(from: &MemoryDisk, to: &MemoryDisk) {
 }
 
 /// What a folder opens after an empty wallet's was copied over it, and its own saved copy over that.
-fn after_undone_put_back(age: impl Fn(&MemoryDisk)) {
+fn after_undone_put_back(age: impl Fn(&MemoryDisk), damage: impl Fn(&MemoryDisk)) {
     let mut owner = Owner::default();
     let (funded, empty) = (owner.folder(20), owner.folder(1));
     age(&funded);
     let saved = owner.copy_of(&funded);
+    damage(&saved);
     copy_in_place(&empty, &funded);
     copy_in_place(&saved, &funded);
     match open(&funded) {
@@ -204,12 +205,18 @@ fn as_of_last_release(disk: &MemoryDisk) {
 
 #[test]
 fn a_put_back_that_is_undone_before_a_start_does_not_open() {
-    after_undone_put_back(|_| {});
+    after_undone_put_back(|_| {}, |_| {});
 }
 
 #[test]
 fn nor_does_one_that_a_copy_from_the_last_release_has_undone() {
-    after_undone_put_back(as_of_last_release);
+    after_undone_put_back(as_of_last_release, |_| {});
+}
+
+#[test]
+#[should_panic(expected = "the empty wallet has opened")]
+fn nor_does_one_that_a_copy_which_lost_its_note_has_undone() {
+    after_undone_put_back(|_| {}, |saved| drop(saved.remove("wallet-newest")));
 }
 
 #[test]

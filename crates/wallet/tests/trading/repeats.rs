@@ -246,7 +246,7 @@ fn a_running_copy_spares_the_coin_of_a_payment_that_was_made_after_its_start() {
     let minute = Duration::from_secs(60);
     line.providers.iter_mut().for_each(|it| it.heard_at = Some(Duration::ZERO));
     line.run((&world, &world.shown()), &mut copy.wallet, minute, |_| {});
-    payer.place(&mut world, keyed("rent", send(&stranger(1).0, 9_000)));
+    payer.place(&mut world, send(&stranger(1).0, 9_000));
     await_lists(&world, &mut line, &mut copy);
     copy.place(&mut world, at(50.0, send(&stranger(2).0, 9_000)));
     world.mine(1);
