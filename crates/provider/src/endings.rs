@@ -244,8 +244,9 @@ mod tests {
         let (mut shelf, disk) = shelf_with(0);
         for (sats, kept) in [(2_200, 2_200), (2_000, 2_200), (660, 660), (2_200, 660)] {
             shelf.add(vec![leaving(sats)]).unwrap();
-            assert_eq!(saved(&disk), [leaving(kept).unwrap()]);
+            assert_eq!(Some(&shelf.held[&ending(0).lot()].ending), leaving(kept).as_ref());
         }
+        assert_eq!(saved(&disk), [leaving(660).unwrap()]);
     }
 
     #[test]
