@@ -1,4 +1,31 @@
-# Reproductions that wire 6 changed
+# Outside reproductions that the product's changes broke
+
+## Wire 7
+
+A model ran 259 of the 262 outside reproductions on a release build of 5e815066, eight at a time. It left out the three that run a scaled fleet, and did not run the record under faults or any control.
+On the first run, 251 passed, seven failed and one broke in its set-up. That one passes once it is adapted.
+
+| Case | Result | Why |
+|---|---|---|
+| disk-image-pays-bare-key-twice, dropped-provider-costs-upgrade-its-ledger, fast-blocks-unsync-beside-honest-providers, restore-misses-coin-before-genesis, split-repeats-change-address | Fail | Their bugs were open at that commit |
+| killed-build-spoils-last-release | Fails | After the kill, `verify` says that the undo data has the wrong length. It passes after another build. This model did not trace it: see [the bug](bugs/killed-build-spoils-last-release.md) |
+| hung-provider-delays-start | Failed once | It took 3.6 s and allows 3, on 32 cores with a load of 300 to 730. Eight more runs took 0.5 to 0.7 s. In a variant with many traders, 74 starts took at most 0.6 s, and 0.5.0 takes 0.5 s. A stall of the machine is likely, but not shown: the case keeps no logs |
+| postdated-dissents-are-never-false | Broke, and passes as adapted | See below |
+
+Six cases pass although their bugs were open at that commit, so they do not show what remains of them: batched-deposit-cannot-place-limit-order, copy-replaces-acknowledged-payment, cut-preview-key-pays-twice, equal-payments-both-read-final, hidden-deposit-total-has-no-caveat and sleep-leaves-list-half-paid.
+
+[adapted-cases.patch](attempts/adapted-cases.patch) is the whole difference. Apply it with `patch -p1` in a copy of the cases. It changes no verdict, wait or fault.
+
+| File | Why the original no longer fits | What the copy does |
+|---|---|---|
+| `open/rig_peers.py` | Wire 7 has a `boot` in each statement, and signs every field, also an empty one | It greets with version 7, and reads, writes and signs statements in that form |
+| `open/added-proof-revives-withdrawn-quote.py` | Its own peer greets with version 6 | It greets with 7. The case still goes on only once the provider has asked that peer for the sheet |
+| `open/postdated-dissents-are-never-false.py` | It builds one statement by hand, with no `boot` | That statement has the same `boot` as the liar's others. The dissents are heard: they hold the first two blocks, and none after that |
+| `open/rig_check.py`, `fixed/rig_market.py` | They derive addresses from `XPUB/*`, and descriptors now read `XPUB/CHAIN/*` | They derive the chain's step too |
+
+No adapted copy was seen to fail in this run, which used no build that has both their bugs and wire 7.
+
+## Wire 6
 
 A model that wrote none of the code ran all 113 outside reproductions, unchanged, on 32f0cfce. Of these, 98 passed, five showed bugs that were still open, and ten no longer fitted the product.
 Each of the ten has an adapted copy, which passes. No copy has a looser verdict or a longer wait for it.
@@ -20,7 +47,7 @@ A copy of hung-provider-delays-start starts three monitors, as the case itself a
 The mocks in `rig_review.py` now greet with version 6, name a provider by the first 8 bytes of its key, end a firm with an empty tag, and answer `Ping` with `Pong`. A ping does not count as being asked.
 The mock taker's call for a shortlist also ends in a draw, with a seed of 0 and no losses. Without that, the first three cases above timed out while they looked for the quote. Their verdicts and waits are unchanged.
 
-## The record under faults
+### The record under faults
 
 The load has ten traders, three copies of wallets, the issuer, and four providers that each have a `litecoind`. Its providers fail, hang and go stale, but do not lie. Its faults and their timing are unchanged.
 Its clients now send most previews' keys, take a preview when a bare key is refused, send some keys to two running copies, resume quotes after a restart, allow a crossing that was refused, and resume most streams by cursor.
