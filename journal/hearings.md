@@ -24,7 +24,7 @@ A liar can make a bucket too large for one step. The walk then goes down a level
 
 ## What it costs
 
-An honest provider that is building its index has no say on the blocks that it lacks. If it is the only honest one, liars can hide a payment there until it has them.
+An honest provider that is building its index has no say on the blocks that it lacks. If it is the only honest one, [liars can hide a payment there](bugs/rebuilding-provider-lets-liars-hide.md) until it has them.
 Whole blocks found such a payment before, if some liar gave them. The total counts the provider in `unheard_providers`, and is corrected when the provider answers.
 
 A rebuild costs a wallet up to two minutes. Nodes also lose that provider's check of their ledgers meanwhile. So that a new network can start, a provider goes on signing while no other commits to more blocks. Wallets excuse it only beside one that does. A provider keeps eight more sets of small tries, which take about 16 MB by arithmetic.

@@ -13,6 +13,7 @@ use super::{SECOND, failing, is_current, missed, pass};
 use crate::providers::{Line, Provider};
 use crate::reach::{paid_past_its_keys, script_at, unsearched_total};
 use crate::trader::{TOKENS, Trader, market};
+use crate::truth::Truth;
 use crate::world::{Shown, World};
 
 type Forgery = fn(&World, &Query, &mut Answer);
@@ -377,6 +378,20 @@ fn tokens_stay_unknown_while_the_honest_provider_fails_and_liars_give_no_block()
 #[test]
 fn tokens_stay_unknown_in_a_long_search_while_an_honest_provider_answers_no_step() {
     assert_eq!(totals_beside_liars(1_100, false), [None, Some(i128::from(TOKENS) + 5)]);
+}
+
+#[test]
+#[should_panic(expected = "open bug rebuilding-provider-lets-liars-hide")]
+fn no_total_is_wrong_while_the_only_honest_provider_builds_its_index() {
+    let (world, mut trader) = missed(false, 1_100);
+    let building =
+        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Lookup(_))));
+    let mut line = signing(&world, [Provider::hiding(), Provider::hiding(), building]);
+    line.providers[2].commitment = None;
+    listen(&mut line, &world, &mut trader, 300);
+    let coin = trader.balance(&world).coin;
+    let held = Truth::of(&world, &trader).holdings(coin.block.height).1;
+    assert!(coin.total.is_none_or(|it| it == held), "open bug rebuilding-provider-lets-liars-hide");
 }
 
 #[test]
