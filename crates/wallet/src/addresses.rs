@@ -1,8 +1,12 @@
 //! Handing out addresses to be paid at.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use bitcoin::Txid;
 
 use crate::api::{AddressKind, Addresses, Receive};
+use crate::graph::Known;
 use crate::keys::{Branch, KeyId, owner};
 use crate::labels::read_label;
 use crate::limits::FINAL_DEPTH;
@@ -139,14 +143,24 @@ impl Wallet {
 
     /// A labelled address stays its payer's, or the next payer's deposits would be credited to that one.
     fn settled_key(&self, kind: AddressKind, may_reuse: bool) -> Option<u32> {
-        let is_final = |txid: &Txid| {
-            let ends = self.graph.txs[txid].block.zip(self.search.tip()).filter(|_| may_reuse);
+        let is_final = |known: &Known| {
+            let ends = known.block.zip(self.search.tip());
             ends.is_some_and(|(block, tip)| block.height + FINAL_DEPTH <= tip.height)
         };
+        // A fork can put an earlier payment behind a key's newest.
+        let unsettled = LazyCell::new(|| {
+            let recent = self.graph.txs.values().filter(|it| it.block.is_some() && !is_final(it));
+            BTreeSet::from_iter(recent.flat_map(|it| &it.tx.output).map(|to| &to.script_pubkey))
+        });
         let branch = kind.branch();
+        let is_settled = |(index, txid): (u32, &Txid)| {
+            may_reuse
+                && is_final(&self.graph.txs[txid])
+                && !unsettled.contains(&self.keys.script(KeyId { branch, index }))
+        };
         self.keys
             .ring(branch)
-            .free(is_final)
+            .free(is_settled)
             .find(|&index| !self.is_labelled(KeyId { branch, index }))
     }
 

@@ -281,17 +281,30 @@ impl Wallet {
         // A key's coin may be worth less than the fee for spending it.
         let required = coins.iter().filter(|coin| fee.requires(coin));
         let deficit: u64 = required.clone().map(|coin| input_fee.saturating_sub(coin.value)).sum();
+        // A bare key's further coins go by age too, or a deposit would change the next order's oldest.
+        let by_age = fee.oldest_coin.map(|_| self.oldest_first(&coins)).unwrap_or_default();
         // The choice of coins decides what is owed for their parents, and that may change the choice.
         let mut allowed = self.owed_for_parents(draft.spends(), fee.rate);
         let (chosen, owed, from_proceeds) = loop {
             let cost = fee.with_parents(vbytes, allowed) + least_change + deficit;
             let short = paid.saturating_add(cost).saturating_sub(brought(draft));
-            let chosen = choose_with(
-                |coin| fee.requires(coin),
-                &coins,
-                short,
-                |coin| coin.value.saturating_sub(input_fee),
-            )?;
+            let worth = |coin: &Spendable| coin.value.saturating_sub(input_fee);
+            let among = |coins| choose_with(|coin| fee.requires(coin), coins, short, worth);
+            let mut sum = 0;
+            let last = by_age.iter().position(|coin| {
+                sum += worth(coin);
+                sum >= short
+            });
+            let oldest = last.and_then(|last| among(&by_age[..=last]).ok().flatten());
+            let suits = |chosen: &Vec<Spendable>| {
+                chosen.len() <= MAX_SHARE_INPUTS / 2
+                    && chosen.iter().filter(|coin| fee.requires(coin)).count()
+                        == required.clone().count()
+            };
+            let chosen = match oldest.filter(suits) {
+                None => among(&coins)?,
+                oldest => oldest,
+            };
             let (chosen, from_proceeds) = match chosen {
                 Some(chosen) => (chosen, false),
                 None if draft.has_proceeds => (Vec::from_iter(required.clone().copied()), true),

@@ -1,7 +1,7 @@
 //! Which coin a new preview's key names. Any input of the order would be [safe](crate::key_coin) for
 //! that order. The choice decides how the key bears on other orders.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{OutPoint, Transaction};
 use serde::Serialize;
@@ -104,14 +104,19 @@ impl Wallet {
     /// deposit changes that choice, so a disk image that repeats a lost order conflicts with it.
     pub(crate) fn coin_of_bare_key(&self, key: Option<&str>) -> Option<OutPoint> {
         key.filter(|key| is_bare(key))?;
-        let free = self.funds().coin.into_iter().filter(|coin| may_name(coin, false));
-        let ages = free.filter_map(|Spendable { outpoint, .. }| {
+        self.oldest_first(&self.funds().coin).first().map(|coin| coin.outpoint)
+    }
+
+    /// The free mined ones of `coins`, in an order that later deposits only extend.
+    pub(crate) fn oldest_first(&self, coins: &[Spendable]) -> Vec<Spendable> {
+        let free = coins.iter().filter(|coin| may_name(coin, false));
+        let ages = free.filter_map(|coin @ &Spendable { outpoint, .. }| {
             let height = self.graph.coins.get(&outpoint)?.height;
             // Change can be spent before it is mined, and a deposit can't.
             let is_deposit = !self.spends_own(self.graph.txs.get(&outpoint.txid)?);
-            Some((height, is_deposit, outpoint))
+            Some(((height, is_deposit, outpoint), *coin))
         });
-        ages.min().map(|(.., coin)| coin)
+        BTreeMap::from_iter(ages).into_values().collect()
     }
 
     pub(crate) fn can_swap(&self, coin: &OutPoint) -> bool {

@@ -14,6 +14,7 @@ use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
 use crate::graph::{Made, Moved, spends};
+use crate::idempotency::is_bare;
 use crate::keys::{Branch, KeyId};
 use crate::limits::FEE_RATE_KVB;
 use crate::naming::Funding;
@@ -284,7 +285,12 @@ impl Wallet {
                     return Ok(Outcome::Preview(preview));
                 }
                 let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
-                order.agreed.allows(&preview, is_sweep)?;
+                order.agreed.allows(&preview, is_sweep).map_err(|refusal| match refusal {
+                    Error::Changed(what) if order.action.pays() && key.is_some_and(is_bare) => {
+                        Error::Changed(format!("{what}. An order with a key of your own spends the oldest coins, so its preview needs that key too"))
+                    }
+                    other => other,
+                })?;
                 let purpose =
                     order.action.purpose().filter(|_| matches!(plan.item, Item::New { .. }));
                 let id = self.sign_order(ledger, (time, key), &order.action, plan, &checked)?;

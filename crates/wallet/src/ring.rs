@@ -36,10 +36,11 @@ impl Ring {
 
     /// The next key on which no payer is awaited: one that has never been handed out, or one that a
     /// final transaction has paid since. Any others like it follow.
-    pub fn free(&self, is_final: impl Fn(&Txid) -> bool) -> impl Iterator<Item = u32> {
+    pub fn free(&self, is_final: impl Fn((u32, &Txid)) -> bool) -> impl Iterator<Item = u32> {
         let (first, size) = (self.issued.max(self.paid), u64::from(self.size));
         let is_free = move |&place: &u64| {
-            place < size || self.payments.get(&self.index(place)).is_some_and(&is_final)
+            let index = self.index(place);
+            place < size || self.payments.get(&index).is_some_and(|txid| is_final((index, txid)))
         };
         (first..first + size).filter(is_free).map(|place| self.index(place))
     }

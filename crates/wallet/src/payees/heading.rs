@@ -68,9 +68,10 @@ impl Heading {
 
     /// Whether a cell in a column after the amounts can be ignored. Any other might give their unit.
     pub fn is_note(&self, separator: char, column: usize, cell: &str) -> bool {
+        let cell = trim_paste(cell).to_lowercase();
         separator == self.separator
             && self.further.get(column).is_some_and(|heading| names_notes(heading))
-            && !is_other_unit(&trim_paste(cell).to_lowercase())
+            && !(is_other_unit(&cell) || lists(TOKEN_UNITS, &cell) || lists(COIN_UNITS, &cell))
     }
 
     /// The same holds for a heading with no cells under it, as in `Amount, mLTC`.
@@ -91,8 +92,11 @@ impl Heading {
     fn read_title(&mut self, title: &str) -> Result<(), String> {
         let words = Vec::from_iter(title.split(parts_words).filter(|word| !word.is_empty()));
         let bracketed = title.split(['(', ')', '[', ']']).skip(1).step_by(2);
-        for unit in bracketed.chain(words.last().copied()) {
-            self.note_unit(&unit.to_lowercase());
+        for unit in bracketed {
+            self.note_unit(&unit.to_lowercase()).then_some(()).ok_or(unit)?;
+        }
+        if let Some(last) = words.last() {
+            self.note_unit(&last.to_lowercase());
         }
         for (at, &word) in words.iter().enumerate() {
             let small = word.to_lowercase();

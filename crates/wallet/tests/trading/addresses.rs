@@ -190,6 +190,26 @@ fn an_address_passes_on_only_when_its_deposits_are_known_and_no_fork_mixes_up_it
 }
 
 #[test]
+fn an_address_stays_with_its_payer_while_a_deposit_that_a_fork_has_delayed_is_not_final() {
+    let (mut world, mut shop, given) = exhausted();
+    let [first, second] = [8, 9].map(|number| {
+        let mut payer = Trader::funded(&mut world, number);
+        let paid = payer.place(&mut world, crate::trader::send(&given[7].token_address, 5));
+        world.base.forget_pending();
+        crate::steps::signed(&world, &paid)
+    });
+    world.mine_only(vec![first.clone()]);
+    shop.sync(&mut world);
+    world.reorganise(1, vec![second]);
+    world.mine_only(vec![first]);
+    for (blocks, is_free) in [(FINAL_DEPTH - 1, false), (1, true)] {
+        world.mine(blocks);
+        shop.sync(&mut world);
+        assert_eq!(fresh(&mut shop, Some(AddressKind::Token)).is_ok(), is_free);
+    }
+}
+
+#[test]
 fn payers_of_each_kind_in_turn_get_every_address_of_both_rings() {
     let mut world = World::new();
     let mut shop = Trader::new(&mut world, 1);

@@ -455,6 +455,8 @@ fn a_unit_beside_the_amounts_is_never_passed_over() {
         ("Wallet KST", " 5"),
         ("address,amount,note", " 5 PLN"),
         ("address,amount,note", ",5,mLTC"),
+        ("address,amount,note", ",5,KST"),
+        ("Amounts (zł)", ",5"),
         ("address,amount,note", ",1, 500"),
     ] {
         world.network.read_payees(&format!("{heading}\n{to}{cells}")).expect_err(heading);

@@ -364,6 +364,40 @@ fn a_disk_images_repeat_of_a_market_order_conflicts_with_the_lost_swap() {
 }
 
 #[test]
+fn no_deposit_changes_the_further_coins_of_an_order_with_a_bare_key() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 3 * COIN);
+    let (mut image, rent) = (payer.copied(&world), keyed("rent", send(&stranger(1).0, 2 * COIN)));
+    let lost = payer.place(&mut world, rent.clone()).txid.unwrap();
+    world.base.forget_pending();
+    deposit(&mut world, &mut image, 2 * COIN);
+    let repeat = image.place(&mut world, rent).txid.unwrap();
+    assert_eq!(world.inputs(repeat), world.inputs(lost));
+}
+
+#[test]
+fn an_order_whose_preview_lacked_its_bare_key_is_told_so() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 3 * COIN);
+    let rent = keyed("rent", send(&stranger(1).0, 2 * COIN));
+    let agreed = crate::orders::preview(&mut payer, &world, rent.action.clone()).unwrap().agreed;
+    let refusal = payer.order(&mut world, Order { agreed, ..rent.clone() }).unwrap_err();
+    assert!(refusal.to_string().contains("its preview needs that key"), "{refusal}");
+    let agreed = crate::orders::preview(&mut payer, &world, rent.clone()).unwrap().agreed;
+    payer.place(&mut world, Order { agreed, ..rent });
+}
+
+#[test]
+#[should_panic(expected = "open bug bare-key-ties-up-the-largest-coin")]
+fn a_small_order_with_a_bare_key_leaves_the_coin_that_a_large_preview_needs() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, COIN / 10);
+    let large = crate::preview_keys::with_key(&world, &mut payer, send(&stranger(1).0, COIN / 2));
+    payer.place(&mut world, keyed("small", send(&stranger(2).0, 9_000)));
+    payer.order(&mut world, large).expect("open bug bare-key-ties-up-the-largest-coin");
+}
+
+#[test]
 #[should_panic(expected = "open bug disk-image-pays-bare-key-twice")]
 fn a_disk_image_that_repeats_only_the_later_of_two_unshown_orders_pays_it_once() {
     assert_eq!(payments_after_image(&[2])[1], 1, "open bug disk-image-pays-bare-key-twice");
