@@ -190,7 +190,9 @@ impl Wallet {
         action: Option<&Action>,
         now: Duration,
     ) -> Result<Option<u32>, Error> {
-        let is_known = self.has_served(key) || self.requests.reserved.contains_key(key);
+        let is_known = self.has_served(key)
+            || self.requests.reserved.contains_key(key)
+            || action.is_some() && self.item_sent_under(Some(key)).is_some();
         // An amendment is often urgent, and pays nobody.
         if is_known || !is_bare(key) || action.is_some_and(Action::is_amendment) {
             return Ok(None);

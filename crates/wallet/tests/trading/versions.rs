@@ -291,6 +291,18 @@ fn a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key() {
 }
 
 #[test]
+#[should_panic(expected = "open bug numbered-key-reads-as-cut")]
+fn a_long_numbered_key_is_taken_after_one_that_it_begins_with() {
+    let (mut world, mut payer, _) = market();
+    let order = |number| Order {
+        key: Some(format!("paymentrequest2027020900{number}")),
+        ..send(&stranger(1).0, 9_000).into()
+    };
+    payer.place(&mut world, order(2));
+    payer.order(&mut world, order(23)).expect("open bug numbered-key-reads-as-cut");
+}
+
+#[test]
 fn a_clients_own_key_is_taken_whatever_its_letters() {
     let (mut world, mut payer, _) = market();
     let (long, number) = ("qpzry9x8gf2tvdw0s3jn54khce6mua7l".repeat(3), "2345".repeat(7));
