@@ -78,3 +78,19 @@ These are the seconds until the last of 300 modelled homes is synced again, on l
 | | 14 | 67 nodes never | 67 |
 | Sleeps for 70 s | 3 | All 300 never, in 195 s | 89 |
 | | 14 | 209 nodes never | 66 |
+
+## Real nodes
+
+These are the seconds until all of 220 real nodes were synced again, on lines scaled to 100 Mbit/s for 200,000. After the fork they also had their base-coin totals. The limit is 120 s.
+Each cell has a run from before and one from after [the last change to the door](#lost-questions). The machine has 32 cores. Its load was 40 to 170 in the first runs, and 100 to 1,250 in the second.
+
+| The lines drop by | Chance | A packet queue | A policer |
+|---|---|---|---|
+| A stop of 5 s | 29 and 21 | 19 and 17 | 19 and 17 |
+| `roster drop` | 12 and 15 | 21 and 19 | 12 and 12 |
+| A fork of 20 blocks | 35 and 77 | 23 and 68 | 17 and **over 120** |
+
+In that last run the rig's lines ran 4 s late, so it gave no verdict. 107 wallets had no total at 113 s, and providers were offered six times their lines. Those wallets had probably [fallen back on lookups](bugs/very-deep-fork-swamps-providers.md).
+A repeat on a calmer machine took 36 s, and a run with no disturbance passed.
+
+In single runs, the totals were back 83 s after a burst of 21 blocks, and 57 s after a provider rejoined the roster. A provider's death unsynced nobody.

@@ -76,7 +76,7 @@ I expected the longer run to show a queue that keeps growing, and it did not. It
 The two runs also differ in their commits, so only a long run in the full world could settle it.
 
 **That run collapsed.** With 200,000 nodes at 45777aa8, 5,911 of the 20,000 waking nodes had no base-coin total when it ended, and the median wait was 93 s. Tokens took 3.6 s at the median and 33 s at the p99.
-Every promise held. It took 51 minutes and 38 GB. Its 1,892 rollbacks, with no reorganisation, have not been traced.
+Every promise held. It took 51 minutes and 38 GB. It had 1,892 rollbacks with no reorganisation, and [a later run](#rollbacks-with-no-reorganisation) shows the likely cause.
 [Openings have since been halved](unhelpful-providers.md), which ended the queue in a small run at the same load for each helper. The full size has not been run again.
 
 ### The slow tail of a crowd
@@ -103,3 +103,19 @@ And with relays to spare the p99 is still 3.2 s, against a target of 2.8.
 
 A provider that begins to dissent [holds back two blocks](false-dissents.md). With blocks 63 s apart, as in `storm-reorg`, the second comes over a minute into the bad day, and its p99 is 65 s at 300 nodes and 67 s at 50,000. The reorganisation of that larger run, at 7c68ccc4, took 1.93 s.
 The `day-` scenarios mine those blocks closer together, and don't time the second. Wallets also ask relays for addenda all that while, which made 50,000 nodes handle about 15 times their idle events.
+
+## The storms with the gate
+
+These ran at eddf1f28 with the full ledger and seed 1.
+
+| Scenario | Nodes | Result | Wall, memory |
+|---|---|---|---|
+| `storm-reorg` | 50,000 | Every promise held. After the reorganisation the tokens' p99 was 1.94 s, and that of both totals **48 s** | 45 min, 14 GB |
+| `storm-release`, its first 71 s | 4,000 | Every promise held. The p99 was **20, 22 and 35 s** on cable, DSL and mobile | 19 min, about 6 GB |
+| `storm-wake` | 200,000 | **Stopped after about 200 of its 248 s, so its promises were not judged.** Of the first 14,075 nodes that woke, all but 389 had both totals, and that queue was not growing | Over 80 min, 37 GB |
+
+### Rollbacks with no reorganisation
+
+That run of `storm-wake` printed each rollback's cause, and each dispute that ran out of time. Its first 561 rollbacks all went back below run proofs, and there were exactly as many forfeits. All of those were by the provider that signs false ledger hashes.
+A node [takes its night again without proofs](../docs/disputes.md#what-the-node-shows-meanwhile) after a forfeit, which is [N30](bugs/N30.md).
+Most came in the 40 s after one block, when that provider's line was probably full. With the providers on 1 Mbit/s, 200 wakes give 137 such forfeits and 137 rollbacks.
