@@ -288,7 +288,7 @@ A model that wrote none of these changes read each against the one that it repla
 | `a_failed_read_of_the_genesis_block_…` | Right in its aim, since a digest needs that block. **It may miss the bug in a given run,** because nothing requires that a digest's read, and not the index's, takes one of the four failures |
 | `hits_before_a_lookups_first_block_…` | Stricter. It must pass, verifies each opening, counts them, and refuses one that stops early |
 | Three tests that take `.listing` from a verified opening, and three that lose `should_panic` | The first are the same, and the others stricter |
-| The day's traffic behind a router | Stricter for datagrams, which have no slack now. The upper bound is the same, or looser if a node with UDP also uses TCP. Over TCP the lower bound is higher, but **rests on the node's own count of frames,** and no longer on the line. A unit test holds the estimate exactly |
+| The day's traffic behind a router | Stricter for datagrams, which have no slack now. **The lower bound was weaker, and is mended:** it rests on the line again, and not only on the node's own count. Both bounds allow 5% for 1% on any TCP that a node with UDP uses |
 | The test router's responder | Set-up only. It logs no deletion of a pinhole that is not open, so a test that awaits one still needs a real one |
 | Seeds for property tests, the QUIC library and a lossy download | As strict in one run, since no limit or count changed. **Weaker over many runs,** which no longer try new cases. The download missed its bound with 1 seed in about 180, by being too quick |
 | `competing_miners_fork_by_themselves_…` | Stricter. Equal sets have equal counts |
@@ -305,12 +305,12 @@ A model that wrote none of these changes read each against the one that it repla
 
 | Check and what changed | Verdict |
 |---|---|
-| `splits::providers_that_keep_returning_...`: a4 in place of a2 | Weaker, by the new rule. It no longer bounds the wait of a single block beside returning providers |
+| `splits::providers_that_keep_returning_...`: a4 in place of a2 | Weaker, by the new rule. `providers_that_keep_returning_hold_a_single_block_only_by_a_no` now has the wait of a single block |
 | `splits::a_block_that_slips_through_a_long_split_...`: a4 and a5 | As strict about the carried block. Its set-up no longer shows that one block wins in 25 s |
 | `splits::splits_that_leave_other_providers_each_time_...`: no longer an expected failure | Stricter |
 | `splits::an_absence_from_an_overlapping_round_...`: renamed | As strict |
 | `stale_minority::one_provider_is_enough_...`: the rejected block is a minority's | A right change: the old case asserted the bug. The other cases are as strict |
-| `outages::hosts_that_refuse_every_dial_...` and `hosts_that_let_every_dial_hang_...`: the opposite result | Weaker in availability, stricter in safety. The new bound covers only a start's round, so none is left on a block's round whose tests of the line all fail. Its 48 s was fitted after 44 s failed |
+| `outages::hosts_that_refuse_every_dial_...` and `hosts_that_let_every_dial_hang_...`: the opposite result | Weaker in availability, stricter in safety. Its 48 s was fitted after 44 s failed, and covers only a start's round. `a_backer_that_answers_each_roll_call_…` now bounds a block's round |
 | `Bench::resume`: keeps the records and the verified block | Closer to a real restart. It clamps the verified block with its own code, so it does not check the node's. Tests that resume no longer cover a folder without `votes.json` |
 | `repeats::a_key_does_not_count_as_unused_...`: waits for one mempool | Stricter in safety. The unconditional bound on a key's wait is lost: see one-dissent-stops-bare-keys |
 | `keys::a_previews_key_holds_across_running_copies_...`: `rescanning`, then 200 | As strict for a preview's key. The bare key's success may now take repeats |
@@ -349,13 +349,13 @@ A model that wrote none of these changes read those from df2338f7 to 5bea17f9. I
 | `one_false_monitor_holds_no_node_and_two_…` | **Weaker on availability.** The honest provider's next block no longer ends the hold |
 | `a_frozen_liar_gains_nothing_…` | Stricter on safety, with the opposite result. **No test now requires** that an honest minority which rejects the monitors' chain be believed |
 | `a_provider_that_is_frozen_on_a_losing_block_…` | An expected failure again, with its bug open. Its other cases are as strict |
-| `nor_does_one_that_a_copy_from_the_last_release_has_undone` | Right for its name. **Weaker:** a copy that has lost only its note still opens the wrong journal, and this test no longer shows it |
-| `a_running_copy_spares_the_coin_…` | The same assertion, but **it may pass without the lists,** since its bare key now takes the oldest coin |
+| `nor_does_one_that_a_copy_from_the_last_release_has_undone` | Right for its name. **It was weaker, and is mended:** a copy that has lost only its note has an expected failure again |
+| `a_running_copy_spares_the_coin_…` | **It was weaker, and is mended.** Its bare key took the oldest coin, so it could pass without the lists. The payment now has no key |
 | The scripts of fixed bugs are gone | Each bug's file names a Rust test, which was not compared with the script. **Weaker for two fleets:** the tests named for a change of roster and a deep fork count one node's calls |
 | Planted fault 3, `dissent-ignored` | It still blanks the dissents that a statement names. Only a run can show that it is still caught |
 | `changing_splits.rs` and the babbler draw new moves | The same assertions on more kinds of case. Their seeds play differently |
 | `a_node_that_hears_nobody_…` | As strict for the new rule: as many dials, and the kind of each |
-| `providers_ration_a_new_block_…` | As strict. The lower bound moved to a fleet whose timed relays are further apart, and both fleets have the upper one |
+| `providers_ration_a_new_block_…` | **It was weaker, and the original is back.** This reading called it as strict, but its author found that the form with 300 nodes passed without the ration |
 | Three tests and the audit resume only by cursor | As strict for the new rule, and a number must be refused |
 | `last_release.rs` and `upgrading.rs` allow a payee that was null | As strict: the new value is checked too |
 | A link with an amount of 0, and a long label | Both are now valid, and have tests. Other bad inputs took their places |
@@ -375,3 +375,31 @@ Four rules of the checker of clients' records changed after they had failed:
 | M38 excuses a lot that was once `conflicted` | **Weaker than it need be.** It does not require that the order had placed those tokens anew |
 | H12 skips an item with no `batch` | As strict: the old rule could only crash there. Its guard is loose, since it takes any wallet with a copy for one that did not sign |
 | W17/W28 counts by address and amount | As strict on double payments. It no longer counts another payee's |
+
+## The table of orders, spares and the audit's desk
+
+A model that wrote none of these changes read those after 5bea17f9. It ran no test. No planted fault or scenario file changed.
+
+| Check | Verdict |
+|---|---|
+| The audit's `refusals_have_codes` passes a 202 with `psbts` | Right for a watch-only wallet. **Weaker than it need be:** it excuses that reply from any wallet and route, where it used to fail |
+| The audit's `limits` run agrees to each preview's fees | Stricter on fees. **Weaker in reach:** an order has no `max_fee` or `fee_rate` only if its preview was refused |
+| The expected failure of [a cut key](bugs/cut-preview-key-pays-twice.md) | Stricter on harm, since it counts payments. **Weaker in reach:** it no longer tries a disk image that has seen the order mined |
+| The audit's story, and the forgery of event 9 for 8 | As strict: it is still one past the last event. The other rules and forgeries are new |
+| `limit_orders/table.rs` | Stricter. Every old cell keeps its assertions, and the same ones cancel. Only the new row of lists skips the limit, and has an exact sum |
+| `…_whose_cancellation_has_lost_its_coin` and `after_undone_put_back` | As strict. Each shares its body with a new expected failure |
+| `overload.rs` and the market's `Floor` | Set-up only. The old cases play as before |
+| Tests of headings, pruned helpers, a provider that is behind, a signer's bare key, a second autostart, and the page's unsure total | Stricter: each gains a case or an assertion. The autostart test now reads only the third call's result, which still needs the second's |
+
+These sentences of the manual were compared with the promises of 0.5.0:
+
+| Sentence | Verdict |
+|---|---|
+| An order with a bare key ends any preview's key that names the oldest coin | **Weaker on progress,** and now for market orders too. It is [an open bug](bugs/bare-key-ties-up-the-largest-coin.md) |
+| A provider with no index for two minutes lacks the blocks | **Weaker without need.** It is [an open bug](bugs/rebuilding-provider-lets-liars-hide.md) |
+| A renewed cancellation has a cap | **Weaker in a spike,** where 0.5.0 paid the usual rate. Some cap is needed, since providers supply that rate and nobody agrees to it |
+| Only an order that gives KST names an output that holds KST | Narrower in words only. An order that gives none is not the failed order anew |
+| A preview's key places a limit order at most once, and a bare key holds only at its first fee rate | No weaker. The manual of 0.5.0 had other copies refuse the first, and allowed other terms only for a preview's key |
+| Two open bugs break the rule on panics and memory | No weaker: 0.5.0 listed both |
+| A live rest costs nothing | Restored. [One case](bugs/batched-deposit-cannot-place-limit-order.md) still breaks it |
+| Spares, dearer endings, a stop's list, and a backup's later parts | Stronger |

@@ -10,3 +10,7 @@ After a `take`, a payment of 5 waits for a block. An earlier preview's key expir
 **Cause.** Such an order [spends the oldest coin](disk-image-pays-bare-key-twice.md), whatever its size.
 
 No fix has been tried. A choice by size changes with each deposit, and a disk image knows nothing of later previews, so either would pay twice again.
+
+## Second reading
+
+The argument holds for a choice among all coins. A choice by size among the older ones fails too, since a later deposit ages into that set. But the rule itself is a trade: it ends previews' keys in plain use, and guards only some of a disk image's repeats.

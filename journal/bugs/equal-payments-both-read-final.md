@@ -23,3 +23,13 @@ Every version of an order outbids the first, so a transaction that pays no more 
 
 Calling those another order would report a payee as unpaid whom a bump has paid, and the owner would pay twice. The case ends once no copy runs 0.5.0.
 `versions.rs::a_dearer_equal_payment_with_no_tag_is_another_order` is its expected failure.
+
+## Second reading
+
+The argument holds for a transaction that a bump could have made byte for byte. It is refuted in three ways:
+
+- Not every dearer payment can be a bump. Release 0.5.0 adds at least the least fee rate for the whole size, as BIP125 asks, but `could_be_bump` accepts one unit more. Payments at nearly equal estimates can still be told apart.
+- `final` and `conflicted` are not the only answers. The wallet knows when it has matched by shape alone, and the item could say that the payee has one payment which may be another order's.
+- The case does not end with 0.5.0. Other software with the words can sign the third row's equal payment at any time.
+
+A check letter in new tags would also settle the second row where today's release signed the dearer one. None of these has been tried.

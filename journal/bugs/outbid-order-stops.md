@@ -10,3 +10,10 @@ A [limit order](../limit-orders.md#why-market-orders-still-stop) does go on. The
 
 **Does it break a promise?** An order signs for the next row after a lost race "for up to 30 s and 64 races", and the manual ends it once most providers have accepted its swaps. A later loss costs nothing, and the item says so.
 Going on would break the promise that a repeat of the key names the same items and adds no swap. So no fix is planned, unless a second reader refutes this.
+
+## Second reading
+
+No promise is broken. The manual of 0.5.0 ends the 30 s of races once providers accept the swaps, and says that only a limit order makes up for a later loss.
+
+But a fix is possible until the next block. A swap that replaces one in an open item joins that item and spends its coins. The client would never read `conflicted`, and a repeat would name the same items.
+The cost is that the reply's price could change afterwards, within the limit. Once a block has ended the item, the argument holds.

@@ -11,3 +11,7 @@ A provider that is building its index signs no ledger hash and no commitment, an
 The cure is kept because the old bug took only one honest provider's rebuild, and held every wallet's total, while this one also needs every other provider to lie.
 
 **What is left to try.** Go on without such a provider only over blocks that were whole before, and read the others whole. Every wake and restore during any provider's rebuild would then download its blocks.
+
+## Second reading
+
+The limit is not needed, since 0.5.0 gave no wrong total here. The old bug delayed a total, and this one can make it wrong, which promise 1 ranks as worse. The fix above costs only downloads and time.

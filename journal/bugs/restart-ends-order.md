@@ -10,3 +10,8 @@ A [limit order](../limit-orders.md#why-market-orders-still-stop) is saved, and d
 
 **Does it break a promise?** A market order lets its rest lapse, and starts no swap after 15 s, or 30 s of races. After a restart it is promised to cancel a stalled swap, not to replace it. Its item is true, and its lost race costs nothing.
 So no fix is planned, unless a second reader refutes this.
+
+## Second reading
+
+The argument holds. The manual of 0.5.0 says that a restart ends an order. Two fixes were weighed. To go on at a repeat of the key would add a swap, which that manual rules out.
+To save the order and go on unasked is safe while its item is open, but helps only a node that is synced and unlocked again within the 30 s. So a fix is possible, and no promise needs it.

@@ -15,3 +15,13 @@ A node that was paused while it signed a list paid only the first parts, and the
 **Lists that 0.5.0 cut short.** They are not completed, and must not be. That release told the owner that the other payees "were not signed", and has repeated it to every use of the key. The owner may since have paid them by another order,
 from another wallet, or in other amounts. A file in which that has happened can be the same, byte for byte, as one in which it has not. A repeat of the key gets `partly_placed`, which names the items and the payees that they pay, and says that the others need a new order.
 That report is true, and no list can be cut short any more.
+
+## Second reading
+
+The argument against completing such lists holds. The file lacks the other payees, so only a repeat could pay them. A search of the history first would miss a payment from another wallet, and a repeat does not show that the owner still wants them paid.
+
+Two points remain, both by reading:
+
+- The report is true only in a file that has the list. A restore from words replies that another copy "has signed payments to the others, which may yet be mined". None was signed, and the manual then tells the owner not to pay them.
+  That lasts until a spend of the change is final. The reply should say "may have signed", and name that way out.
+- The expected failure demands that `require_whole` pass a list that was cut short. It would pass if the wallet falsely called such a list placed, and it checks no payment.
