@@ -39,6 +39,8 @@ struct Wait {
     patience: Patience,
     /// The part of that time since the provider last claimed an index of its next block.
     unindexed: Patience,
+    /// It has made that claim in a long search. To take it back does not stop the reading of whole blocks.
+    has_claimed: bool,
     /// Whether the provider was last found too far behind for filters.
     is_far: bool,
     /// What this wallet adds to the longer waits, which spreads the fleet.
@@ -179,6 +181,7 @@ impl Pace {
     /// index then signs no ledger hash, and so has lapsed before it could be excused.
     fn excuse_if_unindexed(&mut self, field: &Field, context: &mut Context) {
         if !is_long(context) || self.claims_next(context) {
+            self.wait.has_claimed |= is_long(context);
             return self.wait.unindexed = Patience::default();
         }
         let ahead = context.situation.providers.iter().filter(|it| field.ahead.contains(&it.key));
@@ -221,7 +224,7 @@ impl Pace {
 
     /// Every wallet goes back at once for a provider that joins or returns, so none reads its past whole.
     fn may_read_many(&self, context: &Context) -> bool {
-        self.claims_next(context)
+        self.wait.has_claimed
             && !context.situation.is_metered
             && context.wallet.progress().revisited_blocks(&context.provider) <= MOST_WHOLE_BLOCKS
     }

@@ -282,6 +282,24 @@ fn a_provider_that_trickles_junk_holds_no_restore_and_fills_no_line() {
 }
 
 #[test]
+fn a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search() {
+    let (world, mut trader) = missed(false, 1_100);
+    let mut line = beside_two_honest(&world, failing());
+    let genesis = world.genesis_height();
+    let kept =
+        |it: RangeInclusive<u32>| (*it.start() > genesis).then(|| trie(&world, it, |_| {}))?;
+    let pruned = Commitment::at(genesis, world.height(), kept);
+    line.providers[..2].iter_mut().for_each(|helper| helper.delay = SECOND);
+    for _ in 0..9 {
+        line.providers[2].commitment = pruned;
+        line.run((&world, &world.shown()), &mut trader.wallet, SECOND / 20, |_| {});
+        line.providers[2].commitment = None;
+        pass(&mut line, &world, &mut trader, ALL, 60);
+    }
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
 fn a_true_commitment_that_is_signed_for_a_moment_is_opened() {
     let (world, mut trader) = missed(false, 1_100);
     let mut liar = false_index(&world, Vec::clear, failing());
