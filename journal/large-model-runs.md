@@ -112,10 +112,10 @@ These ran at eddf1f28 with the full ledger and seed 1.
 |---|---|---|---|
 | `storm-reorg` | 50,000 | Every promise held. After the reorganisation the tokens' p99 was 1.94 s, and that of both totals **48 s** | 45 min, 14 GB |
 | `storm-release`, its first 71 s | 4,000 | Every promise held. The p99 was **20, 22 and 35 s** on cable, DSL and mobile | 19 min, about 6 GB |
-| `storm-wake` | 200,000 | **Stopped after about 200 of its 248 s, so its promises were not judged.** Of the first 14,075 nodes that woke, all but 389 had both totals, and that queue was not growing | Over 80 min, 37 GB |
+| `storm-wake` | 200,000 | **Stopped after 223 of its 248 s, so its promises were not judged.** Of the 17,339 nodes that had woken, 1,242 were not yet ready. That queue was about 400 before each block, and grew to over 1,000 after it | Over 80 min, 37 GB |
 
 ### Rollbacks with no reorganisation
 
-That run of `storm-wake` printed each rollback's cause, and each dispute that ran out of time. Its first 561 rollbacks all went back below run proofs, and there were exactly as many forfeits. All of those were by the provider that signs false ledger hashes.
+That run of `storm-wake` printed each rollback's cause, and each dispute that ran out of time. Its 1,328 rollbacks all went back below run proofs, and there were exactly as many forfeits. All of those were by the provider that signs false ledger hashes.
 A node [takes its night again without proofs](../docs/disputes.md#what-the-node-shows-meanwhile) after a forfeit, which is [N30](bugs/N30.md).
-Most came in the 40 s after one block, when that provider's line was probably full. With the providers on 1 Mbit/s, 200 wakes give 137 such forfeits and 137 rollbacks.
+They came in bursts after two blocks, when that provider's line was probably full. With the providers on 1 Mbit/s, 200 wakes give 137 such forfeits and 137 rollbacks.

@@ -63,7 +63,7 @@ These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 These concern [the storms](large-model-runs.md#the-storms-with-the-gate) and real fleets on one machine:
 
 - **After the reorganisation of `storm-reorg`, base-coin totals come later than in 0.5.0.** That repeats: among 8,000 nodes the p99 is 3.8 s against 1.7, and a provider's busiest second brings 66 Mbit against 24. Among 50,000 it is 48 s, and 0.5.0 was not run.
-  The cause is not traced. Undoing the relays' longer patience for several filters changed little among 600 nodes.
+  The cause is not traced. Undoing the relays' longer patience for several filters left that p99 at 3.8 s.
 - **`home-fleet-outage` broke promise 2 in both of two runs** with 300 real nodes, some of which stayed unsynced for over two minutes. No answer was wrong, but most orders were refused, usually with `rescanning`.
   The load of the 32 cores was mostly 300 to 800, and processes stood still for up to 20 s. It has not been played on an idle machine since the gate. `home-fleet` kept every promise with 400 nodes.
 
