@@ -29,7 +29,10 @@ struct Shelf {
 }
 
 struct Held {
+    /// The output's earliest.
     ending: Ending,
+    /// The offer's own ending, if that is a spare. A spare may be too cheap to be mined by the offer's end.
+    later: Option<Ending>,
     /// The height since which the ledger has lacked the offer's tokens.
     absent_since: Option<u32>,
     /// The offer's tokens at the last block.
@@ -97,7 +100,26 @@ impl Endings {
 
 impl Held {
     fn new(ending: Ending, tokens: u64) -> (OutPoint, Self) {
-        (ending.lot(), Self { ending, absent_since: None, tokens })
+        (ending.lot(), Self { ending, later: None, absent_since: None, tokens })
+    }
+
+    /// Keeps the earliest and the latest. Of two with one time, the [dearer](is_dearer) counts.
+    fn take(&mut self, mut other: Ending) {
+        if other.time() < self.ending.time() || is_dearer(&other, &self.ending) {
+            std::mem::swap(&mut self.ending, &mut other);
+        }
+        if other.time() > self.last_time() {
+            self.later = Some(other);
+        }
+    }
+
+    fn last_time(&self) -> u64 {
+        self.later.as_ref().unwrap_or(&self.ending).time()
+    }
+
+    /// The later comes first, so that it need not outbid the spare.
+    fn endings(&self) -> impl Iterator<Item = &Ending> {
+        self.later.iter().chain([&self.ending])
     }
 }
 
@@ -116,14 +138,17 @@ impl Shelf {
         shelf
     }
 
-    /// Of two endings for one output, the earlier counts, and then the [dearer](is_dearer).
+    /// Until the ledger has been read, these outrank whatever comes new.
     fn load(&mut self, records: &[Vec<u8>]) {
         for ending in records.iter().filter_map(|raw| Ending::decode(raw)) {
-            let held = self.held.get(&ending.lot()).map(|held| &held.ending);
-            if held.is_none_or(|held| ending.time() < held.time() || is_dearer(&ending, held)) {
-                // Until the ledger has been read, these outrank whatever comes new.
-                self.held.extend([Held::new(ending, u64::MAX)]);
-            }
+            self.hold(Held::new(ending, u64::MAX));
+        }
+    }
+
+    fn hold(&mut self, (lot, new): (OutPoint, Held)) {
+        match self.held.get_mut(&lot) {
+            Some(held) => held.take(new.ending),
+            None => _ = self.held.insert(lot, new),
         }
     }
 
@@ -145,7 +170,7 @@ impl Shelf {
         };
         let taken = endings.into_iter().map(takes).collect();
         self.register.append(&Vec::from_iter(new.values().map(|held| held.ending.encode())))?;
-        self.held.extend(new);
+        new.into_iter().for_each(|held| self.hold(held));
         Some(taken)
     }
 
@@ -173,16 +198,17 @@ impl Shelf {
             held.tokens = tokens_on(lot).unwrap_or(0);
             held.absent_since = held.absent_since.or(Some(height)).filter(|_| held.tokens == 0);
             held.absent_since.is_none_or(|since| height < since + ENDING_GRACE_BLOCKS)
-                && median_time < held.ending.time() + ENDING_TRIED_SECONDS
+                && median_time < held.last_time() + ENDING_TRIED_SECONDS
         });
         let open = self.held.values().filter(|held| held.absent_since.is_none());
-        let due = open.map(|held| &held.ending).filter(|ending| ending.time() < median_time);
+        let due = open.flat_map(Held::endings).filter(|ending| ending.time() < median_time);
         due.map(Ending::encode).collect()
     }
 
     fn retain(&mut self, keep: impl FnMut(&OutPoint, &mut Held) -> bool) {
         self.held.retain(keep);
-        self.register.compact(self.held.values().map(|held| held.ending.encode()));
+        let all = Vec::from_iter(self.held.values().flat_map(Held::endings));
+        self.register.compact(all.into_iter().map(Ending::encode));
     }
 }
 
@@ -225,7 +251,7 @@ mod tests {
     }
 
     #[test]
-    fn only_an_ending_that_is_due_takes_the_place_of_a_later_one() {
+    fn only_an_ending_that_is_due_goes_before_a_later_one() {
         let (mut shelf, disk) = shelf_with(1);
         shelf.review(1, END - 50, |_| Some(9));
         let times = [END - 10, END - 60, END - 70, END];
@@ -247,6 +273,18 @@ mod tests {
             assert_eq!(Some(&shelf.held[&ending(0).lot()].ending), leaving(kept).as_ref());
         }
         assert_eq!(saved(&disk), [leaving(660).unwrap()]);
+    }
+
+    #[test]
+    fn an_offers_ending_is_still_sent_beside_a_spare() {
+        let ((mut shelf, disk), early) = (shelf_with(1), END - 2 * ENDING_TRIED_SECONDS);
+        shelf.review(1, early + 1, |_| Some(9));
+        shelf.add(vec![Some(ending_at(0, early))]).unwrap();
+        let both = [ending(0).encode(), ending_at(0, early).encode()];
+        for mut shelf in [shelf, start(&disk, 2)] {
+            assert_eq!(shelf.review(2, END, |_| Some(9)), both[1..]);
+            assert_eq!(shelf.review(3, END + 1, |_| Some(9)), both);
+        }
     }
 
     #[test]

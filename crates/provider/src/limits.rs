@@ -87,7 +87,7 @@ pub const ARCHIVE_RETRY: Duration = Duration::from_secs(60 * 60);
 /// No full node relays a transaction with more unconfirmed ancestors, whatever it pays.
 pub(crate) const MAX_WEIGHED_ANCESTORS: usize = 64;
 
-/// Offers' endings that a provider keeps, which take up to 10 MB. The book has room for fewer offers.
+/// Offers whose endings a provider keeps, which take up to 20 MB. The book has room for fewer offers.
 pub const MAX_ENDINGS: usize = 32_768;
 /// An ending is kept for this long while the ledger lacks its offer, which may yet be mined or reopened.
 pub const ENDING_GRACE_BLOCKS: u32 = 2_016;
