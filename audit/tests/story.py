@@ -362,6 +362,7 @@ class Story:
         )
         for name in ("unsigned", "unsigned again"):
             self.call(name, 40, "/v1/wallet/outputs/split", unsigned, 202, {}, "cold")
+        self.call("watch", 39, "/v1/wallet/watch", {}, body={})
         for name in ("signed", "signed again"):
             self.call(name, 41, "/v1/wallet/signed", item, body=unsigned)
 

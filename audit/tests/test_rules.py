@@ -607,7 +607,11 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("last history", event=0),
     ],
     "stated_outcomes_hold": [answer("guard", 200, {}), reply("guard", code="bad_host")],
-    "refusals_have_codes": [answer("guard", 401, "no"), answer("guard", 500, {"code": "oops"})],
+    "refusals_have_codes": [
+        lambda story: story.lines.remove(story.calls["watch"]),
+        answer("guard", 401, "no"),
+        answer("guard", 500, {"code": "oops"}),
+    ],
     "codes_are_those_of_the_manual": [
         reply("lonely", code="current"),
         answer("guard", 403, {"code": "bad_token"}),

@@ -8,7 +8,7 @@ A seller cancelled at the usual rate, saw `cancelled` and stopped its node. A fo
 
 **Cause.** A spare always paid the whole reserve. It would have outbid any cheaper cancellation, so the wallet gave providers none for those.
 
-**Fix.** Every cancellation has a spare, which pays that one's fee or the whole reserve, whichever is less. A raised fee brings a dearer spare. A provider takes that in place of the first if it leaves under half as much, which bounds the writes to its disk.
+**Fix.** Every cancellation has a spare, which pays that one's fee or the whole reserve, whichever is less. A raised fee brings a dearer spare. A provider takes that in place of the first if it is [dearer by enough](raised-cancellation-keeps-cheap-spare.md).
 
 Providers could instead have held a dear spare back while their mempools had the cancellation. Any lying provider could then have raised the agreed fee.
 

@@ -123,12 +123,12 @@ impl Held {
     }
 }
 
-/// Whether an ending has the time of the `held` one, and pays so much more that it leaves under half.
+/// Whether an ending has the time of the `held` one, and pays as much more as any raised fee does.
 fn is_dearer(ending: &Ending, held: &Ending) -> bool {
     let left = |ending: &Ending| -> u128 {
         ending.transaction().output.iter().map(|to| u128::from(to.value.to_sat())).sum()
     };
-    ending.time() == held.time() && 2 * left(ending) < left(held)
+    ending.time() == held.time() && 256 * left(ending) < 255 * left(held)
 }
 
 impl Shelf {
@@ -153,7 +153,7 @@ impl Shelf {
     }
 
     /// An output gets one ending, and another only if that is due at once or [dearer](is_dearer). So one fee
-    /// pays for only a few writes to the disk.
+    /// pays for a bounded number of writes to the disk.
     fn add(&mut self, endings: Vec<Option<Ending>>) -> Option<Vec<bool>> {
         let mut new = BTreeMap::new();
         let takes = |ending: Option<Ending>| {
@@ -261,14 +261,16 @@ mod tests {
     }
 
     #[test]
-    fn only_a_much_dearer_ending_takes_the_place_of_one_with_its_time() {
+    fn only_a_dearer_ending_takes_the_place_of_one_with_its_time() {
         let leaving = |sats| {
             let value = bitcoin::Amount::from_sat(sats);
             let output = vec![bitcoin::TxOut { value, ..bitcoin::TxOut::NULL }];
             Ending::new(Transaction { output, ..ending(0).transaction().clone() })
         };
         let (mut shelf, disk) = shelf_with(0);
-        for (sats, kept) in [(2_200, 2_200), (2_000, 2_200), (660, 660), (2_200, 660)] {
+        for (sats, kept) in
+            [(2_200, 2_200), (2_195, 2_200), (2_000, 2_000), (660, 660), (2_200, 660)]
+        {
             shelf.add(vec![leaving(sats)]).unwrap();
             assert_eq!(Some(&shelf.held[&ending(0).lot()].ending), leaving(kept).as_ref());
         }

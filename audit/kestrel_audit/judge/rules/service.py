@@ -53,8 +53,9 @@ def acts_reach_their_ends(case: Case) -> Iterator[Check]:
 
 def refusals_have_codes(case: Case) -> Iterator[Check]:
     """Every refusal has a code, and none is an internal error."""
+    watchers = {call.host for call in case.answers("/v1/wallet/watch")}
     for call in case.calls:
-        if call.status and not call.ok and not call.is_unsigned:
+        if call.status and not call.ok and not (call.is_unsigned and call.host in watchers):
             yield Check(
                 call.code is not None and call.status != 500, call, (call.status, call.reply)
             )

@@ -46,7 +46,8 @@ async def limit_orders_meet(stage: Stage) -> None:
     async def place(number: int) -> None:
         side, each, rest = _ORDERS[number]
         body = {"tokens": str(_AMOUNT), "limit": str(_AMOUNT * each), "rest": rest}
-        body, _ = await limiters[number].owner.agree(f"/v1/market/{side}", body)
+        if number % 2 == 0:
+            body, _ = await limiters[number].owner.agree(f"/v1/market/{side}", body)
         await limiters[number].place(Order(f"/v1/market/{side}", body))
 
     async def take(taker: Trader) -> None:

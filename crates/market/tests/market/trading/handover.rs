@@ -150,3 +150,20 @@ fn a_stop_names_an_item_that_providers_refuse_and_then_takes_no_order() {
     let late = floor.nodes[TAKER].trader.order(&mut floor.world, Action::Cancel(other));
     assert_eq!(late, Err(Error::Stopping));
 }
+
+#[test]
+#[should_panic(expected = "open bug own-spare-reads-as-refusal")]
+fn a_cancellation_does_not_read_as_refused_while_its_spare_is_in_the_mempool() {
+    let mut floor = Floor::new();
+    let (id, _) = floor.nodes[TAKER].trader.list(&mut floor.world, 100, 9_000);
+    floor.nodes[TAKER].trader.place(&mut floor.world, Action::Cancel(id));
+    floor.turn(TAKER);
+    floor.run(seconds(1.0));
+    floor.world.base.forget_pending();
+    let (_, endings) = floor.nodes[TAKER].kept.pop().unwrap();
+    floor.world.send(deserialize(&endings[0]).unwrap()).unwrap();
+    floor.nodes[TAKER].trader.wallet.resend();
+    floor.turn(TAKER);
+    let item = floor.nodes[TAKER].trader.wallet.activity(id).unwrap();
+    assert_eq!(item.refusal, None, "open bug own-spare-reads-as-refusal");
+}
