@@ -11,7 +11,7 @@ A dissent also lapsed with 45 s of silence, a sleep or a restart. [The cross-che
 | Only signed dissents stand | An honest provider needs 10 s to dissent from a withheld block, and a split can come sooner. Not built |
 | Bar every silent dissenter, as those that are heard | A relay could get honest providers barred for 1,000 blocks with their old statements, and so could a long sleep. Not built |
 | A no only lapses, without a penalty, where the bar would begin | Built first. Liars that showed up every 40 blocks to renew their noes then held a node for ever |
-| **It lapses there, and also counts towards the bar if the node has heard its provider since it last woke** | Kept |
+| **It lapses there, and also counts towards the bar if the node has heard its provider since it last woke** | Kept. So does one [whose block is newer than that](bugs/unheard-dissenters-are-never-barred.md) |
 | A rival of equal work is a no | An ordinary race and a partition would stop one side for 100 blocks. Not built |
 | Keep the signed statements on disk | A signature covers the provider's place, which a new roster changes. The file has the blocks and the provider's clock instead |
 
@@ -64,6 +64,7 @@ Nothing changes for a block that most of the roster sign within 3 s, but for one
 | Half of the roster are down | Relays carried the backers' word | Each node visits two backers for each block, and one more for each no. A node that can dial none shows no new block. A full fleet's load was not measured |
 | The same, and one provider lacks the block | 10 s | Until it signs the block, or two more lie on it |
 | The same, and the only backer takes 9 s to answer | 10 s | 12 s |
+| A liar rejects each new block, and builds on none | The node trailed by 1 until it discounted the liar | By 2, since the earlier noes stand |
 | A minority dissents, and dies | 45 s | Until two more blocks lie on that one |
 | As many providers as the node can reach say no, and die | 45 s | Until one of them is heard, the roster drops them, or the branch leads by 102 |
 | A start with half down and a no standing, where a needed backer takes 2.5 s to dial | 10 to 20 s | Between 2 minutes and 200 s, while the node learns that time |
@@ -77,3 +78,11 @@ All figures are from builds of the dev profile, at the commit that added these r
 | 50,000 fresh drawn runs of splits, sleeps and restarts (`SPLIT_SEEDS` from 1,000,000 and 2,000,000). Honest providers answer at once, and no split leaves more backers than them | None showed an invalid block, and all then followed the valid chain |
 | 9,300 fresh runs of `lab faults`, in all families | No wrong answer. One node [stayed unsynced](bugs/dead-providers-no-holds-node.md) |
 | `providers-vanish` with 300 modelled nodes, one run each | The p99 waits are as before: 1.53 s with all providers, and 10.26 s without most |
+
+Testers then found gaps that no drawn run had met, such as [a majority that recants](bugs/recanted-majority-spends-its-own-noes.md). These runs came after those fixes.
+
+| Check | Result |
+|---|---|
+| 50,000 fresh drawn runs, from seed 6,000,000. As many from 5,000,000 ran just before the fixes | None failed |
+| 11,000 fresh runs of `lab faults` in all families, from seed 9,200,000, on a release build. The goal was 30,000, and time ran out | None failed |
+| A real node behind a proxy whose calls take 0.3 to 1.2 s, with 8 of 14 providers down and one frozen | Synced 10 or 11 s after the third block, in three runs. Release 0.5.0 took 11 s |
