@@ -5,11 +5,11 @@
 - **Found by:** a model that tried to break a fix
 
 A wallet has an old coin of 10 and a newer one of 1. A small order with a bare key spends the 10, and the wallet then acts as if it had one coin.
-After a `take`, a payment of 5 waits for a block. An earlier preview's key expires, a signer's second PSBT is stale, and cancelling the small order stops a later one. Nothing is lost or paid twice.
+After a `take`, a payment of 5 waits for a block. An earlier preview's key expires, and cancelling the small order stops a later one. Nothing is lost or paid twice.
 
 **Cause.** Such an order [spends the oldest coin](disk-image-pays-bare-key-twice.md), whatever its size.
 
-No fix has been tried. A choice by size changes with each deposit, and a disk image knows nothing of later previews, so either would pay twice again.
+A signer's second PSBT went stale too, so a watch-only wallet no longer follows the rule. No fix has been tried for the rest. A choice by size changes with each deposit, and a disk image knows nothing of later previews, so either would pay twice again.
 
 ## Second reading
 

@@ -19,6 +19,7 @@ Several lost orders conflict with their repeats if those come in the same order.
 - The image repeats a later lost order without the earlier ones, or places another order first at a fee that providers take.
 - The lost order found the oldest coin busy or no mined coin free, as the second of two does in a wallet with one coin.
 - A fork has changed which coin is oldest, or the oldest coins were too small for an earlier lost order.
+- The wallet is watch-only, or the oldest coin would have cost more than `agreed`.
 - It is a quote, or a market order's later swap that does not rest on the first.
 
 | Option | Verdict |

@@ -103,7 +103,8 @@ impl Wallet {
     /// The coin that an order with a bare key spends, needed or not: the oldest that is free. No later
     /// deposit changes that choice, so a disk image that repeats a lost order conflicts with it.
     pub(crate) fn coin_of_bare_key(&self, key: Option<&str>) -> Option<OutPoint> {
-        key.filter(|key| is_bare(key))?;
+        // Orders that wait for a signer can't spend each other's change, so each takes only what it needs.
+        key.filter(|key| is_bare(key) && self.check_unlocked() != Err(Error::WatchOnly))?;
         self.oldest_first(&self.funds().coin).first().map(|coin| coin.outpoint)
     }
 

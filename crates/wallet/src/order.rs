@@ -14,7 +14,6 @@ use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
 use crate::graph::{Made, Moved, spends};
-use crate::idempotency::is_bare;
 use crate::keys::{Branch, KeyId};
 use crate::limits::FEE_RATE_KVB;
 use crate::naming::Funding;
@@ -266,31 +265,41 @@ impl Wallet {
             Some(preview) => return Ok(preview),
             None => {
                 self.ready_to_sign(ledger)?;
-                let fund = |wallet: &Self, wanted| {
-                    wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
-                };
+                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
                 let is_unbound =
                     !order.action.is_amendment() && PreviewKey::binding_of(key).is_none();
-                let Funding { order: plan, coin, .. } = match is_unbound {
-                    true if order.dry_run => self.fund_for_new_key(&order.action.tidied(), fund)?,
-                    true => self.fund_anew(&order.action.tidied(), fund)?,
-                    false => fund(self, None)?,
+                let mut oldest = self.coin_of_bare_key(key.filter(|_| order.action.pays()));
+                let (plan, coin, checked, mut preview) = loop {
+                    let fund = |wallet: &Self, wanted| {
+                        wallet.plan_for_key(
+                            ledger,
+                            (time, &order.action),
+                            rate,
+                            key,
+                            [wanted, oldest],
+                        )
+                    };
+                    let Funding { order: plan, coin, .. } = match is_unbound {
+                        true if order.dry_run => {
+                            self.fund_for_new_key(&order.action.tidied(), fund)?
+                        }
+                        true => self.fund_anew(&order.action.tidied(), fund)?,
+                        false => fund(self, None)?,
+                    };
+                    let checked = self.check_plan(ledger, &plan)?;
+                    let preview = self.preview(ledger, &order.action, &plan, &checked);
+                    // A preview that lacked the key was of the usual coins, and the owner has agreed to those.
+                    if order.agreed.allows(&preview, is_sweep).is_ok() || oldest.take().is_none() {
+                        break (plan, coin, checked, preview);
+                    }
                 };
-                let checked = self.check_plan(ledger, &plan)?;
-                let mut preview = self.preview(ledger, &order.action, &plan, &checked);
                 if order.dry_run {
                     preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
                     let key = self.preview_key(key, coin, &order.action.tidied());
                     preview.key = Some(key.amending(self.hash_amended(&order.action)));
                     return Ok(Outcome::Preview(preview));
                 }
-                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
-                order.agreed.allows(&preview, is_sweep).map_err(|refusal| match refusal {
-                    Error::Changed(what) if order.action.pays() && key.is_some_and(is_bare) => {
-                        Error::Changed(format!("{what}. An order with a key of your own spends the oldest coins, so its preview needs that key too"))
-                    }
-                    other => other,
-                })?;
+                order.agreed.allows(&preview, is_sweep)?;
                 let purpose =
                     order.action.purpose().filter(|_| matches!(plan.item, Item::New { .. }));
                 let id = self.sign_order(ledger, (time, key), &order.action, plan, &checked)?;
@@ -322,12 +331,12 @@ impl Wallet {
         (time, action): (u64, &Action),
         rate: Option<u64>,
         key: Option<&str>,
-        wanted: Option<OutPoint>,
+        [wanted, oldest]: [Option<OutPoint>; 2],
     ) -> Result<Funding<Plan>, Error> {
         let coin = self.coin_of_order(action, key)?;
         // Another coin would change what a split or a merge makes, and those pay nobody.
         let wanted = wanted.filter(|_| action.pays());
-        let oldest = self.coin_of_bare_key(key.filter(|_| action.pays() && coin.is_none()));
+        let oldest = oldest.filter(|_| coin.is_none());
         let mut plan = self.plan(ledger, (time, action), rate, [coin.or(wanted), oldest])?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.

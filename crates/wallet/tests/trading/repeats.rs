@@ -376,15 +376,28 @@ fn no_deposit_changes_the_further_coins_of_an_order_with_a_bare_key() {
 }
 
 #[test]
-fn an_order_whose_preview_lacked_its_bare_key_is_told_so() {
+fn an_order_whose_preview_lacked_its_bare_key_is_placed_as_agreed() {
     let (mut world, mut payer, _) = market();
     deposit(&mut world, &mut payer, 3 * COIN);
     let rent = keyed("rent", send(&stranger(1).0, 2 * COIN));
     let agreed = crate::orders::preview(&mut payer, &world, rent.action.clone()).unwrap().agreed;
-    let refusal = payer.order(&mut world, Order { agreed, ..rent.clone() }).unwrap_err();
-    assert!(refusal.to_string().contains("its preview needs that key"), "{refusal}");
-    let agreed = crate::orders::preview(&mut payer, &world, rent.clone()).unwrap().agreed;
-    payer.place(&mut world, Order { agreed, ..rent });
+    let fee = agreed.fee;
+    assert_eq!(payer.place(&mut world, Order { agreed, ..rent }).fee, fee);
+}
+
+#[test]
+fn a_signers_small_order_with_a_bare_key_leaves_the_coin_that_its_next_needs() {
+    let (mut world, mut owner, _) = market();
+    deposit(&mut world, &mut owner, COIN / 10);
+    let mut watcher = owner.watched(&mut world);
+    watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+    for (key, amount) in [("small", 9_000), ("large", COIN / 2)] {
+        let asked = watcher.ask(&world, keyed(key, send(&stranger(1).0, amount)));
+        let Ok(kestrel_wallet::api::Placement::Unsigned(unsigned)) = asked else { panic!() };
+        world.send(crate::watching::finished(&owner.sign(&world, &unsigned)[0])).unwrap();
+    }
+    world.mine(1);
+    assert_eq!(world.payments_to(&stranger(1).1), 2);
 }
 
 #[test]
