@@ -135,6 +135,17 @@ fn a_frozen_liar_gains_nothing_against_the_monitors_by_rejecting_the_next_block(
 }
 
 #[test]
+#[should_panic(expected = "open bug true-monitors-hold-honest-rejecters")]
+fn monitors_hold_no_node_beside_a_provider_that_rejects_a_dead_majoritys_last_block() {
+    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+    bench.change(0..1, |script| script.dissent = Some("a6".into()));
+    bench.wait(4);
+    bench.report_work(0..3, &[], bench.work("a6"));
+    bench.wait(60);
+    assert_eq!(bench.shows(), Ok("a5"), "open bug true-monitors-hold-honest-rejecters");
+}
+
+#[test]
 fn a_provider_that_trails_and_still_moves_is_believed_only_once_it_has_caught_up() {
     let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
     let mut asked = 0;
