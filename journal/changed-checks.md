@@ -347,7 +347,7 @@ A model that wrote none of these changes read those from df2338f7 to 5bea17f9. I
 | `a_liar_that_never_builds_on_what_it_rejected_…` | **Weaker on time.** The node trails by 2 blocks where it trailed by 1, which is within the promise. Its new cases are stricter |
 | `a_node_whose_clock_is_slow_goes_by_…` | **Weaker on availability.** Two fast clocks of three now hold the node, beside an honest provider |
 | `one_false_monitor_holds_no_node_and_two_…` | **Weaker on availability.** The honest provider's next block no longer ends the hold |
-| `a_frozen_liar_gains_nothing_…` | Stricter on safety, with the opposite result. **No test now requires** that an honest minority which rejects the monitors' chain be believed |
+| `a_frozen_liar_gains_nothing_…` | Stricter on safety, with the opposite result. **Weaker on availability:** the old case is now the expected failure of [an open bug](bugs/true-monitors-hold-honest-rejecters.md) |
 | `a_provider_that_is_frozen_on_a_losing_block_…` | An expected failure again, with its bug open. Its other cases are as strict |
 | `nor_does_one_that_a_copy_from_the_last_release_has_undone` | Right for its name. **It was weaker, and is mended:** a copy that has lost only its note has an expected failure again |
 | `a_running_copy_spares_the_coin_…` | **It was weaker, and is mended.** Its bare key took the oldest coin, so it could pass without the lists. The payment now has no key |
@@ -382,9 +382,11 @@ A model that wrote none of these changes read those after 5bea17f9. It ran no te
 
 | Check | Verdict |
 |---|---|
-| The audit's `refusals_have_codes` passes a 202 with `psbts` | Right for a watch-only wallet. **Weaker than it need be:** it excuses that reply from any wallet and route, where it used to fail |
-| The audit's `limits` run agrees to each preview's fees | Stricter on fees. **Weaker in reach:** an order has no `max_fee` or `fee_rate` only if its preview was refused |
+| The audit's `refusals_have_codes` passes a 202 with `psbts` | **It was weaker, and is mended.** It excused that reply from any wallet, and now only from a watch-only one |
+| The audit's `limits` run agrees to each preview's fees | Stricter on fees. **It was weaker in reach, and is mended:** every second order has no `max_fee` or `fee_rate`, as before |
 | The expected failure of [a cut key](bugs/cut-preview-key-pays-twice.md) | Stricter on harm, since it counts payments. **Weaker in reach:** it no longer tries a disk image that has seen the order mined |
+| `only_a_dearer_ending_takes_the_place_…` | As strict for the new rule. **Weaker on cost:** a step of 1/256 in place of a half lets one output cause hundreds of writes, where it caused about five |
+| `an_order_whose_preview_lacked_its_bare_key_…` | The opposite result, as in 0.5.0. **Weaker on safety:** such an order may leave out the oldest coin. It also no longer tries a preview that has the key |
 | The audit's story, and the forgery of event 9 for 8 | As strict: it is still one past the last event. The other rules and forgeries are new |
 | `limit_orders/table.rs` | Stricter. Every old cell keeps its assertions, and the same ones cancel. Only the new row of lists skips the limit, and has an exact sum |
 | `…_whose_cancellation_has_lost_its_coin` and `after_undone_put_back` | As strict. Each shares its body with a new expected failure |
@@ -396,6 +398,7 @@ These sentences of the manual were compared with the promises of 0.5.0:
 | Sentence | Verdict |
 |---|---|
 | An order with a bare key ends any preview's key that names the oldest coin | **Weaker on progress,** and now for market orders too. It is [an open bug](bugs/bare-key-ties-up-the-largest-coin.md) |
+| A watch-only wallet, or an order whose `agreed` rules it out, leaves out that coin | No weaker than 0.5.0, but a disk image can again [pay such an order twice](bugs/disk-image-pays-bare-key-twice.md) |
 | A provider with no index for two minutes lacks the blocks | **Weaker without need.** It is [an open bug](bugs/rebuilding-provider-lets-liars-hide.md) |
 | A renewed cancellation has a cap | **Weaker in a spike,** where 0.5.0 paid the usual rate. Some cap is needed, since providers supply that rate and nobody agrees to it |
 | Only an order that gives KST names an output that holds KST | Narrower in words only. An order that gives none is not the failed order anew |
