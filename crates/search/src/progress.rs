@@ -585,14 +585,6 @@ impl Search {
         self.revisiting.contains_key(provider)
     }
 
-    /// Whether `provider` claims the blocks of a gap that was left because it lacked them too. There is
-    /// then no total to guard, so nothing waits for it. KST still waits for one that was only slow.
-    pub(crate) fn may_close_older_gap(&self, provider: &ProviderKey) -> bool {
-        self.findings.lost.is_some()
-            && self.is_revisiting(provider)
-            && !self.dawdling.contains(provider)
-    }
-
     /// Whether blocks are being searched that may hold what the wallet has missed.
     pub fn is_looking_back(&self) -> bool {
         let is_closing_gap = self.findings.lost.is_some() && !self.revisiting.is_empty();

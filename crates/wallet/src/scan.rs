@@ -236,6 +236,10 @@ impl Subject for Wallet {
         }
     }
 
+    fn has_missed_blocks(&self) -> bool {
+        !self.reading.is_whole()
+    }
+
     fn passed(&mut self, provider: ProviderKey, height: u32) {
         let (before, front) = (self.search.cursor(&provider), self.search.front());
         self.search.passed(provider, height);

@@ -422,6 +422,11 @@ fn tokens_wait_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned
     let mut line = signing(&world, [pruned(), pruned(), busy]);
     listen(&mut line, &world, &mut trader, 600);
     assert!(matches!(trader.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
+    trader.save();
+    trader.restart(&world);
+    line.begin_anew();
+    listen(&mut line, &world, &mut trader, 60);
+    assert!(matches!(trader.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
     line.providers[2].behaviour = Provider::honest().behaviour;
     listen(&mut line, &world, &mut trader, 70);
     assert_eq!(unsearched_total(&mut trader, &world), Some(i128::from(TOKENS) + 5));
