@@ -406,3 +406,12 @@ These sentences of the manual were compared with the promises of 0.5.0:
 | Two open bugs break the rule on panics and memory | No weaker: 0.5.0 listed both |
 | A live rest costs nothing | Restored. [One case](bugs/batched-deposit-cannot-place-limit-order.md) still breaks it |
 | Spares, dearer endings, a stop's list, and a backup's later parts | Stronger |
+
+## Bare keys without the oldest coin
+
+These changes have had no second reader yet.
+
+| Test | What changed and why |
+|---|---|
+| Three tests in `repeats.rs` of the oldest coin | They went into the patch with [the rule](bugs/disk-image-pays-bare-key-twice.md#a-fix-that-was-undone). The two cases of payments joined that bug's expected failure. The rows above on the oldest coin no longer apply |
+| `the_rings_and_the_keys_with_coins_come_before_all_others` | It failed from the start, since its key held a coin without being watched. The set-up now marks the key used. The assertions are the same |

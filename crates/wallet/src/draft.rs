@@ -57,8 +57,6 @@ pub(crate) struct Fee {
     pub replaced: Option<Replaced>,
     /// The [coin of the order's key](crate::key_coin), which is chosen whether or not it is needed.
     pub key_coin: Option<OutPoint>,
-    /// The same for a [bare key](Wallet::coin_of_bare_key).
-    pub oldest_coin: Option<OutPoint>,
 }
 
 /// What a replacement must beat, by BIP125.
@@ -72,11 +70,7 @@ pub(crate) struct Replaced {
 
 impl Fee {
     pub fn at(rate: u64) -> Self {
-        Self { rate, replaced: None, key_coin: None, oldest_coin: None }
-    }
-
-    pub fn requires(&self, coin: &Spendable) -> bool {
-        [self.key_coin, self.oldest_coin].contains(&Some(coin.outpoint))
+        Self { rate, replaced: None, key_coin: None }
     }
 
     pub fn of(&self, vbytes: u64) -> u64 {
@@ -227,8 +221,8 @@ impl Wallet {
         key_coin: Option<OutPoint>,
     ) -> Result<Vec<Spendable>, Error> {
         let spendable = held.iter().map(|output| output.tokens).sum();
-        let is_required = |output: &Spendable| tokens > 0 && Some(output.outpoint) == key_coin;
-        let chosen = choose_with(is_required, held, tokens, |output| output.tokens)?;
+        let chosen =
+            choose_with(key_coin.filter(|_| tokens > 0), held, tokens, |output| output.tokens)?;
         chosen.ok_or_else(|| self.short_of_tokens(tokens, spendable))
     }
 
@@ -279,35 +273,19 @@ impl Wallet {
             self.network.dust
         };
         // A key's coin may be worth less than the fee for spending it.
-        let required = coins.iter().filter(|coin| fee.requires(coin));
-        let deficit: u64 = required.clone().map(|coin| input_fee.saturating_sub(coin.value)).sum();
-        // A bare key's further coins go by age too, or a deposit would change the next order's oldest.
-        let by_age = fee.oldest_coin.map(|_| self.oldest_first(&coins)).unwrap_or_default();
+        let key_coin = coins.iter().find(|coin| Some(coin.outpoint) == fee.key_coin);
+        let deficit = key_coin.map_or(0, |coin| input_fee.saturating_sub(coin.value));
         // The choice of coins decides what is owed for their parents, and that may change the choice.
         let mut allowed = self.owed_for_parents(draft.spends(), fee.rate);
         let (chosen, owed, from_proceeds) = loop {
             let cost = fee.with_parents(vbytes, allowed) + least_change + deficit;
             let short = paid.saturating_add(cost).saturating_sub(brought(draft));
-            let worth = |coin: &Spendable| coin.value.saturating_sub(input_fee);
-            let among = |coins| choose_with(|coin| fee.requires(coin), coins, short, worth);
-            let mut sum = 0;
-            let last = by_age.iter().position(|coin| {
-                sum += worth(coin);
-                sum >= short
-            });
-            let oldest = last.and_then(|last| among(&by_age[..=last]).ok().flatten());
-            let suits = |chosen: &Vec<Spendable>| {
-                chosen.len() <= MAX_SHARE_INPUTS / 2
-                    && chosen.iter().filter(|coin| fee.requires(coin)).count()
-                        == required.clone().count()
-            };
-            let chosen = match oldest.filter(suits) {
-                None => among(&coins)?,
-                oldest => oldest,
-            };
+            let chosen = choose_with(fee.key_coin, &coins, short, |coin| {
+                coin.value.saturating_sub(input_fee)
+            })?;
             let (chosen, from_proceeds) = match chosen {
                 Some(chosen) => (chosen, false),
-                None if draft.has_proceeds => (Vec::from_iter(required.clone().copied()), true),
+                None if draft.has_proceeds => (Vec::from_iter(key_coin.copied()), true),
                 None => return Err(self.short_of_coin(short.saturating_add(input_fee), spendable)),
             };
             let inputs = draft.spends().chain(chosen.iter().map(|coin| coin.outpoint));
@@ -455,21 +433,21 @@ pub(crate) fn check_relay(vbytes: u64, fee: u64) -> Result<(), Error> {
     })
 }
 
-/// As [`choose`], with all the required outputs among them. The usual choice stands if it has those, so
-/// that an order spends what its preview did.
+/// As [`choose`], with `required` among them if it is one of `outputs`. The usual choice stands if it
+/// has that, so that an order spends what its preview did.
 fn choose_with(
-    is_required: impl Fn(&Spendable) -> bool,
+    required: Option<OutPoint>,
     outputs: &[Spendable],
     target: u64,
     worth: impl Fn(&Spendable) -> u64,
 ) -> Result<Option<Vec<Spendable>>, Error> {
+    let is_required = |output: &Spendable| Some(output.outpoint) == required;
     let usual = choose(outputs, target, &worth)?;
-    let count = |among: &[Spendable]| among.iter().filter(|it| is_required(it)).count();
-    if count(outputs) == usual.as_deref().map_or(0, count) {
+    if !outputs.iter().any(is_required) || usual.iter().flatten().any(is_required) {
         return Ok(usual);
     }
     let (first, others): (Vec<_>, Vec<_>) = outputs.iter().copied().partition(is_required);
-    let rest = choose(&others, target.saturating_sub(first.iter().map(&worth).sum()), &worth)?;
+    let rest = choose(&others, target.saturating_sub(worth(&first[0])), &worth)?;
     Ok(rest.map(|rest| [first, rest].concat()))
 }
 

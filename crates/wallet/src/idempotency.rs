@@ -5,8 +5,7 @@
 //! - A preview's key that [names a coin](crate::key_coin) is carried out at once, by any copy.
 //! - A preview's key that names none is carried out only by the run that gave it out.
 //! - A *bare* key, which a client made up, is refused if the wallet has [another copy](crate::copies).
-//!   A disk image can't tell that it is one, so the key also waits for the [survey](crate::survey), and
-//!   its order spends the [oldest coin](Wallet::coin_of_bare_key).
+//!   A disk image can't tell that it is one, so the key also waits for the [survey](crate::survey).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -412,7 +412,8 @@ mod tests {
 
     #[test]
     fn the_rings_and_the_keys_with_coins_come_before_all_others() {
-        let (keychain, holder) = (keychain(), KeyId { branch: Branch::TokenChange, index: 60 });
+        let (mut keychain, holder) = (keychain(), KeyId { branch: Branch::TokenChange, index: 60 });
+        keychain.mark_used(holder);
         let keys = keychain.watched_from_likeliest([holder].into_iter());
         let keys = Vec::from_iter(keys.map(|key| keychain.owner(&script(key)).unwrap()));
         assert!(keys[..250].iter().all(|&key| keychain.is_in_ring(key)));

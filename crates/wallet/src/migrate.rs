@@ -53,7 +53,9 @@ impl Wallet {
         let (listed, rumoured) =
             (Vec::from_iter(self.listed_inputs().map(|it| it.from)), self.rumoured_inputs());
         funds.retain(|it| {
-            !listed.contains(&it.outpoint) || rumoured.contains(&it.outpoint) || fee.requires(it)
+            !listed.contains(&it.outpoint)
+                || rumoured.contains(&it.outpoint)
+                || fee.key_coin == Some(it.outpoint)
         });
         let is_outside = |output: &Spendable| !self.keys.is_in_ring(output.key);
         let mut tokens: Vec<_> = funds.tokens.into_iter().filter(is_outside).collect();

@@ -1,13 +1,12 @@
 //! Which coin a new preview's key names. Any input of the order would be [safe](crate::key_coin) for
 //! that order. The choice decides how the key bears on other orders.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::Serialize;
 
 use crate::coins::{Coins, Spendable};
-use crate::idempotency::is_bare;
 use crate::limits::REMEMBERED_PREVIEWS;
 use crate::{Error, Side, Wallet};
 
@@ -98,26 +97,6 @@ impl Wallet {
             self.can_swap(coin) && (side == Side::Sell || self.is_base_coin(coin))
         };
         self.coins_of_ended_orders(subject).into_iter().find(suits)
-    }
-
-    /// The coin that an order with a bare key spends, needed or not: the oldest that is free. No later
-    /// deposit changes that choice, so a disk image that repeats a lost order conflicts with it.
-    pub(crate) fn coin_of_bare_key(&self, key: Option<&str>) -> Option<OutPoint> {
-        // Orders that wait for a signer can't spend each other's change, so each takes only what it needs.
-        key.filter(|key| is_bare(key) && self.check_unlocked() != Err(Error::WatchOnly))?;
-        self.oldest_first(&self.funds().coin).first().map(|coin| coin.outpoint)
-    }
-
-    /// The free mined ones of `coins`, in an order that later deposits only extend.
-    pub(crate) fn oldest_first(&self, coins: &[Spendable]) -> Vec<Spendable> {
-        let free = coins.iter().filter(|coin| may_name(coin, false));
-        let ages = free.filter_map(|coin @ &Spendable { outpoint, .. }| {
-            let height = self.graph.coins.get(&outpoint)?.height;
-            // Change can be spent before it is mined, and a deposit can't.
-            let is_deposit = !self.spends_own(self.graph.txs.get(&outpoint.txid)?);
-            Some(((height, is_deposit, outpoint), *coin))
-        });
-        BTreeMap::from_iter(ages).into_values().collect()
     }
 
     pub(crate) fn can_swap(&self, coin: &OutPoint) -> bool {

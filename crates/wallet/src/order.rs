@@ -265,40 +265,25 @@ impl Wallet {
             Some(preview) => return Ok(preview),
             None => {
                 self.ready_to_sign(ledger)?;
-                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
+                let fund = |wallet: &Self, wanted| {
+                    wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
+                };
                 let is_unbound =
                     !order.action.is_amendment() && PreviewKey::binding_of(key).is_none();
-                let mut oldest = self.coin_of_bare_key(key.filter(|_| order.action.pays()));
-                let (plan, coin, checked, mut preview) = loop {
-                    let fund = |wallet: &Self, wanted| {
-                        wallet.plan_for_key(
-                            ledger,
-                            (time, &order.action),
-                            rate,
-                            key,
-                            [wanted, oldest],
-                        )
-                    };
-                    let Funding { order: plan, coin, .. } = match is_unbound {
-                        true if order.dry_run => {
-                            self.fund_for_new_key(&order.action.tidied(), fund)?
-                        }
-                        true => self.fund_anew(&order.action.tidied(), fund)?,
-                        false => fund(self, None)?,
-                    };
-                    let checked = self.check_plan(ledger, &plan)?;
-                    let preview = self.preview(ledger, &order.action, &plan, &checked);
-                    // A preview that lacked the key was of the usual coins, and the owner has agreed to those.
-                    if order.agreed.allows(&preview, is_sweep).is_ok() || oldest.take().is_none() {
-                        break (plan, coin, checked, preview);
-                    }
+                let Funding { order: plan, coin, .. } = match is_unbound {
+                    true if order.dry_run => self.fund_for_new_key(&order.action.tidied(), fund)?,
+                    true => self.fund_anew(&order.action.tidied(), fund)?,
+                    false => fund(self, None)?,
                 };
+                let checked = self.check_plan(ledger, &plan)?;
+                let mut preview = self.preview(ledger, &order.action, &plan, &checked);
                 if order.dry_run {
                     preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
                     let key = self.preview_key(key, coin, &order.action.tidied());
                     preview.key = Some(key.amending(self.hash_amended(&order.action)));
                     return Ok(Outcome::Preview(preview));
                 }
+                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
                 order.agreed.allows(&preview, is_sweep)?;
                 let purpose =
                     order.action.purpose().filter(|_| matches!(plan.item, Item::New { .. }));
@@ -331,13 +316,12 @@ impl Wallet {
         (time, action): (u64, &Action),
         rate: Option<u64>,
         key: Option<&str>,
-        [wanted, oldest]: [Option<OutPoint>; 2],
+        wanted: Option<OutPoint>,
     ) -> Result<Funding<Plan>, Error> {
         let coin = self.coin_of_order(action, key)?;
         // Another coin would change what a split or a merge makes, and those pay nobody.
         let wanted = wanted.filter(|_| action.pays());
-        let oldest = oldest.filter(|_| coin.is_none());
-        let mut plan = self.plan(ledger, (time, action), rate, [coin.or(wanted), oldest])?;
+        let mut plan = self.plan(ledger, (time, action), rate, coin.or(wanted))?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.
         let named = match action.is_amendment() {

@@ -60,9 +60,9 @@ impl Wallet {
         ledger: &dyn Ledger,
         (time, action): (u64, &Action),
         rate: Option<u64>,
-        [key_coin, oldest_coin]: [Option<OutPoint>; 2],
+        key_coin: Option<OutPoint>,
     ) -> Result<Plan, Error> {
-        let fee = Fee { key_coin, oldest_coin, ..Fee::at(rate.unwrap_or(self.fee_estimate())) };
+        let fee = Fee { key_coin, ..Fee::at(rate.unwrap_or(self.fee_estimate())) };
         match action {
             Action::Send { to, amount } => match self.network.destination(to)? {
                 Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
@@ -127,7 +127,9 @@ impl Wallet {
             draft.outputs[0] = self.network.coin_payment(script, units)?;
             (draft.outputs[0].value.to_sat(), self.fund(draft, coins, fee)?)
         } else {
-            coins.retain(|coin| coin.value > fee.of(INPUT_VBYTES) || fee.requires(coin));
+            coins.retain(|coin| {
+                coin.value > fee.of(INPUT_VBYTES) || Some(coin.outpoint) == fee.key_coin
+            });
             if coins.len() > MAX_INPUTS {
                 return Err(Error::TooManyInputs);
             }

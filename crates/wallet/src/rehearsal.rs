@@ -46,7 +46,7 @@ impl Wallet {
         rate: Option<f64>,
         key: Option<&str>,
     ) -> Result<Cost, Error> {
-        let fee = Fee { oldest_coin: self.coin_of_bare_key(key), ..Fee::at(self.fee_rate(rate)?) };
+        let fee = Fee::at(self.fee_rate(rate)?);
         self.ready_to_sign(ledger)?;
         self.cost(ledger, earlier, next, Fee { key_coin: self.key_coin(key)?, ..fee })
     }
@@ -63,8 +63,7 @@ impl Wallet {
         let cost = if PreviewKey::binding_of(given).is_some() {
             self.rehearse(ledger, &[], first, rate, given)?
         } else {
-            let fee =
-                Fee { oldest_coin: self.coin_of_bare_key(given), ..Fee::at(self.fee_rate(rate)?) };
+            let fee = Fee::at(self.fee_rate(rate)?);
             self.ready_to_sign(ledger)?;
             let fund = |wallet: &Self, wanted| {
                 let key_coin = wallet.key_coin(given)?.or(wanted);

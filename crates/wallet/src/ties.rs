@@ -162,9 +162,7 @@ impl Wallet {
             (None, _) if ties.replaces.is_none() => ties.root.filter(|root| self.can_swap(root)),
             (coin, _) => coin,
         };
-        let is_first = ties.order.is_none() && ties.parent().is_none();
-        let oldest_coin = self.coin_of_bare_key(ties.new_key().filter(|_| is_first));
-        Ok(Fee { key_coin, oldest_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
+        Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
     }
 
     /// An item that a block has ended stays ended, since clients have been told so.

@@ -124,7 +124,7 @@ impl Wallet {
     ) -> Result<Prepared, Error> {
         let (key, rate) = (order.key.as_deref(), order.fee_rate.map(fee_rate).transpose()?);
         let fund = |wallet: &Self, wanted| {
-            wallet.plan_for_key(ledger, (time, &order.action), rate, key, [wanted, None])
+            wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
         };
         let plan = self.fund_anew(&order.action.tidied(), fund)?.order;
         let preview = self.preview(ledger, &order.action, &plan, &self.check_plan(ledger, &plan)?);

@@ -83,9 +83,12 @@ impl Heading {
     /// Takes the cells from that of the amounts on.
     fn read_columns(&mut self, cells: &[String]) -> Result<(), String> {
         self.further = cells[1..].to_vec();
-        let is_known =
-            words(&cells[0]).iter().all(|it| self.note_unit(it) || lists(AMOUNT_WORDS, it));
-        is_known.then_some(()).ok_or_else(|| cells[0].clone())
+        self.read_unit(&cells[0])
+    }
+
+    fn read_unit(&mut self, text: &str) -> Result<(), String> {
+        let is_known = words(text).iter().all(|it| self.note_unit(it) || lists(AMOUNT_WORDS, it));
+        is_known.then_some(()).ok_or_else(|| text.into())
     }
 
     /// A title may name an asset for other reasons. Its unit stands in brackets, after `in`, or last.
@@ -93,7 +96,7 @@ impl Heading {
         let words = Vec::from_iter(title.split(parts_words).filter(|word| !word.is_empty()));
         let bracketed = title.split(['(', ')', '[', ']']).skip(1).step_by(2);
         for unit in bracketed {
-            self.note_unit(&unit.to_lowercase()).then_some(()).ok_or(unit)?;
+            self.read_unit(unit)?;
         }
         if let Some(last) = words.last() {
             self.note_unit(&last.to_lowercase());

@@ -481,6 +481,8 @@ fn a_list_may_have_notes_and_small_amounts_with_exponents() {
         ("address,amount,name", ",0.00005,Ann"),
         ("address,amount,Name,Invoice no.", r#",0.00005,"Lee, Ann",17"#),
         ("address,amount", ",5.00E-05"),
+        ("Payouts (in LTC)", ",0.00005"),
+        ("Payouts (whole coins)", ",0.00005"),
         ("Empf\u{fffd}nger;Betrag", ";5,00e-5"),
     ] {
         assert_eq!(read(heading, cells).unwrap()[0].amount, Units(5_000), "{cells}");

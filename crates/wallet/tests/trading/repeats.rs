@@ -338,41 +338,24 @@ fn payments_after_image(repeated: &[u8]) -> [usize; 2] {
 }
 
 #[test]
-fn a_disk_images_repeats_conflict_with_orders_that_no_provider_shows() {
-    assert_eq!(payments_after_image(&[1]), [1, 1]);
-    assert_eq!(payments_after_image(&[1, 2]), [1, 1]);
-}
-
-#[test]
-fn a_disk_images_repeat_of_a_market_order_conflicts_with_the_lost_swap() {
-    let (mut world, mut maker, mut taker) = market();
-    let ([first, second], mut image) =
-        ([(); 2].map(|()| maker.list(&mut world, 100, 9_000).1), taker.copied(&world));
-    let ties = kestrel_wallet::Ties { key: Some("k".into()), ..Default::default() };
-    let buy = |world: &mut World, buyer: &mut Trader, offer| {
-        buyer.sync(world);
-        let id = buyer.wallet.take(&world.shown(), (0, &ties), offer, None.into()).unwrap();
-        buyer.flush(world);
-        signed(world, &buyer.wallet.activity(id).unwrap())
-    };
-    let lost = buy(&mut world, &mut taker, &first);
-    world.base.forget_pending();
-    deposit(&mut world, &mut image, COIN / 10);
-    buy(&mut world, &mut image, &second);
-    world.mine(1);
-    world.send(lost).unwrap_err();
-}
-
-#[test]
-fn no_deposit_changes_the_further_coins_of_an_order_with_a_bare_key() {
-    let (mut world, mut payer, _) = market();
-    deposit(&mut world, &mut payer, 3 * COIN);
-    let (mut image, rent) = (payer.copied(&world), keyed("rent", send(&stranger(1).0, 2 * COIN)));
-    let lost = payer.place(&mut world, rent.clone()).txid.unwrap();
-    world.base.forget_pending();
-    deposit(&mut world, &mut image, 2 * COIN);
-    let repeat = image.place(&mut world, rent).txid.unwrap();
-    assert_eq!(world.inputs(repeat), world.inputs(lost));
+fn a_bare_key_changes_no_orders_coins() {
+    let (mut world, mut maker, mut owner) = market();
+    let offer = maker.list(&mut world, 100, 9_000).1;
+    deposit(&mut world, &mut owner, COIN / 10);
+    let [bare, usual] = [Some("k".to_owned()), None].map(|key| {
+        let (mut payer, mut buyer) = (owner.copied(&world), owner.copied(&world));
+        let order = Order { key: key.clone(), ..send(&stranger(1).0, 9_000).into() };
+        let payment = payer.place(&mut world, order).txid.unwrap();
+        let paid_from = world.inputs(payment);
+        world.base.forget_pending();
+        let ties = kestrel_wallet::Ties { key, ..Default::default() };
+        let id = buyer.wallet.take(&world.shown(), (0, &ties), &offer, None.into()).unwrap();
+        buyer.flush(&mut world);
+        let bought_from = world.inputs(buyer.wallet.activity(id).unwrap().txid.unwrap());
+        world.base.forget_pending();
+        (paid_from, bought_from)
+    });
+    assert_eq!(bare, usual);
 }
 
 #[test]
@@ -401,19 +384,19 @@ fn a_signers_small_order_with_a_bare_key_leaves_the_coin_that_its_next_needs() {
 }
 
 #[test]
-#[should_panic(expected = "open bug bare-key-ties-up-the-largest-coin")]
 fn a_small_order_with_a_bare_key_leaves_the_coin_that_a_large_preview_needs() {
     let (mut world, mut payer, _) = market();
     deposit(&mut world, &mut payer, COIN / 10);
     let large = crate::preview_keys::with_key(&world, &mut payer, send(&stranger(1).0, COIN / 2));
     payer.place(&mut world, keyed("small", send(&stranger(2).0, 9_000)));
-    payer.order(&mut world, large).expect("open bug bare-key-ties-up-the-largest-coin");
+    payer.order(&mut world, large).unwrap();
 }
 
 #[test]
 #[should_panic(expected = "open bug disk-image-pays-bare-key-twice")]
-fn a_disk_image_that_repeats_only_the_later_of_two_unshown_orders_pays_it_once() {
-    assert_eq!(payments_after_image(&[2])[1], 1, "open bug disk-image-pays-bare-key-twice");
+fn a_disk_image_pays_no_unshown_order_twice() {
+    let payments = [&[1][..], &[1, 2], &[2]].map(payments_after_image);
+    assert_eq!(payments, [[1, 1]; 3], "open bug disk-image-pays-bare-key-twice");
 }
 
 #[test]
