@@ -415,3 +415,4 @@ These changes have had no second reader yet.
 |---|---|
 | Three tests in `repeats.rs` of the oldest coin | They went into the patch with [the rule](bugs/disk-image-pays-bare-key-twice.md#a-fix-that-was-undone). The two cases of payments joined that bug's expected failure. The rows above on the oldest coin no longer apply |
 | `the_rings_and_the_keys_with_coins_come_before_all_others` | It failed from the start, since its key held a coin without being watched. The set-up now marks the key used. The assertions are the same |
+| `a_disk_image_pays_nothing_for_the_last_letters_…` | This expected failure relied on that rule to give the repeat another coin. A deposit after the preview now does that. The assertion is the same |

@@ -9,3 +9,5 @@ A signer sent an order itself, and it was mined under release 0.5.0, or after th
 **Cause.** The key was tied to the item only when a waiting order's transaction was first seen.
 
 **Fix.** A repeat looks for the transaction that was last given out under its key. A first fix missed the check of new keys, which a node makes before that. The test uses a discarded order, and no folder of 0.5.0.
+
+The first fix failed on real nodes, where the key was refused before it was looked up. A model that tried to break it showed that, and another saw its script pass after the second fix.

@@ -280,9 +280,9 @@ fn two_pieces_of_one_previews_key_pay_once_in_either_order() {
 #[should_panic(expected = "open bug cut-preview-key-pays-twice")]
 fn a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key() {
     let (mut world, mut payer, _) = market();
+    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
     crate::steps::deposit(&mut world, &mut payer, 50_000);
     let mut image = payer.copied(&world);
-    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
     payer.place(&mut world, order.clone());
     let key = order.key.as_ref().map(|key| key[key.len() - 16..].into());
     let _ = image.order(&mut world, Order { key, ..order });
