@@ -123,6 +123,16 @@ fn a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it()
 }
 
 #[test]
+#[should_panic(expected = "open bug fast-providers-hold-slow-node")]
+fn one_right_clock_is_enough_for_a_node_whose_own_is_slow() {
+    let mut bench = Bench::starting_after(3, 0);
+    bench.clock_error_s = -DAY_S;
+    bench.providers[1..].iter_mut().for_each(|script| script.clock_error_s = DAY_S);
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a1"), "open bug fast-providers-hold-slow-node");
+}
+
+#[test]
 fn half_of_the_rosters_clocks_make_no_tip_older() {
     let mut bench = Bench::new(4);
     bench.providers[..2].iter_mut().for_each(|script| script.clock_error_s = DAY_S);

@@ -125,6 +125,18 @@ fn one_false_monitor_holds_no_node_and_two_hold_it_until_it_hears_most_of_the_ro
 }
 
 #[test]
+#[should_panic(expected = "open bug false-monitors-hold-node-for-good")]
+fn two_false_monitors_hold_a_node_only_until_the_providers_next_block() {
+    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+    bench.wait(4);
+    bench.report_work(0..2, &[], u128::MAX);
+    bench.wait(6);
+    bench.reach(0..1, "a6");
+    bench.wait(10);
+    assert_eq!(bench.shows(), Ok("a6"), "open bug false-monitors-hold-node-for-good");
+}
+
+#[test]
 fn a_frozen_liar_gains_nothing_against_the_monitors_by_rejecting_the_next_block() {
     let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
     bench.change(0..1, |script| script.dissent = Some("a6".into()));

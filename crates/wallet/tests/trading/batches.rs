@@ -257,12 +257,13 @@ fn a_third_copys_items_follow_a_list_through_forks_of_any_depth() {
         let theirs = sign(&mut world, &mut second);
         assert_ne!(ours[0].input[0].previous_output, theirs[0].input[0].previous_output);
 
-        world.mine_only(ours.clone());
-        third.sync(&mut world);
-        let early = is_asked_early.then(|| third.place(&mut world, order.clone()));
-        fork(&mut world, &mut third, 1, theirs);
-        wait(&mut world, &mut third, FINAL_DEPTH);
-        let reply = early.unwrap_or_else(|| third.place(&mut world, order.clone()));
+        let reply = repeat_across_fork(
+            &mut world,
+            &mut third,
+            &order,
+            [ours.clone(), theirs],
+            is_asked_early,
+        );
         assert_tells_of_all(&world, &third, &reply, &payees);
         fork(&mut world, &mut third, 2 + FINAL_DEPTH, ours);
         assert_eq!(times_paid(&world, &payees), [1; 50]);
@@ -510,6 +511,22 @@ fn a_list_whose_sum_passes_the_largest_supply_is_refused() {
     }
 }
 
+/// Mines `ours` and lets `theirs` replace it for good. The copy repeats the order before that fork, or after it.
+fn repeat_across_fork(
+    world: &mut World,
+    copy: &mut Trader,
+    order: &Order,
+    [ours, theirs]: [Vec<Transaction>; 2],
+    is_asked_early: bool,
+) -> Activity {
+    world.mine_only(ours);
+    copy.sync(world);
+    let early = is_asked_early.then(|| copy.place(world, order.clone()));
+    fork(world, copy, 1, theirs);
+    wait(world, copy, FINAL_DEPTH);
+    early.unwrap_or_else(|| copy.place(world, order.clone()))
+}
+
 /// Two copies' chains for one list of two parts, and a third copy that has seen neither.
 fn rival_lists(
     is_of_0_5_0: [bool; 2],
@@ -545,12 +562,13 @@ fn a_third_copys_items_follow_a_list_of_release_0_5_0_through_forks_of_any_depth
     for (releases, is_asked_early) in releases.into_iter().flat_map(|it| [(it, true), (it, false)])
     {
         let (mut world, mut third, order, payees, [ours, theirs]) = rival_lists(releases);
-        world.mine_only(ours.clone());
-        third.sync(&mut world);
-        let early = is_asked_early.then(|| third.place(&mut world, order.clone()));
-        fork(&mut world, &mut third, 1, theirs);
-        wait(&mut world, &mut third, FINAL_DEPTH);
-        let reply = early.unwrap_or_else(|| third.place(&mut world, order.clone()));
+        let reply = repeat_across_fork(
+            &mut world,
+            &mut third,
+            &order,
+            [ours.clone(), theirs],
+            is_asked_early,
+        );
         assert_tells_of_all(&world, &third, &reply, &payees);
         third.restart(&world);
         fork(&mut world, &mut third, 2 + FINAL_DEPTH, ours);

@@ -137,19 +137,24 @@ fn a_watch_only_wallet_previews_nothing_that_it_would_refuse() {
     }
 }
 
+/// Also gives the swap that lost its race.
+fn floor_with_failed_purchase() -> (Floor, bitcoin::Transaction) {
+    let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+    let failed = Order { rest: None, ..limit_order(100, 8_000) };
+    let preview = floor.place_order(TAKER, Side::Buy, Order { dry_run: true, ..failed.clone() });
+    let key = preview.unwrap().key.map(|key| key.issued([1; 8], [2; 8]).to_string());
+    floor.outrun(failed, key, &offers[0]);
+    let lost = floor.unsent_swap();
+    floor.deliver();
+    floor.mine();
+    (floor, lost)
+}
+
 #[test]
 fn a_failed_purchase_and_the_limit_order_that_repeats_it_are_never_both_mined() {
     // It either takes the quote, or rests until the rival sells to it.
     for limit in [10_000, 9_000] {
-        let (mut floor, offers) = floor_with(&[(100, 8_000)]);
-        let failed = Order { rest: None, ..limit_order(100, 8_000) };
-        let preview =
-            floor.place_order(TAKER, Side::Buy, Order { dry_run: true, ..failed.clone() });
-        let key = preview.unwrap().key.map(|key| key.issued([1; 8], [2; 8]).to_string());
-        floor.outrun(failed, key, &offers[0]);
-        let lost = floor.unsent_swap();
-        floor.deliver();
-        floor.mine();
+        let (mut floor, lost) = floor_with_failed_purchase();
         floor.place_order(TAKER, Side::Buy, limit_order(100, limit)).unwrap();
         floor.rival_trades(Side::Sell, 100, limit);
         let mut items = floor.nodes[TAKER].trader.items().into_iter();
@@ -162,15 +167,7 @@ fn a_failed_purchase_and_the_limit_order_that_repeats_it_are_never_both_mined() 
 #[test]
 fn a_limit_order_ends_if_a_fork_mines_the_failed_purchase_that_it_repeats() {
     for limit in [10_000, 9_000] {
-        let (mut floor, offers) = floor_with(&[(100, 8_000)]);
-        let failed = Order { rest: None, ..limit_order(100, 8_000) };
-        let preview =
-            floor.place_order(TAKER, Side::Buy, Order { dry_run: true, ..failed.clone() });
-        let key = preview.unwrap().key.map(|key| key.issued([1; 8], [2; 8]).to_string());
-        floor.outrun(failed, key, &offers[0]);
-        let lost = floor.unsent_swap();
-        floor.deliver();
-        floor.mine();
+        let (mut floor, lost) = floor_with_failed_purchase();
         let placed = floor.place_order(TAKER, Side::Buy, limit_order(100, limit)).unwrap();
         floor.world.reorganise(1, vec![lost]);
         floor.settle();
