@@ -27,7 +27,7 @@ The index of every known bug: 44 open, 17 no fix possible, 13 not a bug, 863 fix
 | fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say` |
 | frozen-loser-unsyncs-every-node | open | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
-| image-repeats-in-order-and-pays-twice | open | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice` |
+| image-repeats-in-order-and-pays-twice | open | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_that_repeats_two_unshown_orders_pays_each_once` |
 | locked-upgrade-exports-old-descriptors | open | [locked-upgrade-exports-old-descriptors.md](bugs/locked-upgrade-exports-old-descriptors.md) | `tests/open-bugs/locked-upgrade-exports-old-descriptors.py` |
 | numbered-key-reads-as-cut | open | [numbered-key-reads-as-cut.md](bugs/numbered-key-reads-as-cut.md) | `crates/wallet/tests/trading/versions.rs::a_long_numbered_key_is_taken_after_one_that_it_begins_with` |
 | outbid-order-stops | open | [outbid-order-stops.md](bugs/outbid-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_that_is_outbid_after_its_reply_takes_the_next_row` |

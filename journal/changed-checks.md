@@ -409,10 +409,15 @@ These sentences of the manual were compared with the promises of 0.5.0:
 
 ## Bare keys without the oldest coin
 
-These changes have had no second reader yet.
+A second reader found the last two as strict. The first is weaker, since the cases of market orders and of further coins have no expected failure.
 
 | Test | What changed and why |
 |---|---|
 | Three tests in `repeats.rs` of the oldest coin | They went into the patch with [the rule](bugs/disk-image-pays-bare-key-twice.md#a-fix-that-was-undone). The two cases of payments joined that bug's expected failure. The rows above on the oldest coin no longer apply |
 | `the_rings_and_the_keys_with_coins_come_before_all_others` | It failed from the start, since its key held a coin without being watched. The set-up now marks the key used. The assertions are the same |
 | `a_disk_image_pays_nothing_for_the_last_letters_…` | This expected failure relied on that rule to give the repeat another coin. A deposit after the preview now does that. The assertion is the same |
+
+That reader also found these helpers as strict: `play` and `Visit` in `crowds.rs`, `verified_height` in `bench.rs`, `lacked` in `deep_forks.rs`, `least_work` in `monitors.rs`, `Hello` in `provider.rs`, and `report_first_provider_behind`.
+It found the audit's `watch.py` **slightly weaker**, which drops a cursorless build's repeated or reordered events.
+
+The old cases of `a_node_whose_clock_is_slow_…` and `one_false_monitor_…` are back as expected failures. The promises on those two, on the index and on a paused virtual machine have the words of 0.5.0 again.

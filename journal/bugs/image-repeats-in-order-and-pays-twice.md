@@ -1,7 +1,7 @@
 # image-repeats-in-order-and-pays-twice: a disk image repeats two lost orders in turn, and pays the second twice
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_that_repeats_two_unshown_orders_pays_each_once`
 - **Found by:** a model that tried to break a fix
 
 The first repeat takes a new deposit. That leaves other coins for the second, which then has none in common with its lost order.

@@ -395,8 +395,23 @@ fn a_small_order_with_a_bare_key_leaves_the_coin_that_a_large_preview_needs() {
 #[test]
 #[should_panic(expected = "open bug disk-image-pays-bare-key-twice")]
 fn a_disk_image_pays_no_unshown_order_twice() {
-    let payments = [&[1][..], &[1, 2], &[2]].map(payments_after_image);
-    assert_eq!(payments, [[1, 1]; 3], "open bug disk-image-pays-bare-key-twice");
+    assert_eq!(payments_after_image(&[1])[0], 1, "open bug disk-image-pays-bare-key-twice");
+}
+
+#[test]
+#[should_panic(expected = "open bug image-repeats-in-order-and-pays-twice")]
+fn a_disk_image_that_repeats_two_unshown_orders_pays_each_once() {
+    assert_eq!(
+        payments_after_image(&[1, 2]),
+        [1, 1],
+        "open bug image-repeats-in-order-and-pays-twice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug disk-image-pays-bare-key-twice")]
+fn a_disk_image_that_repeats_only_the_later_of_two_unshown_orders_pays_it_once() {
+    assert_eq!(payments_after_image(&[2])[1], 1, "open bug disk-image-pays-bare-key-twice");
 }
 
 #[test]
