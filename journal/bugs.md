@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 44 open, 17 no fix possible, 13 not a bug, 863 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -10,6 +10,7 @@ The index of every known bug: 44 open, 17 no fix possible, 13 not a bug, 863 fix
 | K7 | open | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| autostart-keeps-a-missing-file | open | [autostart-keeps-a-missing-file.md](bugs/autostart-keeps-a-missing-file.md) | `tests/open-bugs/autostart-keeps-a-missing-file.py` |
 | batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
 | bracket-in-title-refuses-list | open | [bracket-in-title-refuses-list.md](bugs/bracket-in-title-refuses-list.md) | `crates/wallet/tests/trading/batches.rs::a_list_may_have_notes_and_small_amounts_with_exponents`. `tests/open-bugs/bracket-in-title-refuses-list.py` is expected to fail |
 | copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment`. `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked` is expected to fail |
@@ -36,6 +37,7 @@ The index of every known bug: 44 open, 17 no fix possible, 13 not a bug, 863 fix
 | quick-cancellation-withholds-the-ending | open | [quick-cancellation-withholds-the-ending.md](bugs/quick-cancellation-withholds-the-ending.md) | `tests/open-bugs/quick-cancellation-withholds-the-ending.py` |
 | read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | rebuilding-provider-lets-liars-hide | open | [rebuilding-provider-lets-liars-hide.md](bugs/rebuilding-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index` |
+| remark-hides-titles-unit | open | [remark-hides-titles-unit.md](bugs/remark-hides-titles-unit.md) | `tests/open-bugs/remark-hides-titles-unit.py` |
 | restart-ends-order | open | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart` |
 | restore-believes-lookalike-transfer | open | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
 | restore-misses-coin-before-genesis | open | [restore-misses-coin-before-genesis.md](bugs/restore-misses-coin-before-genesis.md) | `tests/open-bugs/restore-misses-coin-before-genesis.py` |
