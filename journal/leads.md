@@ -107,3 +107,5 @@ These come from models that tested the fixes of 0.6.0:
 - `quickest_dial` seems to outlast a wake and a change of network.
 - `kestrel start` does not compare `metered` with the running node's.
 - Nobody has measured providers' load now that every wallet's previews ask them for unmined orders.
+
+`a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` [still fails by chance](bugs/flood-test-fails-under-load.md). In one full run of four, at a load of about 30, "only 215 handshakes ended". The node that started during the flood was synced in 5 s. The cause is unknown.
