@@ -81,9 +81,11 @@ fn keep_settings(
     // The data folder keeps its own network file and snapshot.
     let mut given = Settings { network: None, snapshot: None, ..Settings::from_environment()? };
     given.config = given.config.or(named_file);
+    let at_login = given.clone().complete(context).context(
+        "the node could not start at login; mend its settings, or forget a named file with `kestrel autostart off`",
+    )?;
     if is_in_use(&context.folder()?) {
         let StatusReply { proxy, metered, .. } = context.client()?.get("/v1/status", &[])?;
-        let at_login = given.clone().complete(context)?;
         given.proxy = given.proxy.or(proxy.filter(|_| at_login.proxy.is_none()));
         given.metered = given.metered.or((metered && at_login.metered.is_none()).then_some(true));
     }

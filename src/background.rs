@@ -11,9 +11,9 @@ use kestrel_network::Network;
 use kestrel_node::api::StatusReply;
 use kestrel_node::folder::{NETWORK_FILE, is_in_use, read_address};
 use kestrel_os::file::{self, Readers};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::cli::{ApiError, Context, Settings, parse};
+use crate::cli::{ApiError, Client, Context, Settings, parse};
 use crate::server::Server;
 
 const LOG_FILE: &str = "node.log";
@@ -44,7 +44,7 @@ pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
     }
     let _turn = take_turn(&folder)
         .with_context(|| format!("cannot use the data folder {}", folder.display()))?;
-    let started = !is_running(&folder)?;
+    let started = !stays_running(&folder)?;
     if started {
         launch(args, context, &folder)?;
     } else {
@@ -65,13 +65,18 @@ fn check_running(args: &Args, context: &Context, folder: &Path) -> anyhow::Resul
         );
     }
     let settings = Settings { config: args.config.clone(), ..Settings::from_environment()? };
-    if let Some(wanted) = settings.complete(context)?.proxy()? {
-        let StatusReply { proxy, .. } = context.client()?.get("/v1/status", &[])?;
+    let settings = settings.complete(context)?;
+    let status = || context.client()?.get::<StatusReply>("/v1/status", &[]);
+    if let Some(wanted) = settings.proxy()? {
         ensure!(
-            proxy == Some(wanted.to_string()),
+            status()?.proxy == Some(wanted.to_string()),
             "the node is running without the proxy {wanted}; run `kestrel stop` first"
         );
     }
+    ensure!(
+        settings.metered != Some(true) || status()?.metered,
+        "the node is running without the setting `metered`; run `kestrel stop` first"
+    );
     Ok(())
 }
 
@@ -126,6 +131,15 @@ fn take_turn(folder: &Path) -> io::Result<Option<File>> {
 /// Waits for a node that is starting.
 fn is_running(folder: &Path) -> anyhow::Result<bool> {
     wait_until("started", || Ok(!is_in_use(folder) || read_address(folder).is_some()))?;
+    Ok(is_in_use(folder))
+}
+
+/// Also waits for a node that is stopping. That closes its API before it frees the folder.
+fn stays_running(folder: &Path) -> anyhow::Result<bool> {
+    let status = || Client::find(folder, None)?.get::<Value>("/v1/status", &[]);
+    wait_until("answered or stopped", || {
+        Ok(!is_running(folder)? || status().is_ok_and(|status| status["stopping"] != true))
+    })?;
     Ok(is_in_use(folder))
 }
 

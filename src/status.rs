@@ -83,7 +83,9 @@ fn describe(status: &StatusReply) -> String {
     let [received, sent] =
         [status.traffic.received_bytes, status.traffic.sent_bytes].map(|bytes| bytes as f64 / 1e6);
     let metered = if status.metered { ", on a metered line" } else { "" };
-    let traffic = format!("today: {received:.1} MB received, {sent:.1} MB sent{metered}");
+    let proxy = status.proxy.as_ref().map(|it| format!(", through the proxy {it}"));
+    let proxy = proxy.unwrap_or_default();
+    let traffic = format!("today: {received:.1} MB received, {sent:.1} MB sent{metered}{proxy}");
     let warning = status.release_warning.as_ref().map(|it| format!("\nwarning: {it}"));
     let warning = warning.unwrap_or_default();
     let update = status.update.as_ref().map(update_lines).unwrap_or_default();

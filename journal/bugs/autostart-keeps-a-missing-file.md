@@ -1,9 +1,11 @@
-# autostart-keeps-a-missing-file: `autostart on` keeps a settings file that is gone
+# autostart-keeps-a-missing-file: `autostart on` kept a settings file that was gone
 
-- **State:** open
-- **Test:** `tests/open-bugs/autostart-keeps-a-missing-file.py`
+- **State:** fixed
+- **Test:** `tests/operator/installed.rs::autostart_is_not_turned_on_with_settings_that_a_login_could_not_read`
 - **Found by:** a model that tried to break a fix
 
-The command reports success, and the node fails at login. The fix of [reenabled-autostart-drops-the-proxy](reenabled-autostart-drops-the-proxy.md) keeps the file that a switched-off entry names, without reading it.
+The command reported success, and the node failed at login.
 
-No fix has been tried.
+**Cause.** It read the settings only if a node was running or a variable was set.
+
+**Fix.** It always reads them as a login would, and refuses with the cause.

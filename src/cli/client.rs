@@ -85,7 +85,7 @@ impl Client {
             .timeout_global(Some(CALL_TIMEOUT));
         let mut client = Self { agent: config.build().into(), address, token: read_token(folder) };
         if client.token.is_none() && is_in_use(folder) {
-            // An unknown token has the node make its file anew, if the owner has deleted that.
+            // An unknown token has the node make its file anew, if the owner has deleted or emptied that.
             let _ = client
                 .agent
                 .get(client.url("/v1/session"))

@@ -44,8 +44,12 @@ impl Laptop {
     }
 
     fn command(&self, line: &str) -> Command {
+        self.plain_command(&format!("{line} --json"))
+    }
+
+    fn plain_command(&self, line: &str) -> Command {
         let mut command = Command::new(self.path("kestrel"));
-        forget_settings(&mut command).args(line.split_whitespace()).arg("--json");
+        forget_settings(&mut command).args(line.split_whitespace());
         command.envs(["HOME", "PATH"].map(|name| (name, self.0.path())));
         command.env_remove("XDG_DATA_HOME").env_remove("XDG_CONFIG_HOME");
         command
@@ -274,6 +278,89 @@ fn a_second_autostart_keeps_the_settings_file_of_the_first() {
 }
 
 #[test]
+fn autostart_is_not_turned_on_with_settings_that_a_login_could_not_read() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::write(laptop.path("tor.toml"), "").unwrap();
+    let mut enable = laptop.command("autostart on");
+    json(enable.env("KESTREL_CONFIG", laptop.path("tor.toml")).output().unwrap()).unwrap();
+    fs::remove_file(laptop.path("tor.toml")).unwrap();
+    refuses(&mut laptop.command("autostart on"), "tor.toml");
+    laptop.json("autostart off");
+    assert_eq!(laptop.json("autostart on")["autostart"], true);
+}
+
+#[test]
+fn autostart_reads_an_entry_with_spaces_around_its_equals_signs() {
+    let laptop = Laptop::new(&Site::new().network);
+    laptop.json("autostart on");
+    let entry = laptop.path(".config/autostart/kestrel.desktop");
+    let spaced = fs::read_to_string(&entry).unwrap().replace("Exec=", "Exec = ");
+    for (line, is_on) in [("", true), ("Hidden = true\n", false)] {
+        fs::write(&entry, format!("{spaced}{line}")).unwrap();
+        assert_eq!(laptop.json("autostart")["autostart"], is_on);
+    }
+}
+
+#[test]
+fn a_start_on_a_metered_line_fails_beside_a_node_that_does_not_spare_it() {
+    let laptop = Laptop::new(&Site::new().network);
+    laptop.json("start");
+    fs::write(laptop.data("kestrel.toml"), "metered = true").unwrap();
+    refuses(&mut laptop.command("start"), "metered");
+    laptop.json("stop");
+    assert_eq!([(); 2].map(|()| laptop.json("start")["started"] == true), [true, false]);
+}
+
+#[test]
+fn a_start_waits_for_a_node_that_is_stopping_and_takes_its_place() {
+    let network = Site::new().network;
+    let laptop = Laptop::new(&network);
+    let mut config = kestrel_node::Config::new(laptop.data(""), network);
+    config.api = Some(([127, 0, 0, 1], 0).into());
+    let mut market = None;
+    let node = kestrel_node::Node::start_with(config, Default::default(), |setup| {
+        market = Some(setup.market());
+        Ok(())
+    });
+    assert_eq!(laptop.json("start")["started"], false);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(market.unwrap().close());
+
+    let start = laptop.command("start").stdout(Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    drop(node.unwrap());
+    assert_eq!(json(start.wait_with_output().unwrap()).unwrap()["started"], true);
+}
+
+#[test]
+fn a_start_closes_secrets_that_a_copy_has_opened_to_everyone() {
+    let laptop = Laptop::new(&Site::new().network);
+    for line in ["start", "wallet create --no-passphrase", "stop", "provider init"] {
+        laptop.json(line);
+    }
+    fs::write(laptop.data("notes.txt"), "").unwrap();
+    let files = || laptop.data("").read_dir().unwrap().map(Result::unwrap);
+    for file in files() {
+        fs::set_permissions(file.path(), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    laptop.json("start");
+    let modes = |start: &str| {
+        let named = files().filter(|it| it.file_name().to_string_lossy().starts_with(start));
+        named.flat_map(|it| it.metadata()).fold(0, |all, it| all | it.permissions().mode() & 0o777)
+    };
+    assert_eq!(["api.token", "wallet", "provider.key"].map(modes), [0o750; 3]);
+    assert_eq!(modes("notes.txt"), 0o755);
+}
+
+#[test]
+fn the_status_names_the_proxy() {
+    let laptop = Laptop::new(&Site::new().network);
+    json(laptop.command("start").env("KESTREL_PROXY", "127.0.0.1:1").output().unwrap()).unwrap();
+    let text = String::from_utf8(laptop.plain_command("status").output().unwrap().stdout).unwrap();
+    assert!(text.contains("proxy 127.0.0.1:1"), "{text}");
+}
+
+#[test]
 fn a_start_with_a_proxy_fails_beside_a_node_that_runs_without_it() {
     let laptop = Laptop::new(&Site::new().network);
     let mut start = laptop.command("start");
@@ -288,11 +375,21 @@ fn a_start_with_a_proxy_fails_beside_a_node_that_runs_without_it() {
 
 #[test]
 fn deleting_the_tokens_file_changes_the_token_and_locks_no_command_out() {
+    changes_the_token(fs::remove_file);
+}
+
+#[test]
+fn emptying_or_spoiling_the_tokens_file_changes_the_token() {
+    changes_the_token(|file| fs::write(file, ""));
+    changes_the_token(|file| fs::write(file, b"\xffmy secret"));
+}
+
+fn changes_the_token(change: fn(PathBuf) -> std::io::Result<()>) {
     let laptop = Laptop::new(&Site::new().network);
     laptop.json("start");
     let read = |name| fs::read_to_string(laptop.data(name)).unwrap().trim().to_owned();
     let old = read("api.token");
-    fs::remove_file(laptop.data("api.token")).unwrap();
+    change(laptop.data("api.token")).unwrap();
     let created = json(laptop.command("wallet create --no-passphrase").output().unwrap());
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     let stop = agent.post(format!("http://{}/v1/stop", read("api.address")));

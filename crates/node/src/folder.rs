@@ -7,7 +7,7 @@ use std::path::Path;
 
 use kestrel_network::Network;
 use kestrel_os::beacon::{self, Beacon};
-use kestrel_store::{Disk, Folder, replace_file};
+use kestrel_store::{Disk, FileInfo, Folder, replace_file};
 
 use crate::Error;
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
@@ -37,6 +37,7 @@ impl LockedFolder {
                 Ok(()) => {
                     let locked = Self { folder, beacon: None, _lock: lock };
                     locked.withdraw_address();
+                    locked.close_secrets();
                     return Ok(locked);
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
@@ -76,6 +77,18 @@ impl LockedFolder {
         }
     }
 
+    /// A copy from a stick or an archive leaves files open to every account.
+    fn close_secrets(&self) {
+        for FileInfo { name, .. } in self.folder.list().unwrap_or_default() {
+            if (name == TOKEN_FILE || name.starts_with("wallet") || name.ends_with(".key"))
+                && let Err(error) =
+                    kestrel_os::file::shut_out_others(&self.folder.path().join(&name))
+            {
+                tracing::warn!(file = name, %error, "other accounts may be able to read this secret");
+            }
+        }
+    }
+
     fn withdraw_address(&self) {
         let _ = self.folder.remove(ADDRESS_FILE);
     }
@@ -93,7 +106,7 @@ pub(crate) struct TokenFile(Folder);
 
 impl TokenFile {
     pub fn token(&self) -> Result<String, Error> {
-        if let Some(token) = self.read() {
+        if let Some(token) = read_token(self.0.path()) {
             return Ok(token);
         }
         let token = new_token()?;
@@ -101,18 +114,19 @@ impl TokenFile {
         Ok(token)
     }
 
-    /// The same for a node that is running, which makes a new token only if the file is gone. None if it
-    /// must keep the one that it has.
+    /// The same for a node that is running. None if it must keep the token that it has, since the disk fails.
     pub fn renewed(&self) -> Option<String> {
-        if self.0.path().join(TOKEN_FILE).try_exists().ok()? {
-            return self.read();
-        }
-        new_token().ok().filter(|token| write_line(&self.0, TOKEN_FILE, token).is_ok())
+        let held = match fs::read(self.0.path().join(TOKEN_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            bytes => parse_token(&bytes.ok()?),
+        };
+        held.or_else(|| new_token().ok().filter(|new| write_line(&self.0, TOKEN_FILE, new).is_ok()))
     }
+}
 
-    fn read(&self) -> Option<String> {
-        read_token(self.0.path()).filter(|token| token.len() == 2 * TOKEN_BYTES)
-    }
+fn parse_token(bytes: &[u8]) -> Option<String> {
+    let token = str::from_utf8(bytes).ok()?.trim();
+    hex::decode_to_slice(token, &mut [0; TOKEN_BYTES]).is_ok().then(|| token.to_owned())
 }
 
 fn new_token() -> Result<String, Error> {
@@ -152,7 +166,7 @@ pub fn read_address(folder: &Path) -> Option<SocketAddr> {
 }
 
 pub fn read_token(folder: &Path) -> Option<String> {
-    read_line(folder, TOKEN_FILE).filter(|token| token.bytes().all(|byte| byte.is_ascii_hexdigit()))
+    parse_token(&fs::read(folder.join(TOKEN_FILE)).ok()?)
 }
 
 fn read_line(folder: &Path, name: &str) -> Option<String> {

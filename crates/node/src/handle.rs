@@ -54,6 +54,8 @@ pub(crate) struct Shared {
     pub release: watch::Sender<Option<kestrel_store::Release>>,
     pub release_standing: watch::Sender<Standing>,
     pub update: ArcSwapOption<Update>,
+    /// Set once the market winds down, which can be 15 s before `stopping`.
+    pub is_closing: AtomicBool,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
     pub traffic: Arc<TrafficMeter>,
@@ -127,6 +129,7 @@ impl Handle {
             release: watch::Sender::default(),
             release_standing: watch::Sender::new(Standing::Unpinned),
             update: ArcSwapOption::empty(),
+            is_closing: AtomicBool::new(false),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
             traffic,
@@ -358,6 +361,15 @@ impl Handle {
     /// Asks the node to stop. [`Node::wait`](crate::Node::wait) returns once it has.
     pub fn stop(&self) {
         self.0.stopping.send_replace(true);
+    }
+
+    pub(crate) fn begin_closing(&self) {
+        self.0.is_closing.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the node is stopping, or readies itself to.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.0.is_closing.load(Ordering::Relaxed) || self.is_stopping()
     }
 
     pub fn is_stopping(&self) -> bool {

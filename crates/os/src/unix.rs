@@ -29,6 +29,15 @@ pub fn make_public(path: &Path) -> io::Result<()> {
     fs::set_permissions(path, fs::Permissions::from_mode(mode(Readers::Anyone)))
 }
 
+/// Closes a file to all accounts but those with which its owner shares it, as through its group.
+pub fn shut_out_others(path: &Path) -> io::Result<()> {
+    const OTHERS: u32 = 0o007;
+    match fs::metadata(path)?.permissions().mode() {
+        mode if mode & OTHERS == 0 => Ok(()),
+        mode => fs::set_permissions(path, fs::Permissions::from_mode(mode & !OTHERS)),
+    }
+}
+
 /// Renames atomically, replacing any file at `to`. [`sync_folder`] makes that durable.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)

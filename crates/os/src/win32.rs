@@ -214,7 +214,6 @@ pub fn request_power(mut reason: Wide) -> io::Result<OwnedHandle> {
 }
 
 /// A file's access list, in SDDL.
-#[cfg(test)]
 pub fn access_list(path: &Wide) -> io::Result<String> {
     let (mut buffer, part) = ([0u64; 512], DACL_SECURITY_INFORMATION);
     let (bytes, security) = (size_of_val(&buffer) as u32, buffer.as_mut_ptr().cast());

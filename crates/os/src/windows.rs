@@ -49,6 +49,15 @@ pub fn make_public(path: &Path) -> io::Result<()> {
     Security::parse(&(private_access_list()? + EVERYONE_READS))?.set_access_list(&wide_path(path)?)
 }
 
+/// A list that inherits nothing is this program's, or the owner's choice.
+pub fn shut_out_others(path: &Path) -> io::Result<()> {
+    let path = wide_path(path)?;
+    if win32::access_list(&path)?.starts_with("D:P") {
+        return Ok(());
+    }
+    Security::parse(&private_access_list()?)?.set_access_list(&path)
+}
+
 /// It writes through, since not every file system can sync a folder.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     match win32::move_with_write_through(&wide_path(from)?, &wide_path(to)?) {
@@ -155,5 +164,7 @@ mod tests {
         assert_eq!(others_with_access(&private), [""; 0]);
         make_public(&private).unwrap();
         assert_eq!(others_with_access(&private), ["WD"]);
+        shut_out_others(&public).unwrap();
+        assert_eq!(others_with_access(&public), [""; 0]);
     }
 }

@@ -97,6 +97,7 @@ async fn status(
         relaying: handle.is_relaying(),
         reach,
         reach_reason: reach.to_string(),
+        stopping: handle.is_closing(),
         metered: handle.config().metered,
         proxy: handle.0.proxy.get().map(ToString::to_string),
         traffic: handle.traffic(),

@@ -102,6 +102,9 @@ pub struct StatusReply {
     /// The same, for people.
     #[serde(default)]
     pub reach_reason: String,
+    /// Whether it has been told to stop.
+    #[serde(default)]
+    pub stopping: bool,
     /// Whether it has the setting for metered lines.
     #[serde(default)]
     pub metered: bool,

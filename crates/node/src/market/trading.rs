@@ -58,6 +58,7 @@ impl Market {
     /// Readies the node to stop. It waits for the swaps that takers have begun with its quotes, and for
     /// providers to take its transactions, offers and endings. It gives the items of which none has.
     pub async fn close(&self) -> Vec<u64> {
+        self.0.handle.begin_closing();
         let closing = async || {
             let (reply, over) = oneshot::channel();
             let deadline = Instant::now() + HANDOVER_TIME;

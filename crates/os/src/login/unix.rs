@@ -28,14 +28,15 @@ pub fn disable(config: &Path) -> io::Result<()> {
 
 /// The command's words, and whether it is on. The user can turn it off in the system's own settings.
 pub fn command(config: &Path) -> io::Result<Option<(Vec<String>, bool)>> {
-    const OFF: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
+    const OFF: [(&str, &str); 2] = [("Hidden", "true"), ("X-GNOME-Autostart-enabled", "false")];
     let entry = match fs::read_to_string(entry_file(config)?) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         entry => entry?,
     };
-    let command = entry.lines().find_map(|line| line.strip_prefix("Exec="));
-    let is_on = !entry.lines().any(|line| OFF.contains(&line));
-    Ok(command.map(|command| (words(command), is_on)))
+    let pairs = entry.lines().filter_map(|line| line.split_once('='));
+    let mut pairs = pairs.map(|(key, value)| (key.trim(), value.trim()));
+    let is_on = !pairs.clone().any(|pair| OFF.contains(&pair));
+    Ok(pairs.find(|(key, _)| *key == "Exec").map(|(_, command)| (words(command), is_on)))
 }
 
 fn words(command: &str) -> Vec<String> {

@@ -14,6 +14,8 @@ const AMOUNT_WORDS: &str = "amount amounts amt value sum total quantity qty pay 
     due owed net gross price salary wage wages bonus reward refund share balance base whole to in of or and \
     betrag summe menge montant somme importe cantidad monto valor quantia importo bedrag belopp kwota \
     tutar jumlah сумма 金额 金額 数量 금액";
+const REMARKS: &str = "january february march april may june july august september october november \
+    december final draft revised";
 const ADDRESS_WORDS: &str = "address addr to payee recipient";
 const NOTE_WORDS: &str = "name names label note notes memo comment comments description reference ref \
     invoice email payee recipient employee customer date id nom nombre notiz verwendungszweck";
@@ -23,10 +25,28 @@ const NOTE_QUALIFIERS: &str = "no nr number first last full e mail order due pay
 const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lites photons bits milli micro \
     thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros $ € £ ¥ \u{fffd}";
 
+/// Which of the two assets some words name.
+#[derive(Default)]
+struct Named {
+    tokens: bool,
+    coin: bool,
+}
+
+impl Named {
+    fn note(&mut self, word: &str) -> bool {
+        let (is_tokens, is_coin) = (lists(TOKEN_UNITS, word), lists(COIN_UNITS, word));
+        self.tokens |= is_tokens;
+        self.coin |= is_coin;
+        is_tokens || is_coin
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Heading {
-    names_tokens: bool,
-    names_coin: bool,
+    /// Where a unit stands.
+    stated: Named,
+    /// Anywhere in a title. That may be the unit, unless one is stated.
+    mentioned: Named,
     /// The number of the line that names the columns, and what parts them.
     line: usize,
     separator: char,
@@ -56,7 +76,11 @@ impl Heading {
     }
 
     pub fn require_unit(&self, asset: Asset) -> Result<(), Error> {
-        let unit = match (self.names_tokens, self.names_coin) {
+        let named = match self.stated {
+            Named { tokens: false, coin: false } => &self.mentioned,
+            _ => &self.stated,
+        };
+        let unit = match (named.tokens, named.coin) {
             (true, false) => Asset::TOKEN,
             (false, true) => Asset::COIN,
             _ => asset,
@@ -87,39 +111,39 @@ impl Heading {
     }
 
     fn read_unit(&mut self, text: &str) -> Result<(), String> {
-        let is_known = words(text).iter().all(|it| self.note_unit(it) || lists(AMOUNT_WORDS, it));
-        is_known.then_some(()).ok_or_else(|| text.into())
+        let is_known =
+            |it: &String| self.stated.note(it) || lists(AMOUNT_WORDS, it) || lists(REMARKS, it);
+        words(text).iter().all(is_known).then_some(()).ok_or_else(|| text.into())
     }
 
-    /// A title may name an asset for other reasons. Its unit stands in brackets, after `in`, or last.
+    /// A title states its unit in brackets, after `in`, or last.
     fn read_title(&mut self, title: &str) -> Result<(), String> {
-        let words = Vec::from_iter(title.split(parts_words).filter(|word| !word.is_empty()));
-        let bracketed = title.split(['(', ')', '[', ']']).skip(1).step_by(2);
-        for unit in bracketed {
-            self.read_unit(unit)?;
+        for word in words(title) {
+            self.mentioned.note(&word);
         }
+        let mut depth = 0usize;
+        for part in title.split_inclusive(['(', '[', ')', ']']) {
+            if depth > 0 {
+                self.read_unit(part.trim_end_matches(['(', '[', ')', ']']))?;
+            }
+            depth = if part.ends_with(['(', '[']) { depth + 1 } else { depth.saturating_sub(1) };
+        }
+        let words = Vec::from_iter(title.split(parts_words).filter(|word| !word.is_empty()));
         if let Some(last) = words.last() {
-            self.note_unit(&last.to_lowercase());
+            self.stated.note(&last.to_lowercase());
         }
         for (at, &word) in words.iter().enumerate() {
             let small = word.to_lowercase();
             let is_code = word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase());
             let follows_in = at > 0 && words[at - 1].eq_ignore_ascii_case("in") && small != "whole";
             if is_other_unit(&small)
-                || follows_in && !self.note_unit(&small)
+                || follows_in && !self.stated.note(&small)
                 || is_code && !lists(TOKEN_UNITS, &small) && !lists(COIN_UNITS, &small)
             {
                 return Err(word.into());
             }
         }
         Ok(())
-    }
-
-    fn note_unit(&mut self, word: &str) -> bool {
-        let (is_tokens, is_coin) = (lists(TOKEN_UNITS, word), lists(COIN_UNITS, word));
-        self.names_tokens |= is_tokens;
-        self.names_coin |= is_coin;
-        is_tokens || is_coin
     }
 }
 
@@ -157,16 +181,16 @@ fn columns(line: &str, indent: usize) -> Option<(char, Vec<String>)> {
     (!words(cells.first()?).is_empty()).then_some((separator.unwrap_or(' '), cells))
 }
 
-/// In small letters. A capital begins a word, as in `amountUSD`, and a currency's sign is one.
+/// In small letters. A capital begins a word, as in `amountUSD` but not `LiteCoin`, and a currency's sign is one.
 fn words(cell: &str) -> Vec<String> {
-    let mut spaced = String::new();
-    for c in trim_paste(cell).chars() {
-        if c.is_uppercase() && spaced.ends_with(char::is_lowercase) {
-            spaced.push(' ');
-        }
-        spaced.push(c);
+    let mut words = Vec::new();
+    for run in trim_paste(cell).split(parts_words) {
+        let is_one_word = lists(COIN_UNITS, &run.to_lowercase());
+        let letters = Vec::from_iter(run.chars());
+        let parts = letters.chunk_by(|a, b| is_one_word || !(a.is_lowercase() && b.is_uppercase()));
+        words.extend(parts.map(|part| String::from_iter(part).to_lowercase()));
     }
-    spaced.split(parts_words).filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
+    words
 }
 
 fn parts_words(c: char) -> bool {

@@ -53,7 +53,7 @@ impl Network {
             && text.starts_with(amount.as_str())
             && !amount.contains('.')
             && others.peek().is_some_and(|(at, cell)| {
-                *at == 0 && cell.trim_start().starts_with(char::is_numeric)
+                *at == 0 && cell.trim_start().starts_with(char::is_numeric) && !is_date(cell)
             });
         if amount.trim().is_empty()
             || !others.all(|(at, cell)| heading.is_note(separator, at, cell))
@@ -69,6 +69,12 @@ impl Network {
         }
         Ok(Payee { to: trim_paste(to).into(), amount: read_amount(amount, asset)? })
     }
+}
+
+/// No amount's second half has three groups of digits with the same mark between them.
+fn is_date(cell: &str) -> bool {
+    let groups = |mark| cell.trim().split(mark).filter(|it| it.starts_with(char::is_numeric));
+    ['-', '/', '.'].into_iter().any(|mark| groups(mark).count() >= 3)
 }
 
 fn on_line(number: usize, cause: Error) -> Error {

@@ -433,11 +433,29 @@ fn a_heading_that_names_another_unit_is_refused() {
     for (unit, to) in [("Amount (LTC)", coin), ("KST", token), ("KST or coin", coin)] {
         read(unit, to).unwrap();
     }
-    for title in ["KST Market payouts", "Payouts for Sat", "Payouts, March\nto,amountLTC"] {
+    for title in [
+        "KST Market payouts (LTC)",
+        "KST Market payouts\nto,amount LTC",
+        "Payouts for Sat",
+        "Payouts, March\nto,amountLTC",
+        "Payroll (March)",
+        "Payroll [final] staff (net)",
+        "Payouts (LiteCoin)",
+    ] {
         world.network.read_payees(&format!("{title}\n{coin},15")).unwrap();
     }
-    for title in ["Address KST", "All in millicoins\nto,amount", "Payroll (NOK)"] {
-        world.network.read_payees(&format!("{title}\n{coin} 15")).unwrap_err();
+    for title in [
+        "Address KST",
+        "All in millicoins\nto,amount",
+        "Payroll (NOK)",
+        "KST Market payouts",
+        "Payouts KST (net)",
+        "Payouts (net [KST]) March",
+        "Payouts (net (zloty))",
+        "a) Payouts (zloty)",
+    ] {
+        let list = world.network.read_payees(&format!("{title}\n{coin} 15"));
+        assert!(list.is_err_and(|it| it.to_string().contains("heading")), "{title}");
     }
 }
 
@@ -488,7 +506,12 @@ fn a_list_may_have_notes_and_small_amounts_with_exponents() {
     ] {
         assert_eq!(read(heading, cells).unwrap()[0].amount, Units(5_000), "{cells}");
     }
+    for cells in [",5,2027-01-09", ",5,9/1/27", ",5,9.1.2027"] {
+        assert_eq!(read("address,amount,date", cells).unwrap()[0].amount, Units(500_000_000));
+    }
     for (heading, cells, cause) in [
+        ("address,amount,date", ",5,000.50", "two ways"),
+        ("address,amount,date", ",5,000.-", "two ways"),
         ("address,amount,currency", ",25,USD", "nothing more"),
         ("", ",25,mLTC", "nothing more"),
         ("address,amount,note", ",1,5", "two ways"),
