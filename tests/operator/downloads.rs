@@ -244,3 +244,25 @@ fn no_package_is_called_good_while_the_nodes_notices_cannot_be_read() {
     site.network.write(&site.path("t/network.toml")).unwrap();
     refuses(&mut site.command(&verify(PACKAGE)), "roster.notices");
 }
+
+#[test]
+fn a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good() {
+    let site = Site::new();
+    let _provider = site.start("provider run --data-dir p", "p.log");
+    let start = || site.start("node --data-dir t --network network.toml", "t.log");
+    let node = start();
+    site.json("status --data-dir t --wait --timeout 300");
+    site.sign("9.1.0", "network.toml", "");
+    site.json(&verify(PACKAGE));
+    drop(node);
+
+    site.sign("9.2.0", "network.toml", "");
+    site.json("release publish 9.2.0 --data-dir p");
+    refuses(&mut site.command(&verify(PACKAGE)), "start your node");
+    let _node = start();
+    eventually(|| {
+        let status = crate::kestrel(site.folder.path(), "status --data-dir t")?;
+        if status["update"].is_null() { Err(status.to_string()) } else { Ok(()) }
+    });
+    refuses(&mut site.command(&verify(PACKAGE)), "has since signed release 9.2.0");
+}
