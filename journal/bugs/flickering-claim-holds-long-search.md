@@ -8,4 +8,4 @@ After 601 s, the total was for block 259 of 1,501.
 
 **Cause.** Each claim kept the provider from being excused, and the wallet read whole blocks only while the claim lasted.
 
-**Fix.** One claim lets the wallet read whole blocks until that provider has been searched or excused.
+**Fix.** The wallet reads whole blocks whether or not the provider claims an index, since [none is excused any more](rebuilding-provider-lets-liars-hide.md).

@@ -1,11 +1,15 @@
 # index-rebuild-sends-wallets-for-blocks: An honest provider's index rebuild sends idle wallets for whole blocks
 
-- **State:** fixed
-- **Test:** `crates/protocol/tests/rules/annexes.rs::a_provider_signs_no_ledger_hash_while_it_lacks_index_that_another_has`, `crates/provider/src/index/tests.rs::an_index_is_whole_only_with_a_trie_for_every_part_that_the_full_node_has`
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole`
 - **Found by:** a model that followed up leads
 
 A provider returned after 500 blocks and rebuilt its index. Idle wallets each downloaded 13 to 18 MB of blocks that they had already searched.
 
 **Cause.** Whole blocks stood in for up to 1,024 blocks of any provider without a commitment.
 
-**Fix.** A provider without its index signs no ledger hash, and so lapses before any whole block is due. [Hearings](../hearings.md) has the rule and its cost.
+**Fixed in part.** A provider that is building its index gets six to seven minutes, and a second for each 50 blocks that it lacks. `no_block_is_read_whole_while_a_provider_builds_its_index_in_time` shows that.
+
+**What remains.** A slower build still has blocks read whole. Waiting without end would let one liar hold every total, and [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
+
+**What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out.

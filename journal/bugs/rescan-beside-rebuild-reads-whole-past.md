@@ -1,11 +1,15 @@
 # rescan-beside-rebuild-reads-whole-past: A rescan downloads the whole chain while one honest provider rebuilds its index
 
-- **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_commitment_that_is_missing_stale_odd_or_changing_holds_no_restore`
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole`
 - **Found by:** a model that followed up leads
 
 A rescan downloaded 13.6 MB of a chain of 14.2 MB, while one honest provider rebuilt its index.
 
 **Cause.** A rescan or a restore could read any number of blocks whole for a provider without a commitment.
 
-**Fix.** A provider without its index signs no ledger hash, and so lapses before any whole block is due. No search reads over 1,024 blocks whole. [Hearings](../hearings.md) has the rule and its cost.
+**Fixed in part.** A provider that is building its index gets six to seven minutes, and a second for each 50 blocks that it lacks. `no_block_is_read_whole_while_a_provider_builds_its_index_in_time` shows that.
+
+**What remains.** A slower build still has blocks read whole. Waiting without end would let one liar hold every total, and [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
+
+**What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out.

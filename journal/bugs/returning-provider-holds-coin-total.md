@@ -1,11 +1,11 @@
 # returning-provider-holds-coin-total: One returning provider takes the base-coin total back, and holds it
 
-- **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total`
 - **Found by:** a model that followed up leads
 
 A provider returned after 1,100 blocks without its index. The total went back to where the wallet had left that provider, and stayed there.
 
-**Cause.** A provider kept its say by heartbeats alone, and the wallet read no long past whole for one that returned.
+**Cause.** A provider keeps its say while it is heard, and the wallet reads no long past whole for one that returns. The total is right for its block, and the wallet signs.
 
-**Fix.** A provider with no commitment to those blocks is excused after two minutes of silence. [Hearings](../hearings.md) has the rule and its cost.
+**What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out. It seems that [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).

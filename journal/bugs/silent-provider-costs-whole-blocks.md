@@ -9,7 +9,7 @@ No figure is wrong in any of these cases.
 | The provider signs a ledger hash, and | The wallet downloads |
 |---|---|
 | Gives no filters, or signs false ones | Each new block whole |
-| Does not defend its commitment, or has none in a search of up to 1,024 blocks | Every block of the search whole: 150 MB for a night, and 300 GB for two years |
+| Does not defend its commitment, or has none | Every block of the search whole: 150 MB for a night, and 300 GB for two years |
 | Has a true commitment and answers no lookup | Openings, which by arithmetic pass 10 MB in a restore of about a year |
 | Pads its replies | A full message for each call that is open when the first arrives. That was 25 MB in one run |
 
@@ -18,4 +18,4 @@ By itself a node [can't tell](false-commitment-holds-long-search.md) that provid
 
 ## Second reading
 
-The first row holds: only the block shows what a missing filter would have. The second has [an untried cure](false-commitment-holds-long-search.md#second-reading). The last two rows have no argument against a fix.
+The first row holds: only the block shows what a missing filter would have. The cure that was proposed for the second [bounds no liar](false-commitment-holds-long-search.md). The last two rows have no argument against a fix.

@@ -316,11 +316,6 @@ impl Handle {
         let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;
     }
 
-    /// Tells a provider's machine below which height it lacks its index, if it does.
-    pub async fn lacks_index(&self, below: Option<u32>) {
-        let _ = self.0.requests.send(Request::Command(Command::LacksIndex { below })).await;
-    }
-
     /// The run that a provider's machine wants proven now.
     pub fn run_to_prove(&self) -> watch::Receiver<Option<Extent>> {
         self.0.run_to_prove.subscribe()

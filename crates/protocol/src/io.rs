@@ -226,8 +226,6 @@ pub enum Command {
     Proven { extent: Extent, front: Option<Bytes> },
     /// What a provider signs for wallets while this block is its tip.
     Annex { block: BlockId, annex: Annex },
-    /// A provider has long lacked its index for wallets below this height. None once that is whole.
-    LacksIndex { below: Option<u32> },
 }
 
 #[derive(Clone, Debug)]

@@ -499,10 +499,6 @@ impl Machine {
                 self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
                 self.alarms.review.ring();
             }
-            Command::LacksIndex { below } => {
-                self.signer.iter_mut().for_each(|signer| signer.lacks_index_below = below);
-                self.alarms.review.ring();
-            }
             Command::HearProvider => self.check.want_contact(self.out.now),
             Command::WantHost => self.dialler.want_host(self.out.now),
             Command::Dissent { block } => {

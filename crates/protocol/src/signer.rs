@@ -78,7 +78,6 @@ pub(crate) struct Signer {
     /// What it last signed for everyone, and when.
     last: Option<(Arc<Statement>, Duration)>,
     pub annex: OwnAnnex,
-    pub lacks_index_below: Option<u32>,
     doubts: Vec<Doubt>,
     /// Blocks that the full node rejected, newest last.
     rejected: Vec<BlockId>,
@@ -104,7 +103,6 @@ impl Signer {
             admit_at: None,
             last: None,
             annex: OwnAnnex::default(),
-            lacks_index_below: None,
             doubts: Vec::new(),
             rejected: Vec::new(),
             dissents: Vec::new(),
@@ -214,14 +212,14 @@ impl Signer {
         if has_header {
             self.review_doubts(cx);
         }
-        let (heartbeat, has_index) = (self.heartbeat(cx), !self.is_catching_up_on_index(cx));
+        let heartbeat = self.heartbeat(cx);
         let (now, alarm) = (cx.out.now, &mut *cx.alarm);
         self.admit_at = (!arrived).then(|| self.admit_at.unwrap_or(now + REPLAY_TAKES));
         let is_slow = self.admit_at.is_some_and(|at| alarm.reached(now, at));
         // A tip whose header is slow to come may be on a fork of any depth.
         self.ready = arrived || self.ready && near && (has_header || !is_slow);
         if arrived {
-            self.word = Some((announced, has_index.then(|| cx.check.ledger_hash())));
+            self.word = Some((announced, Some(cx.check.ledger_hash())));
         } else if !has_header {
             self.word.take_if(|_| !self.ready);
         } else if is_slow || !self.ready || !self.dissents.is_empty() {
@@ -251,16 +249,6 @@ impl Signer {
             false if cx.replay.is_faulty() => Reason::LocalFault,
             false => Reason::CatchingUp,
         }
-    }
-
-    /// Wallets count on a provider that signs a ledger hash to have its index. Nodes need some hash,
-    /// so it goes on signing one while no other provider does that has more of the index.
-    fn is_catching_up_on_index(&self, cx: &Context) -> bool {
-        let Some(below) = self.lacks_index_below else { return false };
-        let heard = cx.check.roster.iter().filter(|(_, watch)| watch.is_credible(cx.out.now));
-        let claims = heard.filter_map(|(_, watch)| Some(&watch.latest.as_ref()?.claim));
-        let mut indexes = claims.filter_map(|claim| claim.ledger.and(claim.annex?.index));
-        indexes.any(|(first, ..)| first < below)
     }
 
     /// How long it may go without signing. While most of the roster is not with it, nodes hold

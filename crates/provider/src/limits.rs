@@ -48,9 +48,6 @@ pub const SEGMENT_BLOCKS: [u32; 5] = [8, 64, 512, 4_096, 32_768];
 pub const SAVED_SEGMENT_BLOCKS: u32 = 32;
 /// Smaller tries stay in memory, since each is replaced within minutes.
 pub const SAVED_TRIE_BLOCKS: u32 = 2_048;
-/// A provider whose index has had a hole for this long signs no ledger hash. A start mends one sooner.
-/// Nodes stop waiting for such a provider after a minute, and so before any wallet excuses it.
-pub const INDEX_GRACE: Duration = Duration::from_secs(40);
 /// Tries are kept for this many blocks after they are replaced, so that a wallet can finish its bisection.
 pub const KEPT_TRIE_BLOCKS: u32 = 64;
 /// The full node is asked how far it is pruned after this many blocks are indexed, or this long.

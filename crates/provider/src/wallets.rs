@@ -24,9 +24,9 @@ use crate::cache::Cache;
 use crate::endings::Endings;
 use crate::index::{Chain, Index, Tries};
 use crate::limits::{
-    CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_PATIENCE, FEE_TARGET_BLOCKS, INDEX_GRACE,
-    INDEXING_BUDGET, PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS,
-    PARALLEL_SUBMISSIONS, RETRY_PAUSE, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
+    CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_PATIENCE, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
+    PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS, PARALLEL_SUBMISSIONS,
+    WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
 use crate::mempool::Mempool;
 use crate::{BaseNode, RpcError};
@@ -60,7 +60,6 @@ pub fn attach(
         handle,
     });
     setup.spawn(Caller { desk: desk.clone(), origin: Origin::own(0) }.annex_tips());
-    setup.spawn(watch_index(desk.clone()));
     // Searches have their own queue, so that no flood of them delays a swap. So have steps, on
     // which the provider's say depends.
     let [searches, submissions, steps] = [(); 3].map(|()| Tasks::new(WAITING_WALLET_CALLS));
@@ -101,23 +100,6 @@ pub fn attach(
             });
         }
     });
-}
-
-/// Keeps the machine told of whether the index is whole. It repeats that, since a new roster brings a new machine.
-async fn watch_index(desk: Arc<Desk>) {
-    let (mut whole_at, mut told) = (Instant::now(), None);
-    loop {
-        let tip = desk.handle.view().ledger.height();
-        if desk.tries.is_whole(tip) {
-            whole_at = Instant::now();
-        }
-        let first = || desk.tries.commitment(tip).map_or(u32::MAX, |it| it.first);
-        let below = (whole_at.elapsed() > INDEX_GRACE).then(first);
-        if below.or(std::mem::replace(&mut told, below)).is_some() {
-            desk.handle.lacks_index(below).await;
-        }
-        sleep(RETRY_PAUSE).await;
-    }
 }
 
 struct Filter {

@@ -52,19 +52,25 @@ pub(crate) const REPORT_PATIENCE: Duration = Duration::from_secs(4);
 /// A helper that takes longer over an answer gives way to one that has not failed for this long.
 pub(crate) const SLOW_HELPER: Duration = Duration::from_secs(5);
 pub(crate) const FAILED_HELPER_REST: Duration = Duration::from_secs(60);
+/// So many further failures in a row each make that rest four times as long.
+pub(crate) const LONGEST_REST_AFTER: u32 = 3;
 /// How long a provider may trail with nothing that others can prove before the wallet reads them whole. Each wallet
 /// adds up to as much again, which spreads the fleet.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
-/// The further time that it gets while it is unheard or stuck. One that stays so lapses sooner.
+/// The further time that it gets in a long search, or while it is unheard or stuck. One that stays so
+/// lapses sooner.
 pub(crate) const LAPSE_PATIENCE: Duration = Duration::from_secs(120);
 /// The most whole blocks that are asked for at once.
 pub(crate) const WHOLE_BLOCK_CALLS: u32 = 4;
-/// The further time that it gets for older blocks. An honest provider without its index lapses in it.
+/// The further time that it gets for older blocks, in which one that has restarted makes its tries.
 pub(crate) const INDEX_PATIENCE: Duration = Duration::from_secs(45);
+/// One that is building its index gets the first time instead, and the second for each block that it lacks.
+pub(crate) const BUILDING_PATIENCE: Duration = Duration::from_secs(300);
+pub(crate) const BLOCK_INDEXING_TIME: Duration = Duration::from_millis(20);
 /// A search of more blocks is *long*. They are 18 hours', or about 300 MB if they are read whole.
 pub(crate) const MOST_WHOLE_BLOCKS: u32 = 1_024;
-/// In a long search, a provider that signs no index of its next block is excused once it has been silent for
-/// the first time, or has held the figures for the second. After a return it gets the third in any case.
+/// Signing goes on without the only provider that has some blocks once it has been silent for the first
+/// time, or has held the search for the second. After a return it gets the third in any case.
 pub(crate) const SILENT_PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const ANSWERING_PATIENCE: Duration = Duration::from_secs(240);
 pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(10);

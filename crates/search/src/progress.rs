@@ -569,14 +569,14 @@ impl Search {
     }
 
     /// Notes that `provider` has the block that it [lacked](Self::lacked), and takes it back there.
-    /// The figures go back with it only if it `is_awaited`, and some provider had that block.
-    pub fn regained(&mut self, provider: ProviderKey, is_awaited: bool) {
+    /// The figures go back with it only if some provider had that block.
+    pub fn regained(&mut self, provider: ProviderKey) {
         let Some(lacked) = self.lacked(&provider) else { return };
         let skipped = self.findings.skipped.remove(&provider).unwrap_or(lacked);
         let cursor = skipped.min(lacked).saturating_sub(1).min(self.cursor(&provider));
         self.pruned.remove(&provider);
         self.position.cursors.insert(provider, cursor);
-        if !is_awaited || self.findings.lost.is_some() {
+        if self.findings.lost.is_some() {
             self.revisiting.insert(provider, cursor + 1);
         }
     }

@@ -115,13 +115,6 @@ impl Commitment {
         })
     }
 
-    /// The lowest block that an honest signer may have. It commits only to whole parts, so it may have
-    /// all but the first block of the next older one.
-    pub fn lowest_floor(&self, genesis: u32) -> u32 {
-        let parts = parts_below(genesis, self.last.saturating_add(1));
-        parts.iter().find(|it| *it.start() < self.first).map_or(genesis, |it| it.start() + 1)
-    }
-
     /// The parts in a provider's reply that lie within this commitment, if they have the right heights.
     pub fn parts_in(&self, genesis: u32, reply: &Reply) -> Option<Vec<Part>> {
         let Reply::Parts(parts) = reply else { return None };

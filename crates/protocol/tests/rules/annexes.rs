@@ -34,19 +34,6 @@ fn a_statement_waits_a_moment_for_its_annex_and_is_signed_again_if_that_comes_la
 }
 
 #[test]
-fn a_provider_signs_no_ledger_hash_while_it_lacks_index_that_another_has() {
-    let mut provider = Provider::one_of(2);
-    provider.others_annex = Some(Annex { index: Some((100, 199, [0; 16])), ..annex(1).unwrap() });
-    provider.wait(60);
-    for (below, signs_hash) in
-        [(Some(150), false), (Some(100), true), (Some(101), false), (None, true)]
-    {
-        provider.give(Input::Command(Command::LacksIndex { below }));
-        assert_eq!(provider.ask().unwrap().1, signs_hash, "{below:?}");
-    }
-}
-
-#[test]
 fn a_node_takes_one_annex_from_a_provider_for_each_better_block() {
     let mut bench = Bench::synced(3);
     for (tip, signed, kept) in [("a2", 1, 1), ("a2", 2, 1), ("a1", 3, 1), ("a3", 4, 4)] {

@@ -60,8 +60,6 @@ pub struct Provider {
     pub logged: Arc<HeldRuns>,
     pub jobs: Vec<Job>,
     pub proving: Vec<Option<Extent>>,
-    /// If this is set, provider 1 answers each nonce with `a1` and this annex.
-    pub others_annex: Option<Annex>,
 }
 
 pub fn brief(block: &str, has_ledger: bool, dissents: &[&str]) -> Brief {
@@ -109,7 +107,6 @@ impl Provider {
             logged: Arc::default(),
             jobs: Vec::new(),
             proving: Vec::new(),
-            others_annex: None,
         };
         provider.greet(MEMBER, Hello { join: true, ..Hello::default() });
         provider.full_node_reaches("a1");
@@ -298,28 +295,7 @@ impl Provider {
             Message::GetBundle { block, .. } => {
                 return Some(Message::Bundle { block, part: 0, parts: 1, bytes: "true".into() });
             }
-            Message::Hello(hello) => {
-                let mut reply = welcome(Admission::Visitor, Vec::new());
-                if let (Message::Welcome(welcome), Some(_)) = (&mut reply, self.others_annex) {
-                    let (block, time_ms) =
-                        (self.blocks["a1"].id(), at(self.now).unix.as_millis() as u64);
-                    let (ledger, nonce, annex) =
-                        (Some(true_ledger(block)), hello.nonce, self.others_annex);
-                    let dissents = Vec::new();
-                    let claim = Claim {
-                        provider: 1,
-                        block,
-                        ledger,
-                        time_ms,
-                        boot: 1,
-                        dissents,
-                        nonce,
-                        annex,
-                    };
-                    welcome.fresh = Some(claim.sign(&NETWORK, &key(1)));
-                }
-                return Some(reply);
-            }
+            Message::Hello(_) => return Some(welcome(Admission::Visitor, Vec::new())),
             Message::Welcome(welcome) => {
                 (self.answer, self.has_dissented, self.held_ms) =
                     (welcome.fresh, welcome.dissents, welcome.held_ms)

@@ -147,19 +147,6 @@ fn a_provider_answers_steps_for_64_blocks_and_only_about_blocks_that_it_has() {
 }
 
 #[test]
-fn an_index_is_whole_only_with_a_trie_for_every_part_that_the_full_node_has() {
-    let (index, chain) = (Arc::new(open(&MemoryDisk::new())), Forks(vec![0; 700]));
-    index.set_floor(400);
-    let tries = tries(&index, &chain);
-    assert!(tries.is_whole(chain.height()) && !tries.is_whole(chain.height() + 24));
-    index.set_floor(0);
-    assert!(!tries.is_whole(chain.height()));
-    build(&index, &chain).unwrap();
-    tries.renew(tries.wanted(&chain));
-    assert!(tries.is_whole(chain.height()));
-}
-
-#[test]
 fn a_dead_fork_is_never_served_and_costs_a_few_times_its_depth() {
     for depth in [1, 2, 7, 30, 77, 200] {
         let (index, mut chain) = (open(&MemoryDisk::new()), Forks(vec![0; 700]));

@@ -68,14 +68,6 @@ impl Tries {
         Commitment::at(self.index.genesis_height, tip, |heights| self.vouched(heights))
     }
 
-    /// Whether it can commit to all of the full node's blocks, at this tip or at the step before.
-    pub fn is_whole(&self, tip: u32) -> bool {
-        [tip, tip.saturating_sub(STEP_BLOCKS)].into_iter().any(|tip| {
-            let mut parts = parts_at(self.index.genesis_height, tip).into_iter();
-            parts.all(|it| *it.start() < self.index.floor() || self.get(it).is_some())
-        })
-    }
-
     pub fn step(&self, step: Step, chain: &impl Chain) -> Option<Reply> {
         let genesis = self.index.genesis_height;
         step.answer(genesis, |heights| self.vouched(heights), |it| self.source(it, chain))

@@ -5,6 +5,7 @@
 //! slowly it answers lookups. Time counts against it only in rounds that the rival has answered, so the
 //! node's own line can't use that time up.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Context;
@@ -34,10 +35,12 @@ pub(super) enum Verdict {
 #[derive(Default)]
 pub(super) struct Hearing {
     case: Option<Case>,
-    /// It picks the rival, the relay, and who is asked for the block.
+    /// How many there have been. Each helper is the rival in its turn.
+    cases: usize,
+    /// It picks the relay, and who is asked for the block.
     turn: usize,
-    /// How long the accused has owed its step.
-    debt: Duration,
+    /// How long the accused has owed its step against each rival. Steps against an ally clear no other debt.
+    debts: BTreeMap<ProviderKey, Duration>,
     /// The most steps that it has answered against this rival. Only a further one clears its debt, so
     /// it gains nothing by signing another commitment.
     most_steps: u32,
@@ -95,7 +98,7 @@ impl Hearing {
         context: &mut Context,
     ) -> Option<Verdict> {
         if self.round.as_ref().is_some_and(|it| it.began < context.situation.online_since) {
-            self.debt = Duration::ZERO;
+            self.debts.clear();
             self.adjourn(context);
         }
         if let Some(verdict) = self.end_round(commitment, context) {
@@ -113,7 +116,8 @@ impl Hearing {
         helpers: &[ProviderKey],
         context: &mut Context,
     ) {
-        let (accused, helper) = (context.provider, helpers[self.turn % helpers.len()]);
+        let (accused, helper) = (context.provider, helpers[self.cases % helpers.len()]);
+        self.cases += usize::from(self.case.is_none());
         let case = self.case.get_or_insert(Case::new(commitment, helper));
         let calls = &mut context.shared.calls;
         let step = match &case.stage {
@@ -174,6 +178,7 @@ impl Hearing {
                 _ => self.next_rival(None),
             };
         };
+        let rival = case.rival;
         let liars = |wrong: [bool; 2], case: &Case| {
             let [accused, rival] = wrong;
             Verdict::Convicted([accused.then_some(context.provider), rival.then_some(case.rival)])
@@ -191,13 +196,13 @@ impl Hearing {
             (Stage::Block(dispute), _, Answer::Block(raw)) => {
                 let block = case.block(raw, context)?;
                 let verdict = liars(dispute.judge(&block), case);
-                self.debt = Duration::ZERO;
+                self.debts.remove(&case.rival);
                 return self.next_rival(Some(verdict));
             }
             (Stage::Parts, Some(Answer::Step(own)), Answer::Step(rivals)) => {
                 let (own, rivals) = (case.parts(own, context)?, case.parts(rivals, context)?);
                 let Some(bisection) = Bisection::between([&own, &rivals]) else {
-                    self.debt = Duration::ZERO;
+                    self.debts.remove(&case.rival);
                     return self.next_rival(Commitment::to(&rivals).map(Verdict::Agreed));
                 };
                 Stage::Trie(bisection)
@@ -208,7 +213,7 @@ impl Hearing {
                     Finding::Disputed(dispute) => Stage::Block(dispute),
                     Finding::Malformed(wrong) => {
                         let verdict = liars(wrong, case);
-                        self.debt = Duration::ZERO;
+                        self.debts.remove(&case.rival);
                         return self.next_rival(Some(verdict));
                     }
                 }
@@ -221,24 +226,25 @@ impl Hearing {
                 // The rival may be pruned, or a liar, where the next can open the commitment.
                 self.case.take_if(|_| self.most_steps == 0);
                 self.turn += 1;
-                return self.charge(took.max(HEARING_PAUSE));
+                return self.charge(rival, took.max(HEARING_PAUSE));
             }
         };
         (case.steps, self.next_round) = (case.steps + 1, now);
         if (self.most_steps + 1..=TIMED_STEPS).contains(&case.steps) {
-            (self.most_steps, self.debt) = (case.steps, Duration::ZERO);
+            self.most_steps = case.steps;
+            self.debts.remove(&rival);
             return None;
         }
         // Once the accused has shown its entries, only the rival makes the walk go on.
         if matches!(own, Some(Answer::Step(Reply::Entries(_)))) {
             return None;
         }
-        self.charge(took)
+        self.charge(rival, took)
     }
 
-    fn charge(&mut self, time: Duration) -> Option<Verdict> {
-        self.debt += time.min(LONGEST_ROUND);
-        (self.debt > STEP_PATIENCE).then_some(Verdict::Defaulted)
+    fn charge(&mut self, rival: ProviderKey, time: Duration) -> Option<Verdict> {
+        *self.debts.entry(rival).or_default() += time.min(LONGEST_ROUND);
+        (self.debts.values().sum::<Duration>() > STEP_PATIENCE).then_some(Verdict::Defaulted)
     }
 
     /// Closes the case. The next begins afresh, so no rival can use up the accused's time by giving up.

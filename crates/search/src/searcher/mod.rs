@@ -446,12 +446,7 @@ impl Lane {
             let weight = Weight::of(&purpose, answer.as_ref());
             let outcome = match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => {
-                    let is_awaited = !pace.was_excused;
-                    if pace.was_excused {
-                        // Or it could hold new blocks again as soon as it is next excused.
-                        self.probe.0 = context.situation.now + IDLE_SEARCH;
-                    }
-                    context.wallet.progress_mut().regained(context.provider, is_awaited);
+                    context.wallet.progress_mut().regained(context.provider);
                     Ok(())
                 }
                 (Purpose::Filters(call), answer) => self.filters.take(call, answer, context),

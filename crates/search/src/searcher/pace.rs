@@ -1,10 +1,8 @@
-//! Judges a provider that trails the others: when it gets a [stand-in](super::stand_in), and when the
-//! figures go on without it.
+//! Judges a provider that trails the others: when it gets a [stand-in](super::stand_in), and of what kind.
 //!
 //! Helpers can't answer for a provider that has no commitment, or defaults in its [hearing](super::hearing).
-//! The wallet then reads its blocks whole. Silence costs no provider its say, since an honest one that
-//! can't be called is silent too. Only its own statements do: in a long search, it is *excused* from the
-//! blocks of which it signs no index, as a pruned provider is, and keeps its say on the others.
+//! The wallet then reads its blocks whole. Neither costs a provider its say, since it may be an honest
+//! one that is building its index, or that no call reaches.
 
 use std::time::Duration;
 
@@ -17,8 +15,9 @@ use super::patience::Patience;
 use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::limits::{
-    COMMITMENT_DEPTHS, INDEX_PATIENCE, LAPSE_PATIENCE, LEAST_PATIENCE, MOST_WHOLE_BLOCKS,
-    REPORT_PATIENCE, SILENT_PATIENCE, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
+    BLOCK_INDEXING_TIME, BUILDING_PATIENCE, COMMITMENT_DEPTHS, INDEX_PATIENCE, LAPSE_PATIENCE,
+    LEAST_PATIENCE, MOST_WHOLE_BLOCKS, REPORT_PATIENCE, SILENT_PATIENCE, STAND_IN_PATIENCE,
+    WHOLE_BLOCK_PATIENCE,
 };
 
 #[derive(Default)]
@@ -29,7 +28,6 @@ pub(super) struct Pace {
     pub matched_at: Option<u32>,
     /// A helper was quicker last time, and the provider has answered nothing since.
     pub is_quiet: bool,
-    pub was_excused: bool,
     wait: Wait,
 }
 
@@ -37,10 +35,6 @@ pub(super) struct Pace {
 #[derive(Default)]
 struct Wait {
     patience: Patience,
-    /// The part of that time since the provider last claimed an index of its next block.
-    unindexed: Patience,
-    /// It has made that claim in a long search. To take it back does not stop the reading of whole blocks.
-    has_claimed: bool,
     /// Whether the provider was last found too far behind for filters.
     is_far: bool,
     /// What this wallet adds to the longer waits, which spreads the fleet.
@@ -68,14 +62,23 @@ pub(super) struct Field {
     pub is_waiting: bool,
 }
 
+fn blocks_left(context: &Context) -> u32 {
+    context.ledger.block().height.saturating_sub(context.cursor())
+}
+
 /// Whether filters can cover all that is left to search with the context's provider.
 pub(super) fn is_near(context: &Context) -> bool {
-    context.is_ready
-        && context.ledger.block().height.saturating_sub(context.cursor()) <= NEAR_BLOCKS
+    context.is_ready && blocks_left(context) <= NEAR_BLOCKS
 }
 
 fn is_long(context: &Context) -> bool {
-    context.ledger.block().height.saturating_sub(context.cursor()) > MOST_WHOLE_BLOCKS
+    blocks_left(context) > MOST_WHOLE_BLOCKS
+}
+
+/// Every wallet goes back at once for a provider that joins or returns, so none reads its past whole.
+fn may_read_many(context: &Context) -> bool {
+    !context.situation.is_metered
+        && context.wallet.progress().revisited_blocks(&context.provider) <= MOST_WHOLE_BLOCKS
 }
 
 fn covers_next(commitment: &Commitment, context: &Context) -> bool {
@@ -89,14 +92,16 @@ fn is_current(commitment: &Commitment, tip: u32, context: &Context) -> bool {
         && commitment.is_well_formed(context.ledger.genesis_height())
 }
 
-/// The first block of which the provider may have an index, by what it has signed.
-fn first_claimed(context: &Context) -> u32 {
-    let (genesis, tip) = (context.ledger.genesis_height(), context.ledger.block().height);
-    // A provider that trails the node, or leads it, commits by its own tip.
-    let own_tip = context.listed().annex.map_or(tip, |annex| annex.block.height);
-    let commitment = context.listed().commitment.filter(|it| is_current(it, own_tip, context));
-    // Filters cover the newest, and half of those leave room for blocks that come meanwhile.
-    commitment.map_or(u32::MAX, |it| it.lowest_floor(genesis)).min(tip + 1 - NEAR_BLOCKS / 2)
+/// How long an honest provider may need to index the blocks that are left to search with it. It builds from
+/// the newest down, and commits to those at once.
+fn time_to_index(context: &Context) -> Duration {
+    match context.listed().commitment.map(|it| it.first.saturating_sub(context.cursor() + 1)) {
+        Some(lacked @ 1..) => {
+            BUILDING_PATIENCE + BLOCK_INDEXING_TIME * lacked.min(blocks_left(context))
+        }
+        _ if is_long(context) => LAPSE_PATIENCE,
+        _ => INDEX_PATIENCE,
+    }
 }
 
 impl Wait {
@@ -108,7 +113,6 @@ impl Wait {
 impl Pace {
     pub fn answered(&mut self) {
         self.wait.patience.answered();
-        self.wait.unindexed.answered();
     }
 
     /// The commitment that a helper is to open.
@@ -122,7 +126,7 @@ impl Pace {
         self.wait.hearing.get_or_insert_default();
     }
 
-    /// Keeps the provider's time, excuses it if that is over, and names those that its hearing convicts.
+    /// Keeps the provider's time, and names those that its hearing convicts.
     pub fn review(&mut self, field: &Field, context: &mut Context) -> Vec<ProviderKey> {
         let wait = &mut self.wait;
         let (is_held, is_far) = (field.is_waiting && context.is_ready, !is_near(context));
@@ -165,38 +169,11 @@ impl Pace {
             }
             None => {}
         }
-        self.excuse_if_unindexed(field, context);
         if context.is_ready && context.cursor() >= context.ledger.block().height {
             self.wait.hearing.iter_mut().for_each(|hearing| hearing.adjourn(context));
             self.wait = Wait::default();
         }
         Vec::new()
-    }
-
-    fn claims_next(&self, context: &Context) -> bool {
-        self.wait.signed.is_some() || first_claimed(context) <= context.cursor() + 1
-    }
-
-    /// It takes a provider that is ahead and has committed to the next block. An honest one without its
-    /// index then signs no ledger hash, and so has lapsed before it could be excused.
-    fn excuse_if_unindexed(&mut self, field: &Field, context: &mut Context) {
-        if !is_long(context) || self.claims_next(context) {
-            self.wait.has_claimed |= is_long(context);
-            return self.wait.unindexed = Patience::default();
-        }
-        let ahead = context.situation.providers.iter().filter(|it| field.ahead.contains(&it.key));
-        let mut commitments = ahead.filter_map(|it| it.commitment);
-        let unindexed = &mut self.wait.unindexed;
-        if !context.is_ready || !commitments.any(|it| covers_next(&it, context)) {
-            return unindexed.stop();
-        }
-        unindexed.run(context.situation, &mut context.shared.calls);
-        if unindexed.has_run_out(SILENT_PATIENCE) && unindexed.stretch() >= LEAST_PATIENCE {
-            let first = first_claimed(context);
-            context.wallet.progress_mut().pruned(context.provider, first);
-            context.drop_calls(|call| call.is_own());
-            self.was_excused = true;
-        }
     }
 
     fn spread(&mut self, context: &Context) -> Duration {
@@ -216,17 +193,10 @@ impl Pace {
             return self.has_waited(further);
         }
         let is_uncommitted =
-            self.wait.signed.is_none() && self.has_waited(further.max(INDEX_PATIENCE));
+            self.wait.signed.is_none() && self.has_waited(further.max(time_to_index(context)));
         context.is_ready
             && (is_uncommitted || self.wait.is_unprovable && !self.wait.is_agreed(context))
-            && (!is_long(context) || self.may_read_many(context))
-    }
-
-    /// Every wallet goes back at once for a provider that joins or returns, so none reads its past whole.
-    fn may_read_many(&self, context: &Context) -> bool {
-        self.wait.has_claimed
-            && !context.situation.is_metered
-            && context.wallet.progress().revisited_blocks(&context.provider) <= MOST_WHOLE_BLOCKS
+            && (!is_long(context) || may_read_many(context))
     }
 
     fn has_waited(&self, further: Duration) -> bool {

@@ -17,7 +17,9 @@ use super::pages::{NEAR_BLOCKS, Pages, watched};
 use super::{Context, Outcome, Provider, Setback, Situation, doubled};
 use crate::commitment::Commitment;
 use crate::filter::Indexed;
-use crate::limits::{FAILED_HELPER_REST, SEARCH_BACKOFF, SLOW_HELPER, WHOLE_BLOCK_CALLS};
+use crate::limits::{
+    FAILED_HELPER_REST, LONGEST_REST_AFTER, SEARCH_BACKOFF, SLOW_HELPER, WHOLE_BLOCK_CALLS,
+};
 use crate::query::{Answer, Query};
 use crate::{ProviderKey, Witnesses};
 
@@ -42,8 +44,8 @@ struct Job {
     helpers: Vec<ProviderKey>,
     /// The one that is asked, and when it last answered or was first asked.
     helper: Option<(ProviderKey, Duration)>,
-    /// When each helper last failed.
-    failed_at: BTreeMap<ProviderKey, Duration>,
+    /// When each helper last failed, and how often before that since it last answered.
+    failed_at: BTreeMap<ProviderKey, (Duration, u32)>,
     turn: usize,
     pages: Pages,
     /// The one that the pages were begun with.
@@ -184,6 +186,7 @@ impl Job {
             has_answered = true;
         }
         if has_answered {
+            self.failed_at.remove(&helper);
             helper = if now - since > SLOW_HELPER { self.relieve(helper, now) } else { helper };
             self.helper = Some((helper, now));
         }
@@ -210,7 +213,9 @@ impl Job {
     /// over, or liars would interrupt a slow honest helper's every page.
     fn relieve(&mut self, slow: ProviderKey, now: Duration) -> ProviderKey {
         let is_rested = |key: &ProviderKey| {
-            self.failed_at.get(key).is_none_or(|at| now >= *at + FAILED_HELPER_REST)
+            self.failed_at
+                .get(key)
+                .is_none_or(|&(at, repeats)| now - at >= FAILED_HELPER_REST * 4u32.pow(repeats))
         };
         let others =
             Vec::from_iter(self.helpers.iter().filter(|key| **key != slow && is_rested(key)));
@@ -288,7 +293,10 @@ impl Job {
             pace.opening_failed(commitment);
             context.shared.calls.wake_at(now);
         }
-        self.failed_at.extend(self.helper.take().map(|(helper, _)| (helper, now)));
+        if let Some((helper, _)) = self.helper.take() {
+            let repeats = self.failed_at.get(&helper).map_or(0, |(_, repeats)| repeats + 1);
+            self.failed_at.insert(helper, (now, repeats.min(LONGEST_REST_AFTER)));
+        }
         (self.pages, self.turn) = (Pages::default(), self.turn + 1);
         self.paused_until = now + (doubled(2 * self.failures) / 4).min(SEARCH_BACKOFF.end);
         (self.failures, self.streak) = (self.failures + 1, 0);

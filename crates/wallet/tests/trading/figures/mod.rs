@@ -6,6 +6,7 @@ mod hidden;
 mod laggards;
 mod oversized;
 mod pruned;
+mod rebuilding;
 mod shorter_forks;
 mod totals;
 mod unhelpful;
