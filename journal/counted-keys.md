@@ -84,10 +84,9 @@ Release 5b2e521 used token keys only in marked transactions, so its wallets keep
 Two guesses were wrong. One pass over a block is not enough, since a transaction can pay a key that only a later one brings within reach. And the search did not follow one transaction that paid a long run of keys, because it
 reread only placed blocks when it derived more.
 
-### What is left
+### Pruned blocks
 
-If every provider has pruned the missed blocks, nothing can tell where they led. Refusing the balance would then freeze every such wallet for good. It derives its far keys instead, and refuses if the ledger has an entry on one that may not count.
-Tokens over 10,000 keys further out stay unseen until a provider has the blocks, and the balance says that it does not count them.
+If every provider has pruned the missed blocks, nothing can tell where they led. The wallet at first derived its far keys and gave a total, which [could be too low](bugs/pruned-gap-hides-far-tokens.md). It now refuses its balance until a provider has them.
 
 ## Room for more addresses
 

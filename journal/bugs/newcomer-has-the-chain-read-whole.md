@@ -1,11 +1,11 @@
 # newcomer-has-the-chain-read-whole: a provider that joins makes every wallet download its whole past
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_long_absence_is_searched_though_the_silent_provider_trailed_before_it`
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_long_absence_is_read_whole_though_the_silent_provider_trailed_before_it`
 - **Found by:** a model that reviewed the change which lifted the limit on whole blocks; no release had it
 
-Every wallet searches its whole past with a provider that joins. An honest one refuses those lookups until it has built its index, so every wallet began to download its past. The first fix waited instead, which let a liar hold the total until it was dropped.
+Every wallet searches its whole past with a provider that joins. An honest one refuses those lookups until it has built its index, so every wallet began to download its past.
 
-**Cause.** A provider had a say on blocks of which it had no index.
+**Cause.** Whole blocks stood in for any provider without an index.
 
-**Fix.** It is excused from those blocks after two minutes, and searched once it has them. [Hearings](../hearings.md) has the rule and its cost.
+**Fix.** A wallet reads at most 1,024 blocks whole that were whole before. It waits instead, so that provider [holds the total](returning-provider-holds-coin-total.md).

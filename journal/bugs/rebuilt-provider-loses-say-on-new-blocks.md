@@ -8,6 +8,4 @@ An excused honest provider had its index again, and was slow over the old blocks
 
 **Cause.** Nothing waited for a provider while it revisited old blocks.
 
-**Fix.** The total stays at its block until that provider has caught up, or is excused again.
-
-**Cost.** A liar can so hold new blocks' totals for up to four minutes in every ten.
+**Fix.** [No provider is excused any more](rebuilding-provider-lets-liars-hide.md).

@@ -10,7 +10,7 @@ use crate::coins::{Coins, Line};
 use crate::coverage::Coverage;
 use crate::graph::Coin;
 use crate::reach::Reach;
-use crate::{Error, Ledger, Wallet};
+use crate::{Asset, Error, Ledger, Wallet};
 
 impl Wallet {
     /// Refuses unless the node is synced and the wallet has followed it.
@@ -46,6 +46,16 @@ impl Wallet {
 
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
+        if let Some(below) = self
+            .pruned_unread()
+            .filter(|_| !coverage.is_rescanning && coverage.whole == coverage.seen)
+        {
+            let found = sum(self.entries.values().map(|entry| entry.amount.0));
+            return Err(Error::WrongState(format!(
+                "the balance is unknown until a provider has the blocks below {below}, which this wallet missed and the providers have pruned: ask the network's maintainer for one. The wallet has found {}, and still signs",
+                found.named(Asset::TOKEN)
+            )));
+        }
         if !self.reading.is_whole() {
             return Err(Error::MissedBlocks(coverage.searching()));
         }

@@ -135,6 +135,10 @@ impl Keychain {
         self.has_unknown_past = true;
     }
 
+    pub fn keeps_far_keys(&self) -> bool {
+        self.has_unknown_past
+    }
+
     fn has_far_keys(&self) -> bool {
         self.has_unknown_past || self.has_left_ring()
     }

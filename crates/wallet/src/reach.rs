@@ -109,11 +109,7 @@ impl<'a> Reach<'a> {
         let genesis = wallet.network.genesis_height;
         let older = (wallet.coverage().first)
             .map(|_| format!("base coin that these words received before block {genesis}"));
-        let further = wallet.search.lost_below().map(|_| {
-            let far = wallet.network.far_keys;
-            format!("any KST over {far} addresses past the last one known to be paid, which only the pruned blocks can show")
-        });
-        let parts = Vec::from_iter(found.into_iter().chain(older).chain(further));
+        let parts = Vec::from_iter(found.into_iter().chain(older));
         (!parts.is_empty()).then(|| format!("Not counted: {}.", parts.join("; ")))
     }
 

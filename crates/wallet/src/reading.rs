@@ -4,8 +4,8 @@
 //! So a wallet that has been shown every block needs no search for its token balance. One that has
 //! missed a block gives none until the search has passed that block once.
 //!
-//! If every provider has pruned that block, the wallet asks the ledger about its far keys instead, and its balance says
-//! what that leaves out.
+//! If every provider has pruned that block, it gives none until one has it again. It asks the ledger about its
+//! far keys meanwhile, so that it can spend what they hold.
 
 use std::ops::RangeInclusive;
 
@@ -142,12 +142,29 @@ impl Wallet {
         {
             return;
         }
-        self.reading.now.unread = None;
-        self.record_reading();
-        if self.search.lost_below() > Some(*unread.start()) {
-            // The search can't tell for certain where those blocks led, so the ledger is asked about the far keys.
+        if self.pruned_unread().is_none() {
+            self.reading.now.unread = None;
+            self.record_reading();
+        } else if !self.keys.keeps_far_keys() {
             self.record(Record::ReachedFar);
             self.derive();
+        }
+    }
+
+    /// The height below which no provider has the blocks, if the wallet has missed some of those.
+    pub(crate) fn pruned_unread(&self) -> Option<u32> {
+        let (lost, unread) = (self.search.lost()?, self.reading.now.unread.as_ref()?);
+        (*unread.start() < lost.end && lost.start <= *unread.end()).then_some(lost.end)
+    }
+
+    /// Earlier releases counted pruned blocks as read once they had derived the far keys.
+    pub(crate) fn unread_pruned_blocks(&mut self) {
+        if let Some(lost) = self.search.lost()
+            && self.keys.keeps_far_keys()
+            && !self.search.is_weighed()
+        {
+            self.reading.miss(lost.start, lost.end - 1);
+            self.record_reading();
         }
     }
 

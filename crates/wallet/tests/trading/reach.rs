@@ -356,14 +356,21 @@ fn a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach()
     let (tokens, _) = totals(&mut made, &mut world);
     let mut found = made.restored_unsynced(&world, 0);
     search_pruned(&world, &mut found, &[first, first], 0);
-    let refusal = found.wallet.balance(&world.shown()).map(|it| it.tokens.total).unwrap_err();
-    assert!(refusal.to_string().contains("kestrel wallet migrate"), "{refusal}");
+    let is_refused = |found: &mut Trader, world: &World| {
+        let balance = found.wallet.balance(&world.shown());
+        balance.is_err_and(|it| it.to_string().contains(&format!("has the blocks below {first}")))
+    };
+    assert!(is_refused(&mut found, &world));
 
     found.place(&mut world, Action::Migrate);
     world.mine(1);
     search_pruned(&world, &mut found, &[first, first], 0);
     let moved = [totals(&mut made, &mut world).0, found.balance(&world).tokens.total.0];
     assert_eq!(moved, [tokens + 1_234; 2]);
+    // The pruned blocks may lead to further keys.
+    assert!(is_refused(&mut found, &world));
+    found.sync(&mut world);
+    assert_eq!(unsearched_total(&mut found, &world), Some(tokens + 1_234));
 }
 
 #[test]

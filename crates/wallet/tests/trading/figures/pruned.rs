@@ -4,6 +4,7 @@ use kestrel_wallet::api::{State, Units};
 use kestrel_wallet::query::Query;
 use kestrel_wallet::{Action, Archive, Error};
 
+use super::unhelpful::listen;
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::preview_keys::{RUN, with_key};
 use crate::providers::{Line, Provider};
@@ -314,13 +315,45 @@ fn a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late() 
 }
 
 #[test]
-#[should_panic(expected = "open bug pruned-gap-hides-far-tokens")]
 fn no_token_total_is_wrong_while_every_provider_has_pruned_the_missed_blocks() {
-    let (mut world, lost) = paid_past_its_keys();
+    let (mut world, mut away) = paid_past_its_keys();
     world.mine(40);
+    away.skip(&world);
+    for mut trader in [away.restored_unsynced(&world, 0), away] {
+        let mut line = Line::to([Provider::pruned(30)]);
+        for _ in 0..2 {
+            listen(&mut line, &world, &mut trader, 10);
+            let balance = trader.wallet.balance(&world.shown());
+            let says_why =
+                matches!(&balance, Err(Error::WrongState(it)) if it.contains("below 30"));
+            assert!(says_why, "{balance:?}");
+            trader.save();
+            trader.restart(&world);
+            line.begin_anew();
+        }
+        line.providers[0] = Provider::honest();
+        for _ in 0..30 {
+            listen(&mut line, &world, &mut trader, 1);
+            let total = trader.wallet.balance(&world.shown()).ok().map(|it| it.tokens.total.0);
+            assert!(total.is_none_or(|it| it == i128::from(TOKENS) + 5));
+        }
+        assert!(unsearched_total(&mut trader, &world).is_some());
+    }
+}
+
+#[test]
+fn pruned_blocks_that_the_node_has_replayed_hold_no_token_total() {
+    let (mut world, lost, _) = market();
     let mut trader = lost.restored_unsynced(&world, 0);
-    super::unhelpful::listen(&mut Line::to([Provider::pruned(30)]), &world, &mut trader, 10);
-    let total = unsearched_total(&mut trader, &world);
-    let is_right = total.is_none_or(|it| it == i128::from(TOKENS) + 5);
-    assert!(is_right, "open bug pruned-gap-hides-far-tokens");
+    let mut line = Line::to([Provider::honest()]);
+    listen(&mut line, &world, &mut trader, 5);
+    world.mine(40);
+    trader.observe(&world, &world.shown());
+    line.providers[0] = Provider::pruned(30);
+    listen(&mut line, &world, &mut trader, 10);
+    trader.wallet.record_reading();
+    trader.save();
+    trader.restart(&world);
+    assert_eq!(trader.balance(&world).coin.total, None);
+    assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
 }

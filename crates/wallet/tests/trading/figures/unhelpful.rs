@@ -325,7 +325,6 @@ fn no_provider_holds_the_tokens_of_a_wallet_with_a_long_search() {
             trader.restart(&world);
             let balance = trader.wallet.balance(&world.shown()).unwrap();
             assert_eq!(balance.tokens.total.0, i128::from(TOKENS) + 5, "{case}");
-            assert!(balance.not_counted.is_none_or(|it| !it.contains("any KST over")));
             assert!(is_current(&world, &mut trader), "{case}");
         }
     }
