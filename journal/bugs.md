@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -10,9 +10,7 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | K7 | open | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| autostart-keeps-a-missing-file | open | [autostart-keeps-a-missing-file.md](bugs/autostart-keeps-a-missing-file.md) | `tests/open-bugs/autostart-keeps-a-missing-file.py` |
 | batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
-| bracket-in-title-refuses-list | open | [bracket-in-title-refuses-list.md](bugs/bracket-in-title-refuses-list.md) | `crates/wallet/tests/trading/batches.rs::a_list_may_have_notes_and_small_amounts_with_exponents`. `tests/open-bugs/bracket-in-title-refuses-list.py` is expected to fail |
 | copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment`. `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked` is expected to fail |
 | cut-preview-key-pays-twice | open | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::no_part_of_a_previews_key_places_its_order_again` |
 | dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
@@ -37,7 +35,6 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | quick-cancellation-withholds-the-ending | open | [quick-cancellation-withholds-the-ending.md](bugs/quick-cancellation-withholds-the-ending.md) | `tests/open-bugs/quick-cancellation-withholds-the-ending.py` |
 | read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | rebuilding-provider-lets-liars-hide | open | [rebuilding-provider-lets-liars-hide.md](bugs/rebuilding-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index` |
-| remark-hides-titles-unit | open | [remark-hides-titles-unit.md](bugs/remark-hides-titles-unit.md) | `tests/open-bugs/remark-hides-titles-unit.py` |
 | restart-ends-order | open | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart` |
 | restore-believes-lookalike-transfer | open | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
 | restore-misses-coin-before-genesis | open | [restore-misses-coin-before-genesis.md](bugs/restore-misses-coin-before-genesis.md) | `tests/open-bugs/restore-misses-coin-before-genesis.py` |
@@ -170,6 +167,8 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
 | attest-calls-deep-block-shallow | fixed | [attest-calls-deep-block-shallow.md](bugs/attest-calls-deep-block-shallow.md) | `tests/operator/releases.rs::a_provider_that_logs_no_blocks_signs_a_release_between_its_snapshots` |
 | autostart-drops-the-proxy | fixed | [autostart-drops-the-proxy.md](bugs/autostart-drops-the-proxy.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_that_the_environment_gave` |
+| autostart-keeps-a-missing-file | fixed | [autostart-keeps-a-missing-file.md](bugs/autostart-keeps-a-missing-file.md) | `tests/operator/installed.rs::autostart_is_not_turned_on_with_settings_that_a_login_could_not_read` |
+| autostart-misses-spaced-entry | fixed | [autostart-misses-spaced-entry.md](bugs/autostart-misses-spaced-entry.md) | `tests/operator/installed.rs::autostart_reads_an_entry_with_spaces_around_its_equals_signs` |
 | autostart-mixes-up-data-folders | fixed | [autostart-mixes-up-data-folders.md](bugs/autostart-mixes-up-data-folders.md) | `tests/operator/installed.rs::autostart_for_one_data_folder_leaves_anothers_alone` |
 | autostart-off-misses-own-folder | fixed | [autostart-off-misses-own-folder.md](bugs/autostart-off-misses-own-folder.md) | `tests/operator/installed.rs::autostart_knows_its_folder_by_any_path` |
 | awake-node-keeps-old-fee-rate | fixed | [awake-node-keeps-old-fee-rate.md](bugs/awake-node-keeps-old-fee-rate.md) | `crates/protocol/tests/rules/annexes.rs::a_node_follows_a_fee_rate_that_changes_between_blocks` |
@@ -192,6 +191,7 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults/listings.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
 | bot-reprices-owners-quote | fixed | [bot-reprices-owners-quote.md](bugs/bot-reprices-owners-quote.md) | `tests/market/trading.rs::the_example_bot_leaves_its_owners_quote_alone` |
 | bot-takes-deposit-for-purchase | fixed | [bot-takes-deposit-for-purchase.md](bugs/bot-takes-deposit-for-purchase.md) | `tests/market/trading.rs::the_example_bot_quotes_both_sides_and_earns_its_margin` |
+| bracket-in-title-refuses-list | fixed | [bracket-in-title-refuses-list.md](bugs/bracket-in-title-refuses-list.md) | `crates/wallet/tests/trading/batches.rs::a_list_may_have_notes_and_small_amounts_with_exponents`, `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
 | build-copies-a-refuted-release | fixed | [build-copies-a-refuted-release.md](bugs/build-copies-a-refuted-release.md) | `tests/snapshot.rs::build_refuses_a_ledger_whose_release_is_revoked_or_was_found_false` |
 | build-copies-false-entries-after-upgrade | fixed | [build-copies-false-entries-after-upgrade.md](bugs/build-copies-false-entries-after-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | build-deletes-dot-new-snapshot | fixed | [build-deletes-dot-new-snapshot.md](bugs/build-deletes-dot-new-snapshot.md) | `tests/snapshot.rs::a_build_leaves_a_snapshot_with_a_like_name_alone` |
@@ -250,6 +250,7 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | concurrent-takers-share-makers-change | fixed | [concurrent-takers-share-makers-change.md](bugs/concurrent-takers-share-makers-change.md) | `crates/market/tests/market/live.rs::takers_who_come_together_pay_different_keys` |
 | conflicted-key-is-still-mined | fixed | [conflicted-key-is-still-mined.md](bugs/conflicted-key-is-still-mined.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
+| copied-secrets-stay-open | fixed | [copied-secrets-stay-open.md](bugs/copied-secrets-stay-open.md) | `tests/operator/installed.rs::a_start_closes_secrets_that_a_copy_has_opened_to_everyone`, `crates/os/src/windows.rs::a_private_file_inherits_nothing_from_a_folder_that_is_open_to_everyone` |
 | copies-disagree-past-the-ring | fixed | [copies-disagree-past-the-ring.md](bugs/copies-disagree-past-the-ring.md) | `crates/wallet/tests/trading/reach.rs::what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in` |
 | copy-bump-evicts-placed-order | fixed | [copy-bump-evicts-placed-order.md](bugs/copy-bump-evicts-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | copy-calls-half-filled-order-cancelled | fixed | [copy-calls-half-filled-order-cancelled.md](bugs/copy-calls-half-filled-order-cancelled.md) | `crates/market/tests/market/trading/keys.rs::a_copy_gives_the_mined_swap_of_an_order_whose_later_swap_was_cancelled` |
@@ -281,6 +282,7 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | damaged-spare-release-stalls-vote | fixed | [damaged-spare-release-stalls-vote.md](bugs/damaged-spare-release-stalls-vote.md) | `crates/provider/tests/together/release/undoing.rs::a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback` |
 | damaged-spend-row-is-replayed | fixed | [damaged-spend-row-is-replayed.md](bugs/damaged-spend-row-is-replayed.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
 | dangling-settings-drop-the-proxy | fixed | [dangling-settings-drop-the-proxy.md](bugs/dangling-settings-drop-the-proxy.md) | `tests/operator/installed.rs::a_settings_file_that_is_a_dangling_link_stops_the_start` |
+| date-column-refuses-whole-amounts | fixed | [date-column-refuses-whole-amounts.md](bugs/date-column-refuses-whole-amounts.md) | `crates/wallet/tests/trading/batches.rs::a_list_may_have_notes_and_small_amounts_with_exponents` |
 | dead-addresses-hide-provider | fixed | [dead-addresses-hide-provider.md](bugs/dead-addresses-hide-provider.md) | `crates/node/src/net/dial/mod.rs::the_last_of_eight_addresses_is_tried_in_time_though_the_others_are_silent` |
 | dead-deposit-freezes-confirmed-tokens | fixed | [dead-deposit-freezes-confirmed-tokens.md](bugs/dead-deposit-freezes-confirmed-tokens.md) | `crates/wallet/tests/trading/ancestors.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped` |
 | dead-deposit-leaves-offer-uncancellable | fixed | [dead-deposit-leaves-offer-uncancellable.md](bugs/dead-deposit-leaves-offer-uncancellable.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost` |
@@ -312,6 +314,7 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
 | earlier-release-key-pays-twice | fixed | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_refuse_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | earlier-swaps-raise-fee-past-preview | fixed | [earlier-swaps-raise-fee-past-preview.md](bugs/earlier-swaps-raise-fee-past-preview.md) | `crates/wallet/tests/trading/orders.rs::the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker` |
+| emptied-token-stays-valid | fixed | [emptied-token-stays-valid.md](bugs/emptied-token-stays-valid.md) | `tests/operator/installed.rs::emptying_or_spoiling_the_tokens_file_changes_the_token` |
 | empty-cell-turns-amount-into-decimals | fixed | [empty-cell-turns-amount-into-decimals.md](bugs/empty-cell-turns-amount-into-decimals.md) | `crates/wallet/tests/trading/batches.rs::an_empty_cell_never_turns_an_amount_into_decimals` |
 | empty-clearing-forgets-its-key | fixed | [empty-clearing-forgets-its-key.md](bugs/empty-clearing-forgets-its-key.md) | `crates/wallet/tests/trading/ladders.rs::the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder` |
 | empty-items-swell-answers | fixed | [empty-items-swell-answers.md](bugs/empty-items-swell-answers.md) | `crates/messages/src/bounded.rs::an_answer_with_more_empty_items_than_any_query_draws_is_not_decoded` |
@@ -690,6 +693,7 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | release-hides-recent-trades | fixed | [release-hides-recent-trades.md](bugs/release-hides-recent-trades.md) | `tests/market/previews.rs::a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price` |
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
+| remark-hides-titles-unit | fixed | [remark-hides-titles-unit.md](bugs/remark-hides-titles-unit.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
 | remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::a_tip_that_was_mined_after_the_corrected_time_refutes_the_correction` |
 | reminder-empties-order-form | fixed | [reminder-empties-order-form.md](bugs/reminder-empties-order-form.md) | `tests/page/odd-replies.js`, "keeps a half-typed order as reminders come and go" |
 | removed-coinbase-leaves-payment-open | fixed | [removed-coinbase-leaves-payment-open.md](bugs/removed-coinbase-leaves-payment-open.md) | `crates/wallet/tests/trading/ancestors.rs::what_descends_from_a_strangers_reward_ends_only_if_the_new_chain_has_another_coinbase` |
@@ -820,7 +824,9 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | stalled-order-stops | fixed | [stalled-order-stops.md](bugs/stalled-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_whose_maker_stalls_takes_the_next_row` |
 | start-after-a-kill-finds-the-lock-held | fixed | [start-after-a-kill-finds-the-lock-held.md](bugs/start-after-a-kill-finds-the-lock-held.md) | `a_start_waits_for_a_process_that_takes_a_second_to_end` in `crates/node/src/folder.rs` |
 | start-config-is-lost-at-login | fixed | [start-config-is-lost-at-login.md](bugs/start-config-is-lost-at-login.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_of_the_one_that_runs` |
+| start-ignores-metered-of-running-node | fixed | [start-ignores-metered-of-running-node.md](bugs/start-ignores-metered-of-running-node.md) | `tests/operator/installed.rs::a_start_on_a_metered_line_fails_beside_a_node_that_does_not_spare_it` |
 | start-ignores-proxy-of-running-node | fixed | [start-ignores-proxy-of-running-node.md](bugs/start-ignores-proxy-of-running-node.md) | `tests/operator/installed.rs::a_start_with_a_proxy_fails_beside_a_node_that_runs_without_it` |
+| start-passes-stopping-node | fixed | [start-passes-stopping-node.md](bugs/start-passes-stopping-node.md) | `tests/operator/installed.rs::a_start_waits_for_a_node_that_is_stopping_and_takes_its_place` |
 | start-runs-lite-node-in-providers-folder | fixed | [start-runs-lite-node-in-providers-folder.md](bugs/start-runs-lite-node-in-providers-folder.md) | `tests/operator/installed.rs::no_lite_node_takes_a_providers_folder` |
 | starved-fleet-swamps-providers | fixed | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines` |
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
@@ -881,6 +887,7 @@ The index of every known bug: 46 open, 17 no fix possible, 13 not a bug, 863 fix
 | unheard-dissenters-are-never-barred | fixed | [unheard-dissenters-are-never-barred.md](bugs/unheard-dissenters-are-never-barred.md) | `crates/protocol/tests/rules/noes.rs::liars_that_renew_their_noes_and_answer_no_nonce_are_barred`, `crates/protocol/tests/rules/noes.rs::a_relay_gets_no_provider_barred_with_a_dissent_from_before_the_nodes_start` |
 | unheard-liar-delays-every-block | fixed | [unheard-liar-delays-every-block.md](bugs/unheard-liar-delays-every-block.md) | `crates/protocol/tests/rules/noes.rs::a_liar_that_answers_no_nonce_is_discounted` |
 | unheard-providers-read-current | fixed | [unheard-providers-read-current.md](bugs/unheard-providers-read-current.md) | `tests/market/providers.rs::no_provider_reads_current_while_the_node_hears_none` |
+| unheard-withdrawal-verifies | fixed | [unheard-withdrawal-verifies.md](bugs/unheard-withdrawal-verifies.md) | `tests/operator/downloads.rs::a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good` |
 | unhelpful-provider-holds-totals | fixed | [unhelpful-provider-holds-totals.md](bugs/unhelpful-provider-holds-totals.md) | `lab/model/tests/bad_days.rs::a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long`, `crates/provider/tests/together/unhelpful.rs::a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export` |
 | unit-beside-amounts-is-paid-as-coin | fixed | [unit-beside-amounts-is-paid-as-coin.md](bugs/unit-beside-amounts-is-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_unit_beside_the_amounts_is_never_passed_over` |
 | unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |

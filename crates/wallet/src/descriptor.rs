@@ -95,6 +95,12 @@ pub(crate) fn read(text: &str, coin_type: u32) -> Result<PublicKeys, String> {
             return Err(MIXED.into());
         }
     }
+    let account =
+        |branch| chains.iter().find(|it| it.0 == branch && it.2.depth == 3).map(|it| it.2);
+    // Other software exports only two chains of an account.
+    let step = Branch::Offer.path(coin_type)[3];
+    let [.., token, _, offer] = &mut found;
+    *offer = offer.or_else(|| account((*token)?)?.ckd_pub(&SECP, step).ok());
     let missing = NAMES.into_iter().zip(found).filter(|(_, key)| key.is_none());
     let missing = Vec::from_iter(missing.map(|(name, _)| name)).join(", ");
     let [Some(coin), Some(coin_change), Some(token), Some(token_change), Some(offer)] = found
@@ -109,8 +115,6 @@ pub(crate) fn read(text: &str, coin_type: u32) -> Result<PublicKeys, String> {
     {
         return Err(MIXED.into());
     }
-    let account =
-        |branch| chains.iter().find(|it| it.0 == branch && it.2.depth == 3).map(|it| it.2);
     let accounts = account(coin).zip(account(token)).map(Into::into);
     Ok(PublicKeys { branches: [coin, coin_change, token, token_change, offer], accounts, master })
 }
@@ -189,6 +193,7 @@ mod tests {
             lines.concat().repeat(2),
             mailed.collect(),
             by_account.join("\n"),
+            by_account.join("\n").replace(";2>", ">"),
             by_account.join("\n# payments\n") + "\n#Tokens and offers",
         ] {
             assert_eq!(read(&text, 1), Ok(keys), "{text}");
@@ -202,8 +207,10 @@ mod tests {
     #[test]
     fn a_set_that_would_give_a_wrong_balance_is_refused_with_the_cause() {
         let (own, other) = (lines(1), lines(2));
+        let by_chain = write(PublicKeys { accounts: None, ..wallet(1) }, 1);
         for (text, coin_type, cause) in [
-            (own[..4].concat(), 1, "missing: offers"),
+            (by_chain[..4].concat(), 1, "missing: offers"),
+            (own[..2].concat(), 1, "missing: tokens, token change, offers"),
             (own[..2].concat() + &other[2..].concat(), 1, "more than one wallet"),
             (own.concat() + &other[0], 1, "more than one wallet"),
             (own.concat(), 2, "another base chain"),
