@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 880 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -242,6 +242,7 @@ The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fix
 | clock-step-ends-day-quote | fixed | [clock-step-ends-day-quote.md](bugs/clock-step-ends-day-quote.md) | `crates/wallet/tests/trading/changes.rs::a_quote_for_a_day_outlasts_a_small_step_back_of_the_clock` |
 | closed-terminal-abandons-swaps | fixed | [closed-terminal-abandons-swaps.md](bugs/closed-terminal-abandons-swaps.md) | `tests/operator/terminal.rs::a_closed_terminal_stops_a_node_cleanly` |
 | coin-list-reads-as-trade | fixed | [coin-list-reads-as-trade.md](bugs/coin-list-reads-as-trade.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
+| comma-in-title-hides-unit | fixed | [comma-in-title-hides-unit.md](bugs/comma-in-title-hides-unit.md) | `crates/wallet/tests/trading/batches.rs::no_part_of_a_heading_hides_the_unit_that_another_names` |
 | command-fails-just-after-wake | fixed | [command-fails-just-after-wake.md](bugs/command-fails-just-after-wake.md) | `tests/market/slips.rs::a_command_waits_for_a_node_that_has_just_woken_and_not_for_one_that_is_offline` |
 | command-revives-paused-quote | fixed | [command-revives-paused-quote.md](bugs/command-revives-paused-quote.md) | `tests/market/trading.rs::a_commands_unlocking_revives_no_quote` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
@@ -250,6 +251,7 @@ The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fix
 | concurrent-takers-share-makers-change | fixed | [concurrent-takers-share-makers-change.md](bugs/concurrent-takers-share-makers-change.md) | `crates/market/tests/market/live.rs::takers_who_come_together_pay_different_keys` |
 | conflicted-key-is-still-mined | fixed | [conflicted-key-is-still-mined.md](bugs/conflicted-key-is-still-mined.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
+| copied-page-gives-away-token | fixed | [copied-page-gives-away-token.md](bugs/copied-page-gives-away-token.md) | `tests/operator/installed.rs::a_start_closes_secrets_that_a_copy_has_opened_to_everyone` |
 | copied-secrets-stay-open | fixed | [copied-secrets-stay-open.md](bugs/copied-secrets-stay-open.md) | `tests/operator/installed.rs::a_start_closes_secrets_that_a_copy_has_opened_to_everyone`, `crates/os/src/windows.rs::a_private_file_inherits_nothing_from_a_folder_that_is_open_to_everyone` |
 | copies-disagree-past-the-ring | fixed | [copies-disagree-past-the-ring.md](bugs/copies-disagree-past-the-ring.md) | `crates/wallet/tests/trading/reach.rs::what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in` |
 | copy-bump-evicts-placed-order | fixed | [copy-bump-evicts-placed-order.md](bugs/copy-bump-evicts-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
@@ -542,6 +544,7 @@ The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fix
 | no-prover-off-linux | fixed | [no-prover-off-linux.md](bugs/no-prover-off-linux.md) | `crates/os/tests/process.rs::a_process_can_go_to_the_background_within_the_machines_memory` |
 | node-deletes-users-release-files | fixed | [node-deletes-users-release-files.md](bugs/node-deletes-users-release-files.md) | `crates/store/tests/store/false_release.rs::a_start_removes_no_file_that_the_node_did_not_name` |
 | note-kst-is-paid-as-coin | fixed | [note-kst-is-paid-as-coin.md](bugs/note-kst-is-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_unit_beside_the_amounts_is_never_passed_over` |
+| note-with-line-break-becomes-payee | fixed | [note-with-line-break-becomes-payee.md](bugs/note-with-line-break-becomes-payee.md) | `crates/wallet/tests/trading/batches.rs::the_second_line_of_a_note_is_never_a_payee` |
 | notepad-settings-are-ignored | fixed | [notepad-settings-are-ignored.md](bugs/notepad-settings-are-ignored.md) | `tests/operator/installed.rs::settings_are_read_as_notepad_saves_them_or_refused_with_the_cause` |
 | odd-digest-stops-new-node | fixed | [odd-digest-stops-new-node.md](bugs/odd-digest-stops-new-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | offer-is-not-listed-if-seller-leaves | fixed | [offer-is-not-listed-if-seller-leaves.md](bugs/offer-is-not-listed-if-seller-leaves.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled` |
@@ -667,6 +670,7 @@ The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fix
 | quote-row-changes-its-id | fixed | [quote-row-changes-its-id.md](bugs/quote-row-changes-its-id.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_found_by_its_old_id_after_a_block_has_spent_its_stake` |
 | quote-stays-unlisted-after-an-absence | fixed | [quote-stays-unlisted-after-an-absence.md](bugs/quote-stays-unlisted-after-an-absence.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_listed_once_the_search_has_caught_up_after_an_absence` |
 | raised-cancellation-keeps-cheap-spare | fixed | [raised-cancellation-keeps-cheap-spare.md](bugs/raised-cancellation-keeps-cheap-spare.md) | `crates/provider/src/endings.rs::only_a_dearer_ending_takes_the_place_of_one_with_its_time` |
+| read-only-disk-verifies-withdrawn-release | fixed | [read-only-disk-verifies-withdrawn-release.md](bugs/read-only-disk-verifies-withdrawn-release.md) | `tests/operator/downloads.rs::a_withdrawal_counts_although_the_disk_refused_its_notice` |
 | read-only-old-folder-gives-no-words | fixed | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `crates/provider/tests/together/release/corrections.rs::a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it` |
 | rebuilt-provider-loses-say-on-new-blocks | fixed | [rebuilt-provider-loses-say-on-new-blocks.md](bugs/rebuilt-provider-loses-say-on-new-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_was_excused_keeps_its_say_on_new_blocks_and_is_searched_once_it_answers` |
 | recanted-majority-spends-its-own-noes | fixed | [recanted-majority-spends-its-own-noes.md](bugs/recanted-majority-spends-its-own-noes.md) | `crates/protocol/tests/rules/noes.rs::a_majority_that_recants_one_by_one_has_not_outvoted_its_own_noes` |
@@ -852,6 +856,7 @@ The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fix
 | swap-after-fork-misses-dead-ancestor | fixed | [swap-after-fork-misses-dead-ancestor.md](bugs/swap-after-fork-misses-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced` |
 | swap-with-removed-version-is-never-sent | fixed | [swap-with-removed-version-is-never-sent.md](bugs/swap-with-removed-version-is-never-sent.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_ends_although_a_fork_has_removed_its_unsigned_version` |
 | sweeps-key-stays-undecided | fixed | [sweeps-key-stays-undecided.md](bugs/sweeps-key-stays-undecided.md) | `crates/wallet/tests/trading/preview_keys.rs::a_sweep_and_a_merge_spend_their_keys_coin_at_any_fee_rate` |
+| synced-node-verifies-withdrawn-release | fixed | [synced-node-verifies-withdrawn-release.md](bugs/synced-node-verifies-withdrawn-release.md) | `tests/operator/downloads.rs::a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good` |
 | taken-offer-blocks-bids | fixed | [taken-offer-blocks-bids.md](bugs/taken-offer-blocks-bids.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | taker-behind-calls-swap-void | fixed | [taker-behind-calls-swap-void.md](bugs/taker-behind-calls-swap-void.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it` |
 | taker-crashes-maker | fixed | [taker-crashes-maker.md](bugs/taker-crashes-maker.md) | `crates/wallet/tests/trading/claims.rs::a_maker_refuses_a_coin_whose_claimed_value_no_full_node_would_take` |
@@ -865,6 +870,7 @@ The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fix
 | tight-coin-preview-promises-all-lots | fixed | [tight-coin-preview-promises-all-lots.md](bugs/tight-coin-preview-promises-all-lots.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_sale_lists_all_the_lots_of_its_preview_or_both_are_refused` |
 | tight-coin-strands-limit-bid | fixed | [tight-coin-strands-limit-bid.md](bugs/tight-coin-strands-limit-bid.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay` |
 | timed-unlock-never-ends | fixed | [timed-unlock-never-ends.md](bugs/timed-unlock-never-ends.md) | `crates/provider/tests/together/keys.rs::nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired` |
+| title-cancels-columns-unit | fixed | [title-cancels-columns-unit.md](bugs/title-cancels-columns-unit.md) | `crates/wallet/tests/trading/batches.rs::no_part_of_a_heading_hides_the_unit_that_another_names` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
 | total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring`, `crates/wallet/tests/trading/reach.rs::a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks`, `crates/wallet/tests/trading/reach.rs::copies_agree_after_random_payments_to_any_index_and_forks` |
@@ -872,6 +878,7 @@ The index of every known bug: 43 open, 17 no fix possible, 13 not a bug, 873 fix
 | trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
 | trims-stall-nodes-of-one-process | fixed | [trims-stall-nodes-of-one-process.md](bugs/trims-stall-nodes-of-one-process.md) | `crates/node/src/tuning.rs::no_trim_begins_during_another_or_soon_after_a_slow_one` |
 | true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
+| two-chain-export-lacks-offers | fixed | [two-chain-export-lacks-offers.md](bugs/two-chain-export-lacks-offers.md) | `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them` |
 | two-copies-at-once-repeat-a-key | fixed | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
 | two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
 | two-forks-strand-a-batch-item | fixed | [two-forks-strand-a-batch-item.md](bugs/two-forks-strand-a-batch-item.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part` |

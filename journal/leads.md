@@ -83,10 +83,6 @@ This concerns the wallet's search:
 
 A new user met these with releases and packages:
 
-- `kestrel start` once said "running already" of a node that was stopping.
-- `kestrel status` does not name a proxy that is down. Only the log does.
-- Emptying `api.token`, in place of deleting it, locks commands out with a message that does not name the cause.
-- Under the heading `address,amount,date`, whole amounts are refused as ambiguous.
 - A put-back with `cp -u` over a replaced wallet once opened the replacement.
 - A pending migration's funds show both as pending and as not counted.
 - A restored watch-only backup lists a cancelled offer as waiting for its signer.
@@ -105,7 +101,6 @@ These come from models that tested the fixes of 0.6.0:
 - After a disk image, a quote read `cancelled` and stayed in another node's book. It could not be taken.
 - Two liars may be able to prolong a hearing by taking turns to agree and to default.
 - `quickest_dial` seems to outlast a wake and a change of network.
-- `kestrel start` does not compare `metered` with the running node's.
 - Nobody has measured providers' load now that every wallet's previews ask them for unmined orders.
 
 `a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` [still fails by chance](bugs/flood-test-fails-under-load.md). In one full run of four, at a load of about 30, "only 215 handshakes ended". The node that started during the flood was synced in 5 s. The cause is unknown.

@@ -4,14 +4,12 @@ use std::io::{self, Write as _};
 use std::path::Path;
 
 use anyhow::Context as _;
+use kestrel_node::folder::OPENER_FILE;
 use kestrel_os::file::{self, Readers};
 use serde_json::json;
 
 use crate::background;
 use crate::cli::Context;
-
-/// The browser is given this private file in place of the link, since other accounts can read its arguments.
-const OPENER_FILE: &str = "page.html";
 
 pub fn run(context: &Context) -> anyhow::Result<()> {
     let link = link(context)?;

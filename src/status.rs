@@ -40,7 +40,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn wait(context: &Context, timeout: Duration) -> anyhow::Result<StatusReply> {
+fn wait(context: &Context, timeout: Duration) -> anyhow::Result<StatusReply> {
     let started = Instant::now();
     let (client, mut status) = loop {
         match context

@@ -6,6 +6,6 @@
 
 **Cause.** The command read the stored notices, however old. Only the manual said to start the node first.
 
-**Fix.** It refuses while the folder's node is off, and waits up to 15 s for one that has just started.
+**Fix.** It refuses while the folder's node is off, and has a running one [ask the providers](synced-node-verifies-withdrawn-release.md).
 
 **What can't be closed.** A node that hears only liars, or nobody, has the same bytes whether or not a withdrawal exists. Refusing whenever it is unsynced would bar the upgrade after a change of the wire, when no old node can sync. Notices that expire would need the maintainer's offline key on a schedule, and would only bound the time.

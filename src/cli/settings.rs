@@ -9,6 +9,7 @@ use clap::builder::BoolishValueParser;
 use clap::{Args as _, FromArgMatches as _};
 use kestrel_network::{Endpoint, Network, check_addresses, read_toml, write_private};
 use kestrel_node::folder::NETWORK_FILE;
+use kestrel_node::folder::SETTINGS_FILE;
 use kestrel_node::{Config, Hooks, Proxy};
 use kestrel_store::Pin;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,6 @@ use toml_edit::{DocumentMut, Item, TableLike};
 use super::log::{self, LogFormat};
 use super::{Context, parse};
 
-const SETTINGS_FILE: &str = "kestrel.toml";
 /// Notepad adds this ending, and Windows hides it. To pass over the file would be to start without its proxy.
 const SETTINGS_TEXT_FILE: &str = "kestrel.toml.txt";
 /// Looked for beside the network file.

@@ -1,21 +1,17 @@
 //! `kestrel release verify`.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use kestrel_network::{Sums, hash_file, program_version};
+use kestrel_network::{Network, Sums, hash_file, program_version};
+use kestrel_node::api::NewestNotice;
 use kestrel_node::folder::{NETWORK_FILE, is_in_use};
 use kestrel_node::{stored_announcement, unsaved_serial};
-use kestrel_protocol::State;
 use serde_json::json;
 
 use super::Trusted;
 use crate::cli::{Context, parse};
-use crate::{maintainer, status};
-
-/// For a node that has just started. The upgrade may be the cure for one that takes longer.
-const SYNC_PATIENCE: Duration = Duration::from_secs(15);
+use crate::maintainer;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,27 +43,34 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
         "{shown} is the maintainer's release {version}, which is older than your {installed}"
     );
     let data = context.folder()?;
-    let is_running = is_in_use(&data);
-    let hears_providers = is_running
-        && status::wait(context, SYNC_PATIENCE).is_ok_and(|it| it.condition.state == State::Synced);
+    let has_node = match Network::read(&data.join(NETWORK_FILE)) {
+        Ok(kept) => kept.id() == network.id(),
+        Err(error) => !error.is_missing() || is_in_use(&data),
+    };
+    let is_running = has_node && is_in_use(&data);
+    let heard = is_running.then(|| context.client()?.get::<NewestNotice>("/v1/notice", &[]));
+    let heard = heard.transpose().context("cannot ask the node whether it has been withdrawn")?;
+    let hears_providers = heard.as_ref().is_some_and(|it| it.providers > 0);
+    let heard = heard.filter(|it| it.serial > Some(serial)).and_then(|it| it.version);
     let saved = stored_announcement(&data, network.into())?.filter(|it| it.serial > serial);
     let unsaved =
         unsaved_serial(&data).with_context(|| format!("cannot list {}", data.display()))?;
     let unsaved = (unsaved > Some(serial)).then(|| "another release".to_owned());
-    if let Some(later) = saved.map(|it| format!("release {}", it.version)).or(unsaved) {
+    let later = heard.or(saved.map(|it| it.version.to_string()));
+    if let Some(later) = later.map(|it| format!("release {it}")).or(unsaved) {
         anyhow::bail!(
             "{shown} was signed as release {version}, but the maintainer has since signed {later}; \
              download that, with its own SHA256SUMS and SHA256SUMS.sig"
         );
     }
     ensure!(
-        is_running || !data.join(NETWORK_FILE).exists(),
+        is_running || !has_node,
         "{shown} was signed as release {version}, but may have been withdrawn since; \
          start your node, so that it hears of that, and check again"
     );
     if !hears_providers {
         eprintln!(
-            "warning: with no synced node, it is unknown whether this release has been withdrawn"
+            "warning: no provider was heard, so it is unknown whether this release has been withdrawn"
         );
     }
     let name = &package.name;

@@ -195,20 +195,27 @@ fn a_notice_reaches_every_node_outlasts_replays_and_can_be_withdrawn() {
 #[test]
 fn a_withdrawal_counts_although_the_disk_refused_its_notice() {
     let site = Site::new();
-    let _node = site.start("node --data-dir t --network network.toml", "t.log");
+    let node = site.start("node --data-dir t --network network.toml", "t.log");
     site.sign("9.1.0", "network.toml", "");
     site.sign("9.2.0", "network.toml", "");
     eventually(|| crate::kestrel(site.folder.path(), "release publish 9.1.0 --data-dir t"));
     let obstacle = site.path("t/roster.notices.draft");
     fs::create_dir(&obstacle).unwrap();
     text(site.command("release publish 9.2.0 --data-dir t").output().unwrap()).unwrap_err();
-    refuses(&mut site.command(&verify(PACKAGE)), "has since signed another release");
+    refuses(&mut site.command(&verify(PACKAGE)), "has since signed release 9.2.0");
 
-    fs::remove_dir(obstacle).unwrap();
-    eventually(|| {
-        let refusal = refuses(&mut site.command(&verify(PACKAGE)), "has since signed");
-        if refusal.contains("release 9.2.0") { Ok(()) } else { Err(refusal) }
+    fs::remove_dir(&obstacle).unwrap();
+    eventually(|| match kestrel_node::unsaved_serial(&site.path("t")).unwrap() {
+        Some(serial) => Err(format!("notice {serial} is unsaved")),
+        None => Ok(()),
     });
+    site.sign("9.3.0", "network.toml", "");
+    fs::create_dir(obstacle).unwrap();
+    text(site.command("release publish 9.3.0 --data-dir t").output().unwrap()).unwrap_err();
+    drop(node);
+    refuses(&mut site.command(&verify(PACKAGE)), "has since signed release 9.2.0");
+    let saved = verify("9.2.0/kestrel-9.2.0-setup.exe");
+    refuses(&mut site.command(&saved), "has since signed another release");
 }
 
 #[test]
@@ -248,10 +255,15 @@ fn no_package_is_called_good_while_the_nodes_notices_cannot_be_read() {
 #[test]
 fn a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good() {
     let site = Site::new();
-    let _provider = site.start("provider run --data-dir p", "p.log");
-    let start = || site.start("node --data-dir t --network network.toml", "t.log");
-    let node = start();
-    site.json("status --data-dir t --wait --timeout 300");
+    let _provider = site.start("provider run --data-dir p --max-peers 1", "p.log");
+    let start = |name: &str| {
+        let line = format!("node --data-dir {name} --network network.toml --relay false");
+        let node = site.start(&line, &format!("{name}.log"));
+        site.json(&format!("status --data-dir {name} --wait --timeout 300"));
+        node
+    };
+    // With the provider's one place taken, the trader's node has no lasting peer to tell it.
+    let (_member, node) = (start("member"), start("t"));
     site.sign("9.1.0", "network.toml", "");
     site.json(&verify(PACKAGE));
     drop(node);
@@ -259,10 +271,6 @@ fn a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good() {
     site.sign("9.2.0", "network.toml", "");
     site.json("release publish 9.2.0 --data-dir p");
     refuses(&mut site.command(&verify(PACKAGE)), "start your node");
-    let _node = start();
-    eventually(|| {
-        let status = crate::kestrel(site.folder.path(), "status --data-dir t")?;
-        if status["update"].is_null() { Err(status.to_string()) } else { Ok(()) }
-    });
+    let _node = start("t");
     refuses(&mut site.command(&verify(PACKAGE)), "has since signed release 9.2.0");
 }

@@ -338,7 +338,10 @@ fn a_start_closes_secrets_that_a_copy_has_opened_to_everyone() {
     for line in ["start", "wallet create --no-passphrase", "stop", "provider init"] {
         laptop.json(line);
     }
-    fs::write(laptop.data("notes.txt"), "").unwrap();
+    for name in ["notes.txt", "page.html", "replaced-1.backup", "kestrel.toml"] {
+        fs::write(laptop.data(name), "").unwrap();
+    }
+    fs::set_permissions(laptop.data(""), fs::Permissions::from_mode(0o777)).unwrap();
     let files = || laptop.data("").read_dir().unwrap().map(Result::unwrap);
     for file in files() {
         fs::set_permissions(file.path(), fs::Permissions::from_mode(0o755)).unwrap();
@@ -348,7 +351,9 @@ fn a_start_closes_secrets_that_a_copy_has_opened_to_everyone() {
         let named = files().filter(|it| it.file_name().to_string_lossy().starts_with(start));
         named.flat_map(|it| it.metadata()).fold(0, |all, it| all | it.permissions().mode() & 0o777)
     };
-    assert_eq!(["api.token", "wallet", "provider.key"].map(modes), [0o750; 3]);
+    let secrets = ["api.token", "wallet", "provider.key", "page.html", "replaced", "kestrel.toml"];
+    assert_eq!(secrets.map(modes), [0o750; 6]);
+    assert_eq!(laptop.data("").metadata().unwrap().permissions().mode() & 0o777, 0o775);
     assert_eq!(modes("notes.txt"), 0o755);
 }
 

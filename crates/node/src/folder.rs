@@ -7,7 +7,7 @@ use std::path::Path;
 
 use kestrel_network::Network;
 use kestrel_os::beacon::{self, Beacon};
-use kestrel_store::{Disk, FileInfo, Folder, replace_file};
+use kestrel_store::{Disk, Folder, replace_file};
 
 use crate::Error;
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
@@ -15,6 +15,9 @@ use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
 pub const ADDRESS_FILE: &str = "api.address";
 pub const TOKEN_FILE: &str = "api.token";
 pub const NETWORK_FILE: &str = "network.toml";
+pub const SETTINGS_FILE: &str = "kestrel.toml";
+/// The browser is given this private file in place of the page's link, since other accounts can read its arguments.
+pub const OPENER_FILE: &str = "page.html";
 const TOKEN_BYTES: usize = 32;
 
 /// A data folder that no other process may open while this value lives.
@@ -79,12 +82,12 @@ impl LockedFolder {
 
     /// A copy from a stick or an archive leaves files open to every account.
     fn close_secrets(&self) {
-        for FileInfo { name, .. } in self.folder.list().unwrap_or_default() {
-            if (name == TOKEN_FILE || name.starts_with("wallet") || name.ends_with(".key"))
-                && let Err(error) =
-                    kestrel_os::file::shut_out_others(&self.folder.path().join(&name))
-            {
-                tracing::warn!(file = name, %error, "other accounts may be able to read this secret");
+        let folder = self.folder.path();
+        let files = self.folder.list().unwrap_or_default().into_iter().map(|file| file.name);
+        let secrets = files.filter(|name| may_hold_secret(name)).map(|name| folder.join(name));
+        for path in secrets.chain([folder.to_owned()]) {
+            if let Err(error) = kestrel_os::file::shut_out_others(&path) {
+                tracing::warn!(?path, %error, "cannot close this to other accounts");
             }
         }
     }
@@ -92,6 +95,11 @@ impl LockedFolder {
     fn withdraw_address(&self) {
         let _ = self.folder.remove(ADDRESS_FILE);
     }
+}
+
+fn may_hold_secret(name: &str) -> bool {
+    [TOKEN_FILE, OPENER_FILE, SETTINGS_FILE, "wallet"].iter().any(|start| name.starts_with(start))
+        || [".key", ".backup"].iter().any(|end| name.ends_with(end))
 }
 
 impl Drop for LockedFolder {

@@ -190,6 +190,8 @@ pub const MOVE_INTERVAL: Duration = Duration::from_secs(60);
 pub const COMPARE_INTERVAL: Duration = Duration::from_secs(600);
 /// A node that has been stuck for this long asks a provider whether the roster has changed.
 pub const STRANDED_AFTER: Duration = Duration::from_secs(5);
+/// How long the check of a download waits for a provider's notices.
+pub const NOTICE_PATIENCE: Duration = Duration::from_secs(15);
 /// The wait after the disk has refused the notices.
 pub(crate) const ROSTER_SAVE_RETRY: Duration = Duration::from_secs(5);
 /// The time to pass a new roster on, before the change to it ends every connection.

@@ -30,12 +30,16 @@ pub fn make_public(path: &Path) -> io::Result<()> {
 }
 
 /// Closes a file to all accounts but those with which its owner shares it, as through its group.
+/// A folder only stops them from replacing its files, as a sticky one does already.
 pub fn shut_out_others(path: &Path) -> io::Result<()> {
-    const OTHERS: u32 = 0o007;
-    match fs::metadata(path)?.permissions().mode() {
-        mode if mode & OTHERS == 0 => Ok(()),
-        mode => fs::set_permissions(path, fs::Permissions::from_mode(mode & !OTHERS)),
+    const STICKY: u32 = 0o1000;
+    let metadata = fs::metadata(path)?;
+    let mode = metadata.permissions().mode();
+    let others = if metadata.is_dir() { 0o002 } else { 0o007 };
+    if mode & others == 0 || metadata.is_dir() && mode & STICKY != 0 {
+        return Ok(());
     }
+    fs::set_permissions(path, fs::Permissions::from_mode(mode & !others))
 }
 
 /// Renames atomically, replacing any file at `to`. [`sync_folder`] makes that durable.

@@ -49,8 +49,11 @@ pub fn make_public(path: &Path) -> io::Result<()> {
     Security::parse(&(private_access_list()? + EVERYONE_READS))?.set_access_list(&wide_path(path)?)
 }
 
-/// A list that inherits nothing is this program's, or the owner's choice.
+/// A list that inherits nothing is this program's, or the owner's choice. A folder's list stays, since its other files inherit it.
 pub fn shut_out_others(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
     let path = wide_path(path)?;
     if win32::access_list(&path)?.starts_with("D:P") {
         return Ok(());

@@ -281,6 +281,15 @@ pub struct PublishedNotice {
     pub peers: usize,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NewestNotice {
+    /// The release that the notice announces. Null if there is no notice.
+    pub version: Option<String>,
+    pub serial: Option<u64>,
+    /// How many providers have just answered.
+    pub providers: usize,
+}
+
 /// A preview as JSON. A key that was `given` with the dry run takes the place of its own, since a new key
 /// would mean a new order.
 pub fn with_key(preview: &impl Serialize, given: Option<&str>) -> serde_json::Value {

@@ -23,13 +23,16 @@ const NOTE_WORDS: &str = "name names label note notes memo comment comments desc
 const NOTE_QUALIFIERS: &str = "no nr number first last full e mail order due payment";
 /// A title is free text, so it is only searched for what other wallets and accounts count in.
 const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lites photons bits milli micro \
-    thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros $ € £ ¥ \u{fffd}";
+    thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \u{fffd}";
+const CURRENCY_SIGNS: [char; 4] = ['$', '€', '£', '¥'];
 
 /// Which of the two assets some words name.
 #[derive(Default)]
 struct Named {
     tokens: bool,
     coin: bool,
+    /// `KST or coin` allows both, where `KST coins` and `KST on Litecoin` mean one.
+    is_choice: bool,
 }
 
 impl Named {
@@ -37,15 +40,23 @@ impl Named {
         let (is_tokens, is_coin) = (lists(TOKEN_UNITS, word), lists(COIN_UNITS, word));
         self.tokens |= is_tokens;
         self.coin |= is_coin;
+        self.is_choice |= matches!(word, "or" | "and");
         is_tokens || is_coin
+    }
+
+    fn read_unit(&mut self, text: &str) -> Result<(), String> {
+        let is_known = |it: &String| self.note(it) || lists(AMOUNT_WORDS, it) || lists(REMARKS, it);
+        words(text).iter().all(is_known).then_some(()).ok_or_else(|| text.into())
     }
 }
 
 #[derive(Default)]
 pub(super) struct Heading {
-    /// Where a unit stands.
+    /// Above the amounts. The first of these three that names an asset gives the unit.
+    column: Named,
+    /// In a title's brackets, or after its `in`.
     stated: Named,
-    /// Anywhere in a title. That may be the unit, unless one is stated.
+    /// Anywhere in a title.
     mentioned: Named,
     /// The number of the line that names the columns, and what parts them.
     line: usize,
@@ -76,18 +87,16 @@ impl Heading {
     }
 
     pub fn require_unit(&self, asset: Asset) -> Result<(), Error> {
-        let named = match self.stated {
-            Named { tokens: false, coin: false } => &self.mentioned,
-            _ => &self.stated,
+        let places = [&self.column, &self.stated, &self.mentioned];
+        let Some(named) = places.into_iter().find(|it| it.tokens || it.coin) else { return Ok(()) };
+        let unit = if named.tokens { Asset::TOKEN } else { Asset::COIN };
+        let cause = match named.tokens && named.coin {
+            true if named.is_choice => return Ok(()),
+            false if unit == asset => return Ok(()),
+            true => "the heading names both assets; put the unit above the amounts, as in `address,amount (KST)`".into(),
+            false => format!("the heading names {}, but this address takes {}", unit.name, asset.name),
         };
-        let unit = match (named.tokens, named.coin) {
-            (true, false) => Asset::TOKEN,
-            (false, true) => Asset::COIN,
-            _ => asset,
-        };
-        let cause =
-            || format!("the heading names {}, but this address takes {}", unit.name, asset.name);
-        (unit == asset).then_some(()).ok_or_else(|| Error::BadRequest(cause()))
+        Err(Error::BadRequest(cause))
     }
 
     /// Whether a cell in a column after the amounts can be ignored. Any other might give their unit.
@@ -104,44 +113,34 @@ impl Heading {
         other.map_or(Ok(()), |unit| Err(other_unit(self.line, unit)))
     }
 
-    /// Takes the cells from that of the amounts on.
+    /// What stands before the amounts' cell is read as a title, since `Payouts in mLTC, net` is one.
     fn read_columns(&mut self, cells: &[String]) -> Result<(), String> {
-        self.further = cells[1..].to_vec();
-        self.read_unit(&cells[0])
+        self.further = cells[2..].to_vec();
+        self.read_title(&cells[0])?;
+        self.column.read_unit(&cells[1])
     }
 
-    fn read_unit(&mut self, text: &str) -> Result<(), String> {
-        let is_known =
-            |it: &String| self.stated.note(it) || lists(AMOUNT_WORDS, it) || lists(REMARKS, it);
-        words(text).iter().all(is_known).then_some(()).ok_or_else(|| text.into())
-    }
-
-    /// A title states its unit in brackets, after `in`, or last.
     fn read_title(&mut self, title: &str) -> Result<(), String> {
-        for word in words(title) {
-            self.mentioned.note(&word);
-        }
         let mut depth = 0usize;
         for part in title.split_inclusive(['(', '[', ')', ']']) {
             if depth > 0 {
-                self.read_unit(part.trim_end_matches(['(', '[', ')', ']']))?;
+                self.stated.read_unit(part.trim_end_matches(['(', '[', ')', ']']))?;
             }
             depth = if part.ends_with(['(', '[']) { depth + 1 } else { depth.saturating_sub(1) };
         }
-        let words = Vec::from_iter(title.split(parts_words).filter(|word| !word.is_empty()));
-        if let Some(last) = words.last() {
-            self.stated.note(&last.to_lowercase());
-        }
-        for (at, &word) in words.iter().enumerate() {
-            let small = word.to_lowercase();
+        let mut follows_in = false;
+        for word in title.split(parts_words).filter(|word| !word.is_empty()) {
+            let (small, parts) = (word.to_lowercase(), words(word));
             let is_code = word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase());
-            let follows_in = at > 0 && words[at - 1].eq_ignore_ascii_case("in") && small != "whole";
             if is_other_unit(&small)
-                || follows_in && !self.stated.note(&small)
-                || is_code && !lists(TOKEN_UNITS, &small) && !lists(COIN_UNITS, &small)
+                || parts.iter().any(|part| !self.mentioned.note(part) && is_other_unit(part))
+                || follows_in && small != "whole" && !self.stated.note(&small)
+                || is_code
+                    && ![TOKEN_UNITS, COIN_UNITS, AMOUNT_WORDS].iter().any(|it| lists(it, &small))
             {
                 return Err(word.into());
             }
+            follows_in = small == "in" || follows_in && small == "whole";
         }
         Ok(())
     }
@@ -158,7 +157,9 @@ fn other_unit(line: usize, unit: &str) -> Error {
 fn is_other_unit(word: &str) -> bool {
     let is_prefixed =
         |unit| word.strip_suffix(unit).is_some_and(|it: &str| !it.is_empty() && !it.contains(' '));
-    COIN_UNITS.split(' ').any(is_prefixed) && !lists(COIN_UNITS, word) || lists(OTHER_UNITS, word)
+    COIN_UNITS.split(' ').chain(["kst"]).any(is_prefixed) && !lists(COIN_UNITS, word)
+        || lists(OTHER_UNITS, word)
+        || word.contains(CURRENCY_SIGNS)
 }
 
 /// Every word counts, since `currency_id` and `Asset Name` are no notes.
@@ -168,17 +169,21 @@ fn names_notes(heading: &str) -> bool {
         && words.iter().all(|word| lists(NOTE_WORDS, word) || lists(NOTE_QUALIFIERS, word))
 }
 
-/// A line's separator and its cells from that of the amounts on, if it has that one.
+/// A line's separator and its cells, if it has one for the amounts. Those before that one are joined.
 fn columns(line: &str, indent: usize) -> Option<(char, Vec<String>)> {
     let separator = ['\t', ';', ','].into_iter().find(|&mark| line.contains(mark));
     let cells = match separator {
-        Some(separator) => split(line, separator).into_iter().skip(indent + 1).collect(),
+        Some(separator) => {
+            let cells = split(line, separator);
+            let (before, rest) = cells.split_at_checked(indent + 1)?;
+            [&[before.join(" ")], rest].concat()
+        }
         None => {
             let (first, rest) = trim_paste(line).split_once(' ')?;
-            lists(ADDRESS_WORDS, &first.to_lowercase()).then(|| vec![rest.to_owned()])?
+            lists(ADDRESS_WORDS, &first.to_lowercase()).then(|| vec![first.into(), rest.into()])?
         }
     };
-    (!words(cells.first()?).is_empty()).then_some((separator.unwrap_or(' '), cells))
+    (!words(cells.get(1)?).is_empty()).then_some((separator.unwrap_or(' '), cells))
 }
 
 /// In small letters. A capital begins a word, as in `amountUSD` but not `LiteCoin`, and a currency's sign is one.

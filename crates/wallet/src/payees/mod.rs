@@ -18,6 +18,10 @@ impl Network {
     pub fn read_payees(&self, list: &str) -> Result<Vec<Payee>, Error> {
         let list = list.replace("\r\n", "\n");
         let lines = list.split(['\r', '\n']).zip(1..);
+        if let Some((_, number)) = lines.clone().find(|(line, _)| ends_within_cell(line)) {
+            let cause = "a quoted cell has a line break or no end, so its rest could pass for a payee; put it on one line";
+            return Err(on_line(number, Error::BadRequest(cause.into())));
+        }
         let lines = Vec::from_iter(lines.filter(|(line, _)| line.contains(char::is_alphanumeric)));
         let has_digit = |(line, _): &(&str, _)| line.contains(|c: char| c.is_ascii_digit());
         let (top, rows) = lines.split_at(lines.iter().position(has_digit).unwrap_or(lines.len()));
@@ -87,6 +91,11 @@ fn split(line: &str, separator: char) -> Vec<String> {
         reader.has_headers(false).delimiter(separator as u8).from_reader(line.as_bytes());
     let record = reader.records().flatten().next().unwrap_or_default();
     record.iter().map(String::from).collect()
+}
+
+fn ends_within_cell(line: &str) -> bool {
+    let separator = line.chars().find(|c| matches!(c, ',' | ';' | '\t')).unwrap_or(',');
+    line.contains('"') && split(&format!("{line}\n"), separator).iter().any(|it| it.ends_with('\n'))
 }
 
 /// Whether quotation marks stand within the first `cell` of `text`. Dropping those of `"",25` gives 0.25.

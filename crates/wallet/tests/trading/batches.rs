@@ -441,6 +441,8 @@ fn a_heading_that_names_another_unit_is_refused() {
         "Payroll (March)",
         "Payroll [final] staff (net)",
         "Payouts (LiteCoin)",
+        "PAY TO,AMOUNT",
+        "Payouts of KST and LTC",
     ] {
         world.network.read_payees(&format!("{title}\n{coin},15")).unwrap();
     }
@@ -456,6 +458,47 @@ fn a_heading_that_names_another_unit_is_refused() {
     ] {
         let list = world.network.read_payees(&format!("{title}\n{coin} 15"));
         assert!(list.is_err_and(|it| it.to_string().contains("heading")), "{title}");
+    }
+}
+
+#[test]
+fn no_part_of_a_heading_hides_the_unit_that_another_names() {
+    let (world, mut payer) = exchange();
+    let coin = payer.wallet.receive(false).coin_address;
+    let mut paid = vec![
+        "Payouts in mLTC, March",
+        "Payroll (USD), final",
+        "KST payouts, March",
+        "KST address,amount",
+        "KST payouts on Litecoin",
+        "Airdrop (Litecoin)\naddress,Amount (KST)",
+        "address,amount (KST coins)",
+        "Payouts US$",
+        "PayoutsUSD",
+        "Payouts in whole zloty",
+    ];
+    paid.retain(|heading| world.network.read_payees(&format!("{heading}\n{coin},2")).is_ok());
+    assert_eq!(paid, [""; 0]);
+    let token = payer.wallet.receive(false).token_address;
+    for heading in ["Payouts kKST", "Payouts in KST\nto,amount (LTC)"] {
+        world.network.read_payees(&format!("{heading}\n{token},2")).expect_err(heading);
+    }
+}
+
+#[test]
+fn the_second_line_of_a_note_is_never_a_payee() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).coin_address;
+    for separator in [",", ";", "\t"] {
+        let read = |rows: String| {
+            let list = format!("address,amount,memo\n{rows}");
+            world.network.read_payees(&list.replace(',', separator))
+        };
+        for first in [format!("{to},0.1,\"last month:"), format!("{to},0.1,\""), ",,\"".into()] {
+            let refusal = read(format!("{first}\n{to} 15\"")).unwrap_err().to_string();
+            assert!(refusal.contains("line 2") && refusal.contains("line break"), "{refusal}");
+        }
+        assert_eq!(read(format!("{to},0.1,a 5\" disk\n{to},1.5,\"a;\"")).unwrap().len(), 2);
     }
 }
 

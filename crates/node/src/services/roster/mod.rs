@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use kestrel_network::{Announcement, Network, Roster, program_version};
 use kestrel_protocol::{Callee, Event, PeerId, ProviderId, Reason, Service};
 use kestrel_store::{Disk, Folder, map_with_retries, replace_file};
@@ -23,7 +24,9 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::api::Update;
-use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SAVE_RETRY, STRANDED_AFTER};
+use crate::limits::{
+    COMPARE_INTERVAL, NOTICE_PATIENCE, ROSTER_HANDOVER, ROSTER_SAVE_RETRY, STRANDED_AFTER,
+};
 use crate::platform::random;
 use crate::services::release::with_noted_signatures;
 use crate::{Error, Handle, Mail, Mailbox, Setup, blocking};
@@ -257,17 +260,26 @@ impl Keeper {
         }
     }
 
-    /// Leaves both sides with the newer of each notice.
-    async fn compare(self: Arc<Self>, other: Callee) {
+    /// Leaves both sides with the newer of each notice. Says whether the other gave a sound answer.
+    async fn compare(self: Arc<Self>, other: Callee) -> bool {
         let own = Bytes::copy_from_slice(self.state.lock().await.hash.as_bytes());
-        let answer = self.handle.ask(other, Service::Roster, own).await.unwrap_or_default();
-        let Some(offered) = Notices::decode(&answer) else { return };
-        let _ = self.learn(offered).await;
+        let Some(answer) = self.handle.ask(other, Service::Roster, own).await else { return false };
+        let Some(offered) = Notices::decode(&answer) else { return answer.is_empty() };
+        let is_sound = self.learn(offered).await.is_ok();
         self.announce().await;
         let encoded = self.state.lock().await.encoded.clone();
         if let (Callee::Peer(peer), true) = (other, encoded != answer) {
             self.handle.tell(peer, Service::Roster, encoded);
         }
+        is_sound
+    }
+
+    /// Gives the number that answered. A node can be synced by visits, which bring no notices.
+    async fn compare_with_providers(self: &Arc<Self>) -> usize {
+        let ids = 0..self.handle.roster().providers.len() as ProviderId;
+        let calls = ids.map(|id| tokio::spawn(self.clone().compare(Callee::Provider(id))));
+        let answers = join_all(calls.map(|call| timeout(NOTICE_PATIENCE, call))).await;
+        answers.iter().filter(|answer| matches!(answer, Ok(Ok(true)))).count()
     }
 
     /// Compares with each peer that this node dials, and again now and then, because notes can be dropped.

@@ -1,4 +1,5 @@
-//! The routes by which the maintainer hands a signed roster, or the notice of a release, to any one node.
+//! The routes by which the maintainer hands a signed roster, or the notice of a release, to any one node,
+//! and by which a trader asks for the newest notice.
 
 use std::sync::Arc;
 
@@ -10,13 +11,13 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Forged, Keeper, Notices};
-use crate::api::{ApiError, ErrorBody, PublishedNotice, PublishedRoster, Routes};
+use crate::api::{ApiError, ErrorBody, NewestNotice, PublishedNotice, PublishedRoster, Routes};
 use crate::wallet::Body;
 
 pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
     OpenApiRouter::new()
         .routes(routes!(publish_roster))
-        .routes(routes!(publish_notice))
+        .routes(routes!(publish_notice, newest_notice))
         .with_state(keeper)
 }
 
@@ -101,6 +102,21 @@ async fn publish_notice(
     }
     let peers = keeper.handle.peers().borrow().len();
     Ok(Json(PublishedNotice { version: signed.notice.version.to_string(), peers }))
+}
+
+/// Asks every provider for the newest notice of a release, and gives the one that the node then has.
+#[utoipa::path(get, path = "/v1/notice", tag = "node", security(("token" = [])),
+    responses(
+        (status = 200, description = "The newest notice", body = NewestNotice),
+        (status = 401, description = "`bad_token`", body = ErrorBody),
+    )
+)]
+async fn newest_notice(State(keeper): State<Arc<Keeper>>) -> Json<NewestNotice> {
+    let providers = keeper.compare_with_providers().await;
+    let state = keeper.state.lock().await;
+    let (version, serial) =
+        state.book.announcement().map(|it| (it.version.to_string(), it.serial)).unzip();
+    Json(NewestNotice { version, serial, providers })
 }
 
 fn not_saved(cause: std::io::Error) -> ApiError {
