@@ -1,7 +1,7 @@
 //! Callers that connect and then say nothing, on loopback.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::rc::Rc;
@@ -97,10 +97,44 @@ impl Tap for Silent {
     }
 }
 
+/// While callers wait at the door, the host's clock gains at most [`TURN`] in each of its turns. The door
+/// sheds whoever has waited a second, so one stall of a busy computer would turn most of a flood away.
+#[derive(Default)]
+struct Unhurried {
+    silent: Silent,
+    waiting: BTreeSet<PeerId>,
+    elapsed: Duration,
+}
+
+const TURN: Duration = Duration::from_millis(5);
+
+impl Tap for Unhurried {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        self.elapsed = match input {
+            _ if self.waiting.is_empty() => now.elapsed,
+            Input::Tick => now.elapsed.min(self.elapsed + TURN),
+            _ => self.elapsed,
+        };
+        if let Input::Accepted { peer, .. } = input {
+            self.waiting.insert(peer);
+        }
+        self.silent.handle(machine, Now { elapsed: self.elapsed, ..now }, input);
+    }
+
+    fn poll(&mut self, machine: &mut Machine, now: Now) -> Option<Output> {
+        let output = self.silent.poll(machine, now);
+        if let Some(Output::Answer { peer } | Output::Close { peer }) = &output {
+            self.waiting.remove(peer);
+        }
+        output
+    }
+}
+
 #[test]
 fn a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed() {
     let (bench, silent) = (Bench::new(1), Silent::default());
-    let hooks = Hooks { tap: Box::new(silent.clone()), ..Hooks::default() };
+    let tap = Unhurried { silent: silent.clone(), ..Unhurried::default() };
+    let hooks = Hooks { tap: Box::new(tap), ..Hooks::default() };
     // It is the only provider, so it dials nobody.
     let host = bench.provider_with(0, bench.config("host"), rpc(&bench.base), hooks);
     // A host that is still starting reads no datagrams, and a slow disk can outlast every dial.
