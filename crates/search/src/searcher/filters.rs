@@ -131,9 +131,6 @@ impl FilterSearch {
             true => context.wallet.unsearched(context.ledger, &context.provider),
             false => Vec::new(),
         };
-        if let Some(stuck_at) = context.listed().stuck_at.filter(|&at| at > cursor) {
-            blocks.retain(|block| block.height <= stuck_at);
-        }
         let Some(&last) = blocks.last() else {
             (self.annex_due, self.swarm_due) = (None, None);
             if needs_fee_rate {
@@ -145,10 +142,11 @@ impl FilterSearch {
         // A node that has just arrived is visiting the provider anyway.
         let listed = context.listed();
         let is_visiting = needs_fee_rate || listed.annex.is_none() && listed.heard_at.is_none();
+        // A provider that is stuck among these blocks may have no addendum for the last.
+        let stuck_at = listed.stuck_at.filter(|at| (cursor + 1..last.height).contains(at));
         let progress = match by_annex(&blocks, context) {
             Some(progress) => progress,
-            // Relays fetch addenda only for the tip.
-            None if is_visiting || last != tip => Progress::Failed,
+            None if is_visiting => Progress::Failed,
             None if !has_stopped_signing(context)
                 && context.defers(&mut self.annex_due, ANNEX_PATIENCE) =>
             {
@@ -157,10 +155,11 @@ impl FilterSearch {
             None => {
                 let Shared { addenda, excerpts, calls, .. } = context.shared;
                 match addenda.fetch(context.provider, last, calls) {
-                    Reply::Coming => return Ok(()),
                     Reply::Annex(annex) => excerpts.fetch(annex, blocks.len() as u8, calls),
-                    Reply::Nothing => return Err(Setback::Lagging),
-                    Reply::Failed => Progress::Failed,
+                    Reply::Coming if stuck_at.is_none() => return Ok(()),
+                    Reply::Nothing if stuck_at.is_none() => return Err(Setback::Lagging),
+                    Reply::Coming => Progress::Coming,
+                    Reply::Nothing | Reply::Failed => Progress::Failed,
                 }
             }
         };
@@ -168,7 +167,10 @@ impl FilterSearch {
             Progress::Whole(hashes) => self.claims = blocks.into_iter().zip(hashes).collect(),
             Progress::Coming if context.is_in_surge() => {}
             Progress::Coming if context.defers(&mut self.swarm_due, SWARM_PATIENCE) => {}
-            _ => ask_hashes(blocks, context),
+            _ => {
+                blocks.retain(|block| stuck_at.is_none_or(|at| block.height <= at));
+                ask_hashes(blocks, context);
+            }
         }
         Ok(())
     }

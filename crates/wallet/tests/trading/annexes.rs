@@ -158,6 +158,46 @@ fn relays_that_deny_one_providers_digests_in_a_surge_hide_nothing_and_cost_no_wh
     }
 }
 
+/// Six blocks are replaced by seven, and the first provider has signed all but the last, with no annex.
+fn fork_beside_a_dissenter() -> (World, Trader, Line) {
+    let (world, trader, mut line) = surge(6, 6);
+    let (shown, dissenter) = (world.shown(), &mut line.providers[0]);
+    let block = world.block_at(shown.block().height - 10).unwrap();
+    dissenter.annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
+    dissenter.stuck_at = Some(shown.block().height - 1);
+    (world, trader, line)
+}
+
+#[test]
+fn a_fork_sends_no_running_wallet_to_a_dissenter_whose_addendum_the_swarm_has() {
+    let (world, mut trader, mut line) = fork_beside_a_dissenter();
+    run(&mut line, &world, &mut trader, SEARCH_GRACE);
+    assert!(is_whole(&world, &mut trader));
+    assert_eq!(line.count(|query| !matches!(query, Query::Proofs { .. })), 0);
+}
+
+#[test]
+fn liars_hide_no_deposit_in_the_blocks_of_a_stuck_provider_that_has_no_addendum_for_the_tip() {
+    for delay in [ROUND_TRIP, 2 * SEARCH_GRACE] {
+        let (world, mut trader, mut line) = fork_beside_a_dissenter();
+        let tip = world.shown().block().hash;
+        line.providers[0].delay = delay;
+        line.providers[0].behaviour = Box::new(move |world, query| {
+            world.answer(query).filter(|_| !matches!(query, Query::Hashes(of) if of.contains(&tip)))
+        });
+        let false_annex = Annex { block: world.shown().block(), digest: empty().digest.hash() };
+        for liar in &mut line.providers[1..] {
+            (liar.annex, liar.behaviour) = (Some(false_annex), Provider::hiding().behaviour);
+        }
+        for _ in 0..20 {
+            line.providers.iter_mut().for_each(|provider| provider.heard_at = Some(line.now));
+            run(&mut line, &world, &mut trader, SEARCH_GRACE);
+        }
+        let counted = trader.balance(&world).coin.block.height;
+        assert!(Some(counted) >= line.providers[0].stuck_at, "{delay:?}");
+    }
+}
+
 #[test]
 fn two_liars_hide_no_deposit_whatever_the_swarm_does_with_the_honest_annex_or_its_filter() {
     for (has_annex, forges) in [(true, true), (true, false), (false, false)] {
