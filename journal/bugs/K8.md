@@ -17,4 +17,4 @@ On `litecoind` one such rescan found tokens at index 40,000, and a migration mov
 
 What it finds [counts once it has been moved in](../counted-keys.md).
 
-A larger bound only moves the index at which the total is wrong. A derivation that goes on in the background would end after about a week of a laptop's time, and has not been built. To give no total in both worlds is the cure that [failed for K7](K7.md).
+A larger bound only moves the index at which the total is wrong. A derivation that goes on in the background would end after about a week of a laptop's time, and has not been built. To give no total in both worlds is the cure that [failed for K7](../older-coin.md).

@@ -10,4 +10,3 @@ Until most providers have been searched, a transaction that pays the wallet's ch
 The check now leaves that one transaction out. Its inputs are spent, so no total depends on them.
 
 A wallet that had sold to a quote showed the same warning for [another cause](restored-seller-takes-no-key.md).
-Words whose coin from before the genesis ([K7](K7.md)) was later spent with change can still show it, until most providers answer.

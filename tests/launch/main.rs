@@ -8,6 +8,7 @@ mod crowd;
 mod issue;
 mod limit_orders;
 mod makers;
+mod older_coin;
 #[cfg(target_os = "linux")]
 mod outside_signers;
 #[path = "../programs/mod.rs"]

@@ -142,6 +142,12 @@ impl Params {
         Ok(())
     }
 
+    /// No wallet has used taproot in a block below this height. It is 1 on every test chain.
+    pub fn first_taproot_height(&self) -> u32 {
+        let main_chains = [(Self::bitcoin(), 709_632), (Self::litecoin(), 2_161_152)];
+        main_chains.iter().find(|(params, _)| params == self).map_or(1, |(_, height)| *height)
+    }
+
     /// The easiest target.
     pub fn limit(&self) -> CompactTarget {
         CompactTarget::from_consensus(self.limit_bits)

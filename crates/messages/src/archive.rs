@@ -13,7 +13,7 @@ use crate::commitment::{Commitment, Source, Trie};
 use crate::filter::{self, Indexed};
 use crate::limits::MAX_QUERY_BLOCKS;
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit};
-use crate::query::{Answer, Query};
+use crate::query::{Answer, Query, header_heights};
 use crate::{Ancestors, Digest, Excerpt, Tagged, highest_tips};
 
 pub trait Archive {
@@ -136,6 +136,10 @@ pub trait Archive {
                 |it| source(self, it),
             )?),
             Query::Block(block) => Answer::Block(self.indexed(*block)?.stripped().into()),
+            Query::Headers { last } => {
+                let header = |height| Some(*self.indexed(self.block_at(height)?.hash)?.header());
+                Answer::Headers(header_heights(*last).map(header).collect::<Option<_>>()?)
+            }
             _ => return None,
         })
     }

@@ -72,6 +72,8 @@ pub const WAITING_STAND_INS: usize = 64;
 pub const MAX_LISTED_TAGS: usize = 1_024;
 /// Blocks in one query for filters or their hashes, and in a digest.
 pub const MAX_QUERY_BLOCKS: usize = 16;
+/// Headers in one reply.
+pub const MAX_QUERY_HEADERS: usize = 1_000;
 /// Outputs in one query for whether they are unspent.
 pub const MAX_QUERY_OUTPUTS: usize = 64;
 /// Transactions in one submission: one and its unconfirmed ancestors.

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Opening, Reply, Step};
 use crate::filter::FilterHash;
-use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN};
+use crate::limits::{
+    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_HEADERS, MAX_RELAYED_CHAIN,
+};
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::outspend::{OutspendQuery, Outspends};
 use crate::proofs::{Inclusion, Proofs};
@@ -71,6 +73,15 @@ pub enum Query {
         step: Step,
         relay: Option<u8>,
     },
+    /// The headers at [`header_heights`], which lie below the genesis.
+    Headers {
+        last: u32,
+    },
+}
+
+/// What [`Query::Headers`] asks for, in the answer's order.
+pub fn header_heights(last: u32) -> impl Iterator<Item = u32> {
+    (1..=last).rev().take(MAX_QUERY_HEADERS)
 }
 
 impl Query {
@@ -130,6 +141,7 @@ pub enum Answer {
     Step(Reply),
     /// For each ending, whether it is on disk.
     Kept(Vec<bool>),
+    Headers(#[serde(deserialize_with = "bounded::list::<MAX_QUERY_HEADERS, _, _>")] Vec<Header>),
 }
 
 /// A query that a driver is to send.

@@ -349,7 +349,7 @@ impl BaseNode {
     }
 
     /// The main chain's block at each height.
-    fn hashes(
+    pub(crate) fn hashes(
         &self,
         heights: impl IntoIterator<Item = u32>,
     ) -> Result<Vec<Option<BlockHash>>, RpcError> {

@@ -41,11 +41,12 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         archive::attach(setup, base.clone());
         proving::attach(setup);
         let index = index::attach(setup, base.clone());
-        metrics::attach(setup, rpc_metrics, &index);
+        let older = index::OlderIndex::attach(setup, base.clone());
+        metrics::attach(setup, rpc_metrics, &index, &older);
         offers::attach(setup, base.clone(), index.clone());
         saved_offers::attach(setup, base.clone());
         let endings = endings::attach(setup, base.clone());
-        wallets::attach(setup, base.clone(), index, endings, key);
+        wallets::attach(setup, base.clone(), index, older, endings, key);
         Ok(())
     })
 }

@@ -9,7 +9,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::RpcError;
-use crate::index::{Chain, Index};
+use crate::index::{Chain, Index, OlderIndex};
 
 /// Each starts at 0, since Prometheus sees no rise in a series that begins at 1.
 const CAUSES: [&str; 7] =
@@ -47,24 +47,33 @@ impl RpcMetrics {
     }
 }
 
-pub fn attach(setup: &mut Setup, rpc: RpcMetrics, index: &Arc<Index>) {
+pub fn attach(setup: &mut Setup, rpc: RpcMetrics, index: &Arc<Index>, older: &Arc<OlderIndex>) {
     // A handle can outlive its node, and must not keep the index's files open.
     let (index, genesis) = (Arc::downgrade(index), setup.handle().network().genesis.block.height);
+    let older = Arc::downgrade(older);
     setup.metrics(move |registry, view| {
         rpc.register(registry);
-        if let Some(index) = index.upgrade() {
-            register_index(registry, &index, genesis, &view.ledger);
+        if let Some((index, older)) = index.upgrade().zip(older.upgrade()) {
+            register_index(registry, &index, &older, genesis, &view.ledger);
         }
     });
 }
 
-fn register_index(registry: &mut Registry, index: &Index, genesis: u32, chain: &impl Chain) {
+fn register_index(
+    registry: &mut Registry,
+    index: &Index,
+    older: &OlderIndex,
+    genesis: u32,
+    chain: &impl Chain,
+) {
     let covered = index.covered_blocks(chain);
     let missing = (chain.height() + 1).saturating_sub(genesis + covered);
+    let missing_older = older.blocks() - older.index.covered_blocks(&older);
     for (name, help, blocks) in [
         ("index_blocks", "Blocks that the wallets' index covers", covered),
         ("index_missing_blocks", "Blocks of the ledger's chain that the index lacks", missing),
         ("index_pruned_blocks", "Blocks that wallets are told are pruned", index.floor() - genesis),
+        ("index_missing_older_blocks", "Blocks before the genesis that it lacks", missing_older),
     ] {
         registry.register(name, help, ConstGauge::new(i64::from(blocks)));
     }

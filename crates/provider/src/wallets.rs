@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::cache::Cache;
 use crate::endings::Endings;
-use crate::index::{Chain, Index, Tries};
+use crate::index::{Chain, Index, OlderIndex, Tries};
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_PATIENCE, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
     PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS, PARALLEL_SUBMISSIONS,
@@ -35,6 +35,7 @@ pub fn attach(
     setup: &mut Setup,
     base: BaseNode,
     index: Arc<Index>,
+    older: Arc<OlderIndex>,
     endings: Endings,
     key: SigningKey,
 ) {
@@ -44,6 +45,7 @@ pub fn attach(
         base,
         tries: Tries::attach(setup, index.clone()),
         index,
+        older,
         endings,
         key,
         mark: handle.network().mark,
@@ -114,6 +116,7 @@ struct Desk {
     market: Market,
     base: BaseNode,
     index: Arc<Index>,
+    older: Arc<OlderIndex>,
     endings: Endings,
     tries: Arc<Tries>,
     key: SigningKey,
@@ -129,6 +132,16 @@ struct Desk {
     looking_up: Turns,
     standing_in: Turns,
     stepping: Turns,
+}
+
+impl Desk {
+    /// The index that has the block at this height, and the chain that it covers.
+    fn index_for(&self, height: u32) -> (&Index, Box<dyn Chain + '_>) {
+        match height < self.handle.network().genesis.block.height {
+            true => (&self.older.index, Box::new(&*self.older)),
+            false => (&self.index, Box::new(self.handle.view().ledger)),
+        }
+    }
 }
 
 /// The desk, as it works for one call.
@@ -179,7 +192,7 @@ impl Caller {
                 Some(Answer::Filters(filters.take_while(fits).collect()))
             }
             Query::Proofs { height, hash, fingerprints, from } => {
-                let own = || Some(self.desk.handle.view().ledger.block_at(height)?.hash);
+                let own = || Some(self.desk.index_for(height).1.block_at(height)?.hash);
                 let block = self.block(hash.or_else(own)?).await?;
                 let prove = move |_: &Desk| block.prove(&fingerprints, from);
                 Some(self.in_turn(&self.desk.indexing, prove).await)
@@ -196,6 +209,10 @@ impl Caller {
             }
             Query::Block(hash) => Some(Answer::Block(self.block(hash).await?.stripped().into())),
             Query::Lookup(lookup) => self.look_up(lookup).await,
+            Query::Headers { last } => {
+                let read = move |desk: &Desk| desk.older.headers(&desk.base, last);
+                self.in_turn(&self.desk.indexing, read).await.map(Answer::Headers)
+            }
             Query::Ancestors { wanted, block } => {
                 self.ancestors(Ancestors::new(&wanted, block)).await
             }
@@ -229,17 +246,20 @@ impl Caller {
     }
 
     async fn look_up(&self, lookup: Lookup) -> Option<Answer> {
-        let Desk { index, handle, .. } = &*self.desk;
+        let index = self.desk.index_for(lookup.first).0;
         let (mut changes, deadline) = (index.changes(), Instant::now() + INDEXING_BUDGET);
         // The index is a moment behind after each block, and after a start.
         while lookup.first >= index.floor()
-            && !index.is_ready_for(&lookup, &handle.view().ledger)
+            && !index.is_ready_for(&lookup, &self.desk.index_for(lookup.first).1)
             && timeout_at(deadline.into(), changes.changed()).await.is_ok()
         {}
         if lookup.first < index.floor() {
             return Some(Answer::Pruned { first: index.floor() });
         }
-        let look_up = move |desk: &Desk| desk.index.look_up(&lookup, &desk.handle.view().ledger);
+        let look_up = move |desk: &Desk| {
+            let (index, chain) = desk.index_for(lookup.first);
+            index.look_up(&lookup, &chain)
+        };
         let listing = self.in_turn(&self.desk.looking_up, look_up).await?;
         Some(Answer::Listing { listing, fee_rate: self.fee_rate().await })
     }

@@ -40,6 +40,8 @@ pub struct Coverage {
     /// The search stands still, because the providers that answer have no blocks below this height.
     pub pruned_below: Option<u32>,
     pub is_rescanning: bool,
+    /// The words may have been paid before the genesis, and those blocks are not whole.
+    pub lacks_older: bool,
 }
 
 impl Coverage {
@@ -85,6 +87,9 @@ impl Coverage {
     pub fn why_no_total(&self) -> Option<String> {
         if self.is_rescanning {
             return Some(self.searching());
+        }
+        if self.lacks_older && self.gap.is_none() {
+            return Some("The wallet is still searching the blocks before the token's genesis, in which other software may have used its words. That needs a provider that has indexed them.".into());
         }
         Some(match self.gap? {
             Gap::Pruned { below } => format!(

@@ -16,5 +16,5 @@ pub use ledger::Ledger;
 pub use progress::{
     Completeness, Findings, OldChain, Position, Search, Unsaved, Witnesses, shared_height, trail_of,
 };
-pub use searcher::{Calls, Provider, Searcher, Situation, doubled};
+pub use searcher::{Calls, OlderFindings, Provider, Searcher, Situation, doubled};
 pub use subject::{Claim, Step, Subject};

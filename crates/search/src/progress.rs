@@ -12,7 +12,7 @@ use crate::coverage::{Coverage, Gap};
 use crate::filter::FilterHash;
 use crate::limits::{FINAL_DEPTH, MAX_MATCHED_FILTERS, QUIET_SAVE_BLOCKS};
 use crate::lookup::Fingerprint;
-use crate::{Ledger, ProviderKey};
+use crate::{Ledger, OlderFindings, ProviderKey};
 
 /// Where the wallet stands on the chain. It is saved, so its fields keep their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -340,6 +340,7 @@ impl Search {
         self.position.first <= Some(height)
     }
 
+    /// Of the blocks since the genesis.
     pub fn coverage(&self) -> Coverage {
         let Findings { gap, seen_before, .. } = self.findings;
         let seen = self.searched().max(seen_before);
@@ -355,6 +356,7 @@ impl Search {
             horizon: self.horizon().map(|block| block.height),
             pruned_below: self.pruned_below(&self.answering),
             is_rescanning: self.position.rescanning_from.is_some(),
+            lacks_older: false,
         }
     }
 
@@ -384,12 +386,14 @@ impl Search {
     }
 
     /// How many providers have not been searched up to `height`, or lacked blocks on the way.
-    pub fn unheard_providers(&self, height: u32) -> u32 {
+    pub fn unheard_providers(&self, height: u32, older: Option<&OlderFindings>) -> u32 {
+        let lacks_older = |key: &&_| older.is_some_and(|it| !it.has_searched(key));
         let cursors = self.position.cursors.iter();
         let behind = cursors.filter(|&(_, &cursor)| cursor < height.min(self.position.front));
         behind
             .map(|(key, _)| key)
             .chain(self.findings.skipped.keys())
+            .chain(self.enrolled.iter().filter(lacks_older))
             .collect::<BTreeSet<_>>()
             .len() as u32
     }

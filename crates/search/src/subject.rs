@@ -1,15 +1,16 @@
 //! All that a search needs of the wallet that it is for.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bitcoin::{Script, Txid};
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Header, Tx};
 
 use crate::filter::{self, FilterHash};
 use crate::limits::MAX_QUERY_BLOCKS;
 use crate::lookup::Fingerprint;
 use crate::proofs::Proofs;
-use crate::{Ledger, ProviderKey, Search, Witnesses};
+use crate::{Ledger, OlderFindings, ProviderKey, Search, Witnesses};
 
 /// What a search needs from a provider next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +55,21 @@ pub trait Subject {
     fn holds(&self, block: BlockId, txid: Txid) -> bool;
     /// The transactions at this height about which a proof would tell the wallet nothing new.
     fn fingerprints_at(&self, height: u32) -> BTreeMap<Txid, Vec<Fingerprint>>;
+
+    /// The blocks before the genesis that may have paid the wallet, if any, and what is known of them.
+    fn older(&self) -> Option<(Range<u32>, &OlderFindings)>;
+    fn note_older(&mut self, findings: OlderFindings);
+    /// All that a lookup of those blocks must ask about.
+    fn watched_older(&self) -> Vec<Fingerprint>;
+    /// Whether the wallet would take this transaction in.
+    fn concerns(&self, tx: Tx<'_>) -> bool;
+    /// Like [`Subject::found`], for a header that is known to be the chain's at this height.
+    fn found_under(
+        &mut self,
+        ledger: &dyn Ledger,
+        block: (u32, &Header),
+        proofs: Proofs,
+    ) -> Option<()>;
 
     /// Notes the providers that there are.
     fn enrol(&mut self, roster: Vec<ProviderKey>);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
+use kestrel_search::Subject;
 
 use crate::api::{Balance, CoinBalance, TokenBalance, Units};
 use crate::coins::{Coins, Line};
@@ -34,7 +35,8 @@ impl Wallet {
         ledger: &dyn Ledger,
     ) -> Result<(BlockId, Option<String>), Error> {
         let coverage = self.coverage();
-        let block = self.search.shared_block(ledger, coverage.whole).ok_or(Error::Unsynced)?;
+        let whole = if coverage.lacks_older && coverage.gap.is_none() { 0 } else { coverage.whole };
+        let block = self.search.shared_block(ledger, whole).ok_or(Error::Unsynced)?;
         let is_begun = coverage.whole >= self.network.genesis_height;
         Ok((block, coverage.why_no_total().or_else(|| (!is_begun).then(|| coverage.searching()))))
     }
@@ -91,6 +93,7 @@ impl Wallet {
             *line == Line::Offered && mined.is_none_or(|coin| self.counts_coin(coin))
         });
         let offer_reserves = sum(offered.map(|(lot, _)| self.network.reserve_in(lot.value)));
+        let older = self.older().map(|(_, findings)| findings);
         let coin = CoinBalance {
             block: searched,
             total: unknown.is_none().then_some(found),
@@ -101,7 +104,7 @@ impl Wallet {
             waiting: Units(lines.of(&waiting).0 + later),
             with_tokens: lines.of(&[Line::WithTokens]),
             maturing: lines.of(&[Line::Maturing]),
-            unheard_providers: self.search.unheard_providers(searched.height),
+            unheard_providers: self.search.unheard_providers(searched.height, older),
         };
         let counted = self.entries.iter().filter(|(outpoint, _)| reach.counts(outpoint));
         let (lines, total) = (coins.tokens(), sum(counted.map(|(_, entry)| entry.amount.0)));
@@ -176,7 +179,7 @@ impl Wallet {
 
     /// Whether the search has covered a coin's block, and so would have found its spending.
     pub(crate) fn counts_coin(&self, coin: &Coin) -> bool {
-        self.search.covers(coin.height)
+        self.search_covers(coin.height)
     }
 
     /// Whether the output of one of the ledger's entries has been spent.
@@ -189,7 +192,7 @@ impl Wallet {
     /// The confirmed base coin after the block at `height`. Later blocks are only partly known
     /// until they are searched, so their transactions are left out.
     fn coin_at(&self, reach: &Reach, height: u32) -> Units {
-        let counts = |mined| mined <= height && self.search.covers(mined);
+        let counts = |mined| mined <= height && self.search_covers(mined);
         let unspent =
             self.graph.coins.iter().filter(|(at, coin)| counts(coin.height) && reach.counts(at));
         let later = self.graph.placed_above(height).flat_map(|(_, contents)| &contents.txids);

@@ -1,6 +1,7 @@
 //! What the search's [`Coverage`] means for the wallet's history.
 
 use kestrel_ledger::Payload;
+use kestrel_search::Subject;
 pub(crate) use kestrel_search::{Coverage, Gap};
 
 use crate::Wallet;
@@ -9,7 +10,8 @@ use crate::keys::Branch;
 
 impl Wallet {
     pub(crate) fn coverage(&self) -> Coverage {
-        self.search.coverage()
+        let lacks_older = self.older().is_some_and(|(_, findings)| !findings.is_whole());
+        Coverage { lacks_older, ..self.search.coverage() }
     }
 
     /// The height from which the history may lack items or their amounts, and why.
@@ -17,6 +19,9 @@ impl Wallet {
         let coverage = self.coverage();
         if coverage.gap.is_some() {
             return Some((self.network.genesis_height, coverage.why_no_total()?));
+        }
+        if coverage.lacks_older {
+            return Some((self.network.first_coin_height, coverage.why_no_total()?));
         }
         let listed = coverage.horizon.unwrap_or(u32::MAX).min(coverage.whole);
         let is_searching = coverage.is_rescanning || Some(listed) < coverage.tip;
@@ -64,8 +69,8 @@ impl Wallet {
         let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.corroborated());
         let height = known.block.map_or(coverage.seen, |block| block.height);
         !coverage.has_seen(height)
-            || !is_corroborated && self.looks_own(known)
-            || height > coverage.whole && is_plain_payment(known)
+            || (coverage.lacks_older || !is_corroborated) && self.looks_own(known)
+            || (coverage.lacks_older || height > coverage.whole) && is_plain_payment(known)
     }
 
     /// Whether a transaction shows by itself that some copy of the wallet took part in it. Only the

@@ -39,7 +39,7 @@ impl Wallet {
         // Strangers can pay a change address too, so that alone must not outweigh most providers.
         let lacks_parents = || {
             let mined = self.graph.mined_between(seen_by_most, u32::MAX);
-            // The search starts at the genesis, so it never finds that transaction's parents.
+            // That transaction's parents are older than the blocks that this review is of.
             let mut later = mined.iter().filter(|&&txid| Some(txid) != self.network.genesis_txid);
             later.any(|txid| self.lacks_parents(&self.graph.txs[txid]))
         };

@@ -31,7 +31,7 @@ impl Wallet {
         let coins = coins.filter(move |(outpoint, coin)| {
             (coin.key.branch.is_coin() || self.is_plain_payment(outpoint))
                 && coin.value > cost
-                && self.search.covers(coin.height)
+                && self.search_covers(coin.height)
                 && !self.entries.contains_key(outpoint)
         });
         let held = entries.chain(coins.map(|(outpoint, _)| outpoint));

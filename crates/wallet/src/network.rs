@@ -20,6 +20,8 @@ pub struct Network {
     pub mark: u8,
     /// The height of the token's genesis.
     pub genesis_height: u32,
+    /// The first block that can have paid restored words. A node sets it to where taproot began.
+    pub first_coin_height: u32,
     /// The transaction that issued the token. A wallet that trades must be given it.
     pub genesis_txid: Option<Txid>,
     /// BIP44's number for the base chain.
@@ -75,6 +77,7 @@ impl Network {
             id,
             mark,
             genesis_height,
+            first_coin_height: genesis_height,
             genesis_txid: None,
             coin_type,
             dust: kestrel_messages::dust(coin_prefix),

@@ -98,19 +98,14 @@ impl<'a> Reach<'a> {
 
     /// What the totals leave out, in words.
     pub fn caveat(&self) -> Option<String> {
-        let (Uncounted { tokens, coin }, wallet) = (self.uncounted(), self.wallet);
-        let found = (tokens.0 + coin.0 > 0).then(|| {
+        let Uncounted { tokens, coin } = self.uncounted();
+        (tokens.0 + coin.0 > 0).then(|| {
             format!(
-                "{} and {} on addresses outside the wallet's range, until they are moved in",
+                "Not counted: {} and {} on addresses outside the wallet's range, until they are moved in.",
                 tokens.named(Asset::TOKEN),
                 coin.named(Asset::COIN)
             )
-        });
-        let genesis = wallet.network.genesis_height;
-        let older = (wallet.coverage().first)
-            .map(|_| format!("base coin that these words received before block {genesis}"));
-        let parts = Vec::from_iter(found.into_iter().chain(older));
-        (!parts.is_empty()).then(|| format!("Not counted: {}.", parts.join("; ")))
+        })
     }
 
     fn key_outside_ring(&self, output: &OutPoint) -> Option<KeyId> {
@@ -129,7 +124,10 @@ impl<'a> Reach<'a> {
 
     /// Whether every node that applies a transaction's block is shown the transaction.
     fn is_replayed(&self, txid: Txid) -> bool {
-        is_marked(txid, self.wallet.network.mark) && !self.wallet.graph.txs[&txid].tx.is_coinbase()
+        let (known, network) = (&self.wallet.graph.txs[&txid], &self.wallet.network);
+        is_marked(txid, network.mark)
+            && !known.tx.is_coinbase()
+            && known.block.is_some_and(|block| block.height >= network.genesis_height)
     }
 
     fn trace(&self, extends: impl Fn(Txid) -> bool) -> Steps {

@@ -265,6 +265,8 @@ pub(crate) enum Record {
         into: u64,
         role: Role,
     },
+    /// How far the search of the blocks before the genesis has come.
+    SearchedOlder(kestrel_search::OlderFindings),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -1,13 +1,14 @@
 //! The wallet's side of a search: what it watches for, and what it makes of filters and proofs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bitcoin::{Script, Txid};
-use kestrel_chain::{BlockId, Tx};
-use kestrel_search::{Claim, Search, Subject, Unsaved, Witnesses};
+use kestrel_chain::{BlockId, Header, Tx};
+use kestrel_search::{Claim, OlderFindings, Search, Subject, Unsaved, Witnesses};
 
 use crate::filter::{self, fingerprint, script_item, spend_item};
-use crate::keys::OutputKey;
+use crate::keys::{Extent, OutputKey};
 use crate::limits::{
     FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES,
 };
@@ -22,6 +23,21 @@ impl Wallet {
     pub fn rescan(&mut self, from_height: u32) {
         self.search.rescan(from_height.max(self.network.genesis_height));
         self.entries.distrust_seen();
+        if from_height <= self.network.genesis_height {
+            self.repeat_older();
+        }
+    }
+
+    /// Has every provider searched again over the blocks before the genesis.
+    fn repeat_older(&mut self) {
+        if self.older != OlderFindings::default() {
+            self.record(Record::SearchedOlder(OlderFindings::default()));
+        }
+    }
+
+    /// Whether the search covers what happens to an output of this height.
+    pub(crate) fn search_covers(&self, height: u32) -> bool {
+        self.search.covers(height.max(self.network.genesis_height))
     }
 
     /// Searches again if the search has ended without the transaction of an entry outside the rings,
@@ -82,12 +98,25 @@ impl Wallet {
     pub fn found(&mut self, ledger: &dyn Ledger, block: BlockId, proofs: Proofs) -> Option<()> {
         let header =
             ledger.header(block.height).filter(|header| header.block_hash() == block.hash)?;
+        self.take_proofs(ledger, block, &header, proofs)
+    }
+
+    /// `header` is the block's, and is known to be on the chain.
+    fn take_proofs(
+        &mut self,
+        ledger: &dyn Ledger,
+        block: BlockId,
+        header: &Header,
+        proofs: Proofs,
+    ) -> Option<()> {
         self.is_at(ledger).then_some(())?;
-        let mut proven = proofs.verify(&header)?;
+        let is_older = block.height < self.network.genesis_height;
+        let mut proven = proofs.verify(header)?;
         proven.sort_by_key(|(_, proof)| proof.position);
         let (mut news, watched) = (false, self.keys.watched_extent());
-        let is_short =
-            proofs.coinbase.as_ref().is_some_and(|it| it.bytes() <= MAX_STAKE_PROOF_BYTES);
+        // Other nodes can't check a proof from before the genesis.
+        let can_vouch = !is_older
+            && proofs.coinbase.as_ref().is_some_and(|it| it.bytes() <= MAX_STAKE_PROOF_BYTES);
         for (tx, inclusion) in proven {
             let (txid, transaction) = (tx.txid(), tx.to_transaction());
             let is_held = self.graph.holds(block, txid);
@@ -100,12 +129,15 @@ impl Wallet {
             self.learn(&transaction);
             let detached = self.lacks_proof(block, txid);
             let proof = || proofs.single(block.height, inclusion);
-            self.keep_proof(block, txid, || is_short.then(proof)?);
+            self.keep_proof(block, txid, || can_vouch.then(proof)?);
             if is_held && !detached {
                 continue;
             }
             // Keys of the rings are looked for in every block, so no honest provider passes them.
-            if !is_held && self.keys.paid_by(&transaction).any(|key| self.keys.is_in_ring(key)) {
+            if !is_held
+                && !is_older
+                && self.keys.paid_by(&transaction).any(|key| self.keys.is_in_ring(key))
+            {
                 self.search.found_payment(block.height);
             }
             let proof = detached.then(proof).flatten();
@@ -114,7 +146,10 @@ impl Wallet {
         }
         if news {
             let below = block.height.saturating_sub(1);
-            self.search.found_news(block.height);
+            match is_older {
+                true => self.place_older(block, watched),
+                false => self.search.found_news(block.height),
+            }
             self.widen(watched);
             self.read_entries(ledger);
             self.settle(ledger);
@@ -122,6 +157,20 @@ impl Wallet {
             self.restate();
         }
         Some(())
+    }
+
+    /// Places a block from before the genesis that has brought news. No provider has been asked yet what
+    /// became of its coins, nor about keys beyond those that were `watched`.
+    fn place_older(&mut self, block: BlockId, watched: Extent) {
+        if !self.graph.blocks[&block].placed {
+            self.record(Record::Placed { block, on_chain: true });
+        }
+        self.repeat_older();
+        if self.keys.watched_extent() != watched
+            || self.graph.coins.values().any(|coin| coin.height == block.height)
+        {
+            self.search.repeat_from(self.network.genesis_height);
+        }
     }
 
     /// Moves the search's front up to where all of the `awaited` providers have been searched, or to
@@ -215,6 +264,41 @@ impl Subject for Wallet {
 
     fn estimated(&mut self, provider: ProviderKey, rate: Option<u64>) {
         Wallet::estimated(self, provider, rate)
+    }
+
+    fn older(&self) -> Option<(Range<u32>, &OlderFindings)> {
+        let blocks = self.network.first_coin_height..self.network.genesis_height;
+        (self.search.first().is_some() && !blocks.is_empty()).then_some((blocks, &self.older))
+    }
+
+    fn note_older(&mut self, findings: OlderFindings) {
+        let is_newly_whole = findings.is_whole() && !self.older.is_whole();
+        self.record(Record::SearchedOlder(findings));
+        if is_newly_whole {
+            // Only now can it be told whose the inputs with unknown parents are.
+            self.adopt_searched(0, self.search.front());
+        }
+    }
+
+    fn watched_older(&self) -> Vec<Fingerprint> {
+        let genesis = self.network.genesis_height;
+        let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height < genesis);
+        let spends = coins.map(|(outpoint, _)| spend_item(false, outpoint));
+        let scripts = self.searched_keys().map(|key| script_item(false, key));
+        scripts.chain(spends).map(|item| fingerprint(&item)).collect()
+    }
+
+    fn concerns(&self, tx: Tx<'_>) -> bool {
+        Wallet::concerns(self, tx)
+    }
+
+    fn found_under(
+        &mut self,
+        ledger: &dyn Ledger,
+        (height, header): (u32, &Header),
+        proofs: Proofs,
+    ) -> Option<()> {
+        self.take_proofs(ledger, BlockId { height, hash: header.block_hash() }, header, proofs)
     }
 
     fn watched_key_count(&self) -> u32 {

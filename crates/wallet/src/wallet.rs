@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use bitcoin::bip32::Xpub;
+use kestrel_search::OlderFindings;
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Change, Info};
@@ -69,6 +70,7 @@ pub struct Wallet {
     pub(crate) on_full_chains: std::collections::BTreeSet<bitcoin::OutPoint>,
     pub(crate) memo: Memo,
     pub(crate) search: Search,
+    pub(crate) older: OlderFindings,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
     /// False only until a file is [converted](crate::convert).
@@ -217,6 +219,7 @@ impl Wallet {
             limit_orders: LimitOrders::default(),
             endings: Endings::default(),
             search: Search::default(),
+            older: OlderFindings::default(),
             memo: Memo::default(),
             reviewed: None,
             is_ringed: false,
@@ -308,6 +311,7 @@ impl Wallet {
             Record::Reviewed(findings) => self.search.load_findings(findings, self.graph.txs.len()),
             Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
+            Record::SearchedOlder(findings) => self.older = findings,
             Record::Read(heights) => self.reading.load(heights),
             Record::Held(change) => self.entries.load(change),
             Record::Dated { id, time } => self.activities.fill(id, time)?,

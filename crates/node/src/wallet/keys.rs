@@ -127,10 +127,16 @@ impl Purse {
     /// Refuses unless the wallet has searched all that it can, and found nothing.
     fn require_empty(&self, file: &mut WalletFile) -> Result<Info, Error> {
         let check = |wallet: &mut Wallet, ledger: &dyn Ledger| {
-            let tokens = wallet.balance(ledger)?.tokens.total;
+            let balance = match wallet.balance(ledger) {
+                // Every provider has pruned some blocks, so it can search no further.
+                Err(Error::WrongState(_)) => wallet.balance_of_known_keys(ledger),
+                other => other,
+            }?;
             let (history, info) = (wallet.history(None, 1, false), wallet.info());
-            let lags = history.incomplete_from.is_some() && info.gaps.is_empty();
-            if tokens != Units(0) || !history.items.is_empty() {
+            let lags = history
+                .incomplete_from
+                .is_some_and(|from| info.gaps.is_empty() || from < ledger.genesis_height());
+            if balance.tokens.total != Units(0) || !history.items.is_empty() {
                 let in_use = "this wallet is in use; restore the other one into a new data folder";
                 Err(Error::WrongState(in_use.into()))
             } else if lags || info.rescanning_from.is_some() {

@@ -100,6 +100,7 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
     let mut network =
         Network::new(facts.id(), &facts.coin_prefix, facts.mark, facts.genesis.block.height)
             .map_err(crate::Error::service)?;
+    network.first_coin_height = facts.chain.first_taproot_height();
     network.genesis_txid = Some(facts.genesis.txid);
     let file = WalletFile::new(setup.disk(), network).with_releases(releases);
     let exists = file.may_exist();

@@ -11,14 +11,18 @@ use tokio::time::{sleep, timeout};
 
 use super::{Followed, Index};
 use crate::limits::{INDEX_BATCH_BLOCKS, PRUNING_CHECK, RETRY_PAUSE};
-use crate::{BaseNode, RpcError};
+use crate::{BaseNode, RpcError, Unready};
 
 #[derive(Debug, thiserror::Error)]
-enum Trouble {
+pub(super) enum Trouble {
     #[error(transparent)]
     Rpc(#[from] RpcError),
     #[error("the full node's block {0} does not match its header")]
     BadBlock(u32),
+    #[error("the full node has no block {0}")]
+    NoBlock(u32),
+    #[error(transparent)]
+    Unready(#[from] Unready),
     #[error(transparent)]
     Disk(#[from] io::Error),
 }
@@ -26,21 +30,28 @@ enum Trouble {
 pub fn attach(setup: &mut Setup, base: BaseNode) -> Arc<Index> {
     let handle = setup.handle();
     let index = Arc::new(Index::new(setup.disk(), handle.network().genesis.block.height));
-    setup.spawn(run(handle, base, index.clone()));
+    let node = handle.clone();
+    let batch = move |index: &Index| read_blocks(&node, &base, index, || node.view());
+    setup.spawn(run(handle, index.clone(), batch));
     index
 }
 
-async fn run(handle: Handle, base: BaseNode, index: Arc<Index>) {
+/// Loads the index, and calls `batch` whenever it may lack a block.
+pub(super) async fn run(
+    handle: Handle,
+    index: Arc<Index>,
+    batch: impl Fn(&Index) -> Result<(), Trouble> + Clone + Send + 'static,
+) {
     let (mut is_loaded, mut complaint, mut changes) = (false, None, index.changes());
     loop {
         changes.mark_unchanged();
         let seen = handle.view().block();
-        let (node, base, index) = (handle.clone(), base.clone(), index.clone());
+        let (batch, index) = (batch.clone(), index.clone());
         let result;
         (result, is_loaded) = blocking(move || match is_loaded {
-            true => (read_blocks(&node, &base, &index), true),
+            true => (batch(&index), true),
             false => match index.load() {
-                Ok(()) => (read_blocks(&node, &base, &index), true),
+                Ok(()) => (batch(&index), true),
                 Err(error) => (Err(error.into()), false),
             },
         })
@@ -68,10 +79,15 @@ fn read_block(base: &BaseNode, id: BlockId, mark: u8) -> Result<RawBlock, Troubl
     block.filter(is_sound).ok_or(Trouble::BadBlock(id.height))
 }
 
-fn read_blocks(handle: &Handle, base: &BaseNode, index: &Index) -> Result<(), Trouble> {
+pub(super) fn read_blocks<C: Followed>(
+    handle: &Handle,
+    base: &BaseNode,
+    index: &Index,
+    chain: impl Fn() -> C,
+) -> Result<(), Trouble> {
     index.set_floor(base.chain_info()?.pruneheight.unwrap_or(0));
     let read = |block| Ok(count_fingerprints(&read_block(base, block, handle.network().mark)?));
-    add_batch(index, || handle.view(), read)
+    add_batch(index, chain, read)
 }
 
 /// A merge that fails stops no block from being added, because wallets wait for this provider's answers.

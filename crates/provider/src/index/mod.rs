@@ -1,4 +1,5 @@
 //! The index in which wallets look up their scripts and coins, over every block since the genesis.
+//! A second one covers the [older] blocks.
 //!
 //! Each block starts as a segment of its own, and eight segments are merged into one once they are
 //! deep enough. A segment names its last block, and counts only while the chain has that block. So
@@ -8,6 +9,7 @@
 mod builder;
 #[cfg(test)]
 mod measure;
+mod older;
 mod segment;
 mod sieve;
 #[cfg(test)]
@@ -16,6 +18,7 @@ mod tries;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -29,6 +32,7 @@ use tokio::sync::watch;
 use self::segment::{Damaged, MergeError, Segment, Span};
 use crate::limits::{SAVED_SEGMENT_BLOCKS, SEGMENT_BLOCKS, UNREADABLE_TRIES};
 pub use builder::attach;
+pub use older::OlderIndex;
 pub use tries::Tries;
 
 const DRAFT: &str = "index.draft";
@@ -39,6 +43,16 @@ const UNSAVED_BLOCKS: u32 = SEGMENT_BLOCKS[2];
 pub trait Chain {
     fn height(&self) -> u32;
     fn block_at(&self, height: u32) -> Option<BlockId>;
+}
+
+impl Chain for Box<dyn Chain + '_> {
+    fn height(&self) -> u32 {
+        (**self).height()
+    }
+
+    fn block_at(&self, height: u32) -> Option<BlockId> {
+        (**self).block_at(height)
+    }
 }
 
 impl Chain for LedgerView {
@@ -76,7 +90,10 @@ impl Followed for View {
 /// One thread adds and merges, and any number look up.
 pub struct Index {
     disk: Arc<dyn Disk>,
-    genesis_height: u32,
+    /// Segments of other heights are another index's.
+    heights: Range<u32>,
+    /// The file in which a merge is written.
+    draft: &'static str,
     /// By their first heights. No two overlap.
     segments: Mutex<BTreeMap<u32, Arc<Segment>>>,
     /// The first block that the full node still has.
@@ -102,8 +119,12 @@ struct Unwritable {
 impl Index {
     /// An index with nothing in it, until it is [loaded](Index::load).
     pub fn new(disk: Arc<dyn Disk>, genesis_height: u32) -> Self {
+        Self::over(disk, genesis_height..u32::MAX, DRAFT)
+    }
+
+    fn over(disk: Arc<dyn Disk>, heights: Range<u32>, draft: &'static str) -> Self {
         let (segments, floor, unreadable, unwritable, changes) = Default::default();
-        Self { disk, genesis_height, segments, floor, unreadable, unwritable, changes }
+        Self { disk, heights, draft, segments, floor, unreadable, unwritable, changes }
     }
 
     /// Takes up the saved segments, and removes those that a crash in a merge has left behind.
@@ -111,7 +132,8 @@ impl Index {
     pub fn load(&self) -> io::Result<()> {
         let files = self.disk.list()?;
         let spans = files.iter().filter_map(|file| Span::parse(&file.name));
-        let mut next = self.genesis_height;
+        let spans = spans.filter(|span| self.heights.contains(&span.first));
+        let mut next = self.heights.start;
         for span in spans.sorted_by_key(|span| (span.first, std::cmp::Reverse(span.last.height))) {
             match self.map(span) {
                 Ok(segment) if span.first >= next => {
@@ -183,7 +205,7 @@ impl Index {
     }
 
     fn pruned_below(&self) -> u32 {
-        self.floor.load(Ordering::Relaxed).max(self.genesis_height)
+        self.floor.load(Ordering::Relaxed).max(self.heights.start)
     }
 
     fn unreadable(&self) -> MutexGuard<'_, Option<(BlockId, u32)>> {
@@ -286,8 +308,7 @@ impl Index {
     fn is_due(&self, span: &Span, size: u32, parts: &[&Segment], chain: &impl Chain) -> bool {
         let start = span.first - span.first % size;
         parts.len() > 1
-            && (span.first, span.last.height)
-                == (start.max(self.genesis_height), start + (size - 1))
+            && (span.first, span.last.height) == (start.max(self.heights.start), start + (size - 1))
             && chain.height().saturating_sub(span.last.height) >= size / 4
             && parts.array_windows().all(|[a, b]| a.span.last.height + 1 == b.span.first)
             && parts.iter().all(|part| is_on(chain, part))
@@ -299,7 +320,7 @@ impl Index {
             Err(MergeError::Damaged(damaged)) => self.condemn(damaged),
             Err(MergeError::Write(error)) => {
                 // The disk may be full, and the ledger needs the room more.
-                let _ = self.disk.remove(DRAFT);
+                let _ = self.disk.remove(self.draft);
                 return Err(error);
             }
         }
@@ -312,12 +333,12 @@ impl Index {
             Segment::merge(span, parts, |more| io::Write::write_all(&mut bytes, more))?;
             return Ok(Segment::new(span, bytes.into()).expect("it was just made"));
         }
-        let mut file = self.disk.create(DRAFT).map_err(MergeError::Write)?;
+        let mut file = self.disk.create(self.draft).map_err(MergeError::Write)?;
         Segment::merge(span, parts, |more| file.append(more))?;
         let publish = || {
             file.sync()?;
             drop(file);
-            self.disk.rename(DRAFT, &span.file_name())?;
+            self.disk.rename(self.draft, &span.file_name())?;
             self.disk.sync_names()?;
             self.map(span)
         };

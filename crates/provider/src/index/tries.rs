@@ -65,11 +65,11 @@ impl Tries {
     }
 
     pub fn commitment(&self, tip: u32) -> Option<Commitment> {
-        Commitment::at(self.index.genesis_height, tip, |heights| self.vouched(heights))
+        Commitment::at(self.index.heights.start, tip, |heights| self.vouched(heights))
     }
 
     pub fn step(&self, step: Step, chain: &impl Chain) -> Option<Reply> {
-        let genesis = self.index.genesis_height;
+        let genesis = self.index.heights.start;
         step.answer(genesis, |heights| self.vouched(heights), |it| self.source(it, chain))
     }
 
@@ -104,7 +104,7 @@ impl Tries {
         let made = [chain.height(), chain.height() + 2, before(STEP_BLOCKS)].map(|it| (it, true));
         let kept = (2..=KEPT_TRIE_BLOCKS / STEP_BLOCKS).map(|it| (before(it * STEP_BLOCKS), false));
         let parts = made.into_iter().chain(kept).flat_map(|(tip, is_made)| {
-            parts_at(self.index.genesis_height, tip).into_iter().map(move |it| (it, is_made))
+            parts_at(self.index.heights.start, tip).into_iter().map(move |it| (it, is_made))
         });
         let wanted = |(heights, is_made): (RangeInclusive<u32>, bool)| {
             let (first, last) = (*heights.start(), chain.block_at(*heights.end())?);

@@ -404,11 +404,7 @@ fn a_long_restore_ends_with_what_a_liar_hides_and_what_came_before_the_height_th
     let too_late = bench.tip().height;
     found.ok("/restore", json!({ "words": words, "passphrase": "", "from_height": too_late }));
     let whole = lost.expect(|balance| balance.coin.unheard_providers == 0);
-    // Only a restored wallet says what it could not count.
-    found.expect(|balance| {
-        let mut figures = balance.clone();
-        figures.not_counted.take().is_some() && figures == whole
-    });
+    found.expect(|balance| *balance == whole);
 }
 
 #[test]

@@ -18,6 +18,12 @@ pub(super) enum Purpose {
     HelpedPages(pages::Call),
     Block(BlockId),
     Hearing(hearing::Side),
+    /// These two are about the blocks before the genesis.
+    Older(pages::Call),
+    Headers {
+        last: u32,
+        asked_at: Duration,
+    },
 }
 
 impl Purpose {

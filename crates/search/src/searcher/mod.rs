@@ -3,7 +3,8 @@
 //! Each provider has a lane, which goes at its own pace. A lane that is far behind [looks up](pages)
 //! whole runs of blocks, and does so while the ledger is still catching up. A lane that is near the
 //! tip reads [filters], which relays can share. One whose provider is overdue gets a [stand_in],
-//! and its [pace] decides how long it keeps its say.
+//! and its [pace] decides how long it keeps its say. A restore also searches the blocks that are [older]
+//! than the genesis.
 
 mod addenda;
 mod calls;
@@ -11,6 +12,8 @@ mod excerpts;
 mod filters;
 mod hearing;
 mod laggard;
+mod older;
+mod older_headers;
 mod pace;
 mod pages;
 mod patience;
@@ -32,6 +35,8 @@ use self::calls::Purpose;
 use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
 use self::laggard::Fork;
+pub use self::older::OlderFindings;
+use self::older::OlderSearch;
 use self::pace::Pace;
 use self::pages::{NEAR_BLOCKS, Pages};
 use self::patience::Patience;
@@ -97,6 +102,7 @@ pub struct Provider {
 pub struct Searcher {
     lanes: BTreeMap<ProviderKey, Box<Lane>>,
     stand_in: StandIn,
+    older: OlderSearch,
     shared: Shared,
     /// A height that some provider has reached, and when the others have had their time to.
     lead: Option<(u32, Duration)>,
@@ -188,6 +194,7 @@ impl Searcher {
         let situation = &self.with_findings(wallet, situation);
         wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
+        let is_ready = is_ready && !self.search_older(wallet, ledger, situation);
         let goal = if is_ready { ledger.block().height } else { situation.target };
         self.shared.surge.follow(situation, is_ready, wallet.progress().front(), goal);
         let is_wanted = wallet.is_expecting()
@@ -245,6 +252,27 @@ impl Searcher {
         self.shared.filters.retain(|hash, _| lanes().any(|lane| lane.filters.claims(hash)));
         self.shared.excerpts.sweep(|hash| lanes().any(|lane| lane.filters.claims(hash)));
         self.shared.calls.take_requests()
+    }
+
+    /// Says whether the later blocks are to wait for those before the genesis.
+    fn search_older(
+        &mut self,
+        wallet: &mut dyn Subject,
+        ledger: &dyn Ledger,
+        situation: &Situation,
+    ) -> bool {
+        let (provider, helper, shared) = (ProviderKey::default(), None, &mut self.shared);
+        let (is_ready, is_wanted) = (true, true);
+        self.older.run(&mut Context {
+            provider,
+            helper,
+            wallet,
+            ledger,
+            situation,
+            shared,
+            is_ready,
+            is_wanted,
+        })
     }
 
     fn follow_roster(&mut self, situation: &Situation) {

@@ -15,7 +15,11 @@ impl Weight {
     pub fn of(purpose: &Purpose, answer: Option<&Answer>) -> Self {
         let all = answer.map_or(0, |it| query::encode(it).len());
         let junk = match (purpose, answer) {
-            (Purpose::Pages(Call::Lookup { asked, .. }), Some(Answer::Listing { listing, .. })) => {
+            (
+                Purpose::Pages(Call::Lookup { asked, .. })
+                | Purpose::Older(Call::Lookup { asked, .. }),
+                Some(Answer::Listing { listing, .. }),
+            ) => {
                 let hits = listing.hits.iter();
                 let strangers = hits.filter(|it| asked.binary_search(&it.fingerprint).is_err());
                 all / listing.hits.len().max(1) * strangers.count().saturating_sub(FREE_DECOYS)

@@ -92,7 +92,15 @@ fn catch_up(world: &World, trader: &mut Trader, block: TokenBlock) -> Shown {
     let (chain, bundle, delta) = (tip.chain.clone(), tip.bundle.clone(), tip.delta.clone());
     let indexed = Indexed::new(&raw, MARK).unwrap();
     Shown {
-        at: Rc::new(Applied { chain, ledger, bundle, delta, indexed, transactions: Vec::new() }),
+        at: Rc::new(Applied {
+            genesis_height: tip.genesis_height,
+            chain,
+            ledger,
+            bundle,
+            delta,
+            indexed,
+            transactions: Vec::new(),
+        }),
         synced: true,
     }
 }

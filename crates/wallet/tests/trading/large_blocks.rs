@@ -65,6 +65,7 @@ pub fn block_on(tip: &Applied, txdata: Vec<Transaction>) -> Shown {
     let raw = serialize(&block);
     assert!(block.weight() <= bitcoin::Weight::MAX_BLOCK);
     let at = Applied {
+        genesis_height: tip.genesis_height,
         chain: chain.unwrap(),
         ledger: tip.ledger.clone(),
         bundle: Bundle::from_block(&raw, MARK).unwrap(),

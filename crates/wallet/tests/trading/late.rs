@@ -7,7 +7,7 @@ use kestrel_wallet::{Action, Error, Posting, Side, Terms};
 
 use crate::cheat::Cheat;
 use crate::quotes::fill;
-use crate::trader::{HONEST, LIAR, Trader, figures, market, send};
+use crate::trader::{HONEST, LIAR, Trader, market, send};
 use crate::world::World;
 
 /// The deposits, as base units and tokens. Each trade below needs several of them, and the last is
@@ -125,7 +125,7 @@ fn the_token_balance_needs_neither_the_right_height_nor_an_honest_provider() {
         misled.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR], 0);
         assert_eq!(misled.balance(&world).tokens.total, total);
         misled.sync(&mut world);
-        assert_eq!(figures(misled.balance(&world)), lost.balance(&world));
+        assert_eq!(misled.balance(&world), lost.balance(&world));
     }
 
     // An address that the lost wallet handed out is paid while the new one is off.

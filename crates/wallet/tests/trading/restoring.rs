@@ -4,7 +4,7 @@ use kestrel_wallet::api::{Activity, Balance, Kind, State, Units};
 use kestrel_wallet::{Action, Error, Network, Wallet, backup};
 
 use crate::cheat::{Cheat, build, output, payload};
-use crate::trader::{COIN, HONEST, TOKENS, Trader, figures, market, sell, send};
+use crate::trader::{COIN, HONEST, TOKENS, Trader, market, sell, send};
 use crate::truth::sums;
 use crate::world::{MARK, World};
 
@@ -34,7 +34,7 @@ fn words_restore_the_balances_the_history_and_open_offers() {
     let (mut world, mut lost, _) = veteran();
     let mut found = lost.restored(&mut world, 0);
     assert_eq!(found.audit(&mut world), lost.audit(&mut world));
-    assert_eq!(figures(found.balance(&world)), lost.balance(&world));
+    assert_eq!(found.balance(&world), lost.balance(&world));
     let outline = |items: Vec<Activity>| {
         let mut rows: Vec<_> = items
             .iter()

@@ -4,7 +4,7 @@ use kestrel_wallet::api::{Balance, Kind, State, Units};
 use kestrel_wallet::{Error, Ledger, Subject};
 
 use crate::restoring::veteran;
-use crate::trader::{COIN, HONEST, LIAR, Trader, figures, market, sell, send};
+use crate::trader::{COIN, HONEST, LIAR, Trader, market, sell, send};
 use crate::world::World;
 
 #[test]
@@ -65,7 +65,7 @@ fn a_late_restore_gives_the_history_of_a_whole_one_once_the_provider_has_the_blo
         found.unprune();
         found.audit(&mut world);
         assert_eq!(found.facts(), whole, "from {from}");
-        assert_eq!(figures(found.balance(&world)), lost.balance(&world), "from {from}");
+        assert_eq!(found.balance(&world), lost.balance(&world), "from {from}");
     }
 }
 
@@ -207,7 +207,7 @@ fn pruned_providers_hold_back_nothing_that_another_has() {
     search_pruned(&world, &mut found, &[8, 6, 0], 0);
     let mut whole = lost.balance(&world);
     whole.coin.unheard_providers = 2;
-    assert_eq!(figures(found.balance(&world)), whole);
+    assert_eq!(found.balance(&world), whole);
     assert_eq!(found.facts(), lost.restored(&mut world, 0).facts());
 }
 

@@ -50,11 +50,6 @@ pub fn offer_of(item: &Activity) -> Offer {
     item.offer.as_ref().unwrap().text.as_ref().unwrap().parse().unwrap()
 }
 
-/// A balance without the sentence that only a restore from words has.
-pub fn figures(balance: Balance) -> Balance {
-    Balance { not_counted: None, ..balance }
-}
-
 /// Two traders, each with [`COIN`] and [`TOKENS`].
 pub fn market() -> (World, Trader, Trader) {
     let mut world = World::new();

@@ -10,7 +10,7 @@ use kestrel_wallet::{Action, Error, Order, Returned, Review, Signer, read_psbts}
 
 use crate::replacing::at;
 use crate::steps::{deposit, signed, stranger, wait};
-use crate::trader::{COIN, TOKENS, Trader, figures, market, offer_of, sell, send};
+use crate::trader::{COIN, TOKENS, Trader, market, offer_of, sell, send};
 use crate::world::{MARK, World};
 
 const NOW: u64 = 1_800_000_000;
@@ -101,7 +101,7 @@ fn a_watch_only_wallet_has_the_balances_of_its_original_and_no_seed() {
     owner.place(&mut world, send(&to.token_address, 70));
     let (_, offer) = owner.list(&mut world, 100, 9_000);
     let mut watcher = owner.watched(&mut world);
-    assert_eq!(figures(watcher.balance(&world)), owner.balance(&world));
+    assert_eq!(watcher.balance(&world), owner.balance(&world));
 
     other.sync(&mut world);
     other.place(&mut world, Action::Take(offer));
@@ -111,7 +111,7 @@ fn a_watch_only_wallet_has_the_balances_of_its_original_and_no_seed() {
     watcher.restart(&world);
     for mut watcher in [watcher.backed_up(&world), watcher] {
         watcher.sync(&mut world);
-        assert_eq!(figures(watcher.balance(&world)), owner.balance(&world));
+        assert_eq!(watcher.balance(&world), owner.balance(&world));
         assert_eq!(watcher.wallet.info().descriptors, owner.wallet.info().descriptors);
         assert_eq!(watcher.wallet.vault(), Err(Error::WatchOnly));
         assert_eq!(watcher.order(&mut world, send(&to.token_address, 1)), Err(Error::WatchOnly));
@@ -162,7 +162,7 @@ fn every_kind_of_order_is_signed_outside() {
         [State::Cancelled; 3]
     );
     assert_eq!(watcher.balance(world).tokens.spendable, TOKENS.into());
-    assert_eq!(figures(watcher.balance(world)), owner.balance(world));
+    assert_eq!(watcher.balance(world), owner.balance(world));
 }
 
 #[test]

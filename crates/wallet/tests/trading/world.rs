@@ -18,6 +18,7 @@ pub const RING_KEYS: u32 = 50;
 
 /// A block, and all that nodes and providers make of it.
 pub struct Applied {
+    pub genesis_height: u32,
     pub chain: Chain,
     pub ledger: MemoryLedger,
     pub bundle: Bundle,
@@ -52,7 +53,7 @@ impl View for Shown {
     }
 
     fn genesis_height(&self) -> u32 {
-        1
+        self.at.genesis_height
     }
 }
 
@@ -66,7 +67,11 @@ impl Ledger for Shown {
     }
 
     fn header(&self, height: u32) -> Option<Header> {
-        self.at.chain.ancestor(height).filter(|_| height >= 1).map(|block| *block.header())
+        self.at
+            .chain
+            .ancestor(height)
+            .filter(|_| height >= self.at.genesis_height)
+            .map(|block| *block.header())
     }
 
     fn recent_chain(&self) -> Option<&Chain> {
@@ -198,7 +203,9 @@ impl World {
         }
         let (chain, indexed) = (block.chain.clone(), Indexed::new(&raw, MARK).unwrap());
         let transactions = bitcoin::consensus::deserialize::<bitcoin::Block>(&raw).unwrap().txdata;
-        let applied = Applied { chain, ledger, bundle, delta, indexed, transactions };
+        let genesis_height = self.network.genesis_height;
+        let applied =
+            Applied { genesis_height, chain, ledger, bundle, delta, indexed, transactions };
         self.blocks.insert(applied.chain.hash(), applied.into());
     }
 

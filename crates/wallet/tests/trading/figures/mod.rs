@@ -4,6 +4,7 @@ mod forks;
 mod hearings;
 mod hidden;
 mod laggards;
+mod older;
 mod oversized;
 mod pruned;
 mod rebuilding;

@@ -260,14 +260,6 @@ fn liars_hide_nothing_while_the_honest_provider_lacks_the_block_and_it_is_not_vi
 }
 
 #[test]
-fn the_balance_of_a_restore_from_words_says_what_it_may_leave_out() {
-    let (mut world, mut trader, _) = market();
-    assert_eq!(trader.balance(&world).not_counted, None);
-    let said = trader.restored(&mut world, 0).balance(&world).not_counted.unwrap();
-    assert!(said.contains(&format!("before block {}", world.network.genesis_height)), "{said}");
-}
-
-#[test]
 #[should_panic(expected = "open bug hidden-deposit-total-has-no-caveat")]
 fn no_total_is_wrong_while_the_only_honest_provider_is_unheard() {
     let (world, mut trader) = missed(false, 1);
@@ -279,18 +271,6 @@ fn no_total_is_wrong_while_the_only_honest_provider_is_unheard() {
     let coin = trader.balance(&world).coin;
     let held = Truth::of(&world, &trader).holdings(coin.block.height).1;
     assert!(coin.total.is_none_or(|it| it == held), "open bug hidden-deposit-total-has-no-caveat");
-}
-
-#[test]
-#[should_panic(expected = "open bug K7")]
-fn a_restore_counts_coin_from_before_the_genesis_or_gives_no_total() {
-    let mut world = World::new();
-    let mut lost = Trader::new(&mut world, 1);
-    world.pay(&lost.wallet.receive(false).coin_script, 5_000, 0);
-    world.mine(3);
-    world.network.genesis_height = world.height();
-    let total = lost.restored(&mut world, 0).balance(&world).coin.total;
-    assert!(total.is_none_or(|it| it == Units(5_000)), "open bug K7: {total:?}");
 }
 
 #[test]

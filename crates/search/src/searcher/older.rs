@@ -1,0 +1,361 @@
+//! A restore's search of the blocks before the genesis, in which other software may have used the words.
+//!
+//! Each provider is asked about all of them in a *pass*, and again about whatever that makes the wallet
+//! watch. Providers sign no commitment to these blocks, so nobody can answer for one that is silent. The
+//! figures wait for it only so long, and it then counts as unheard until it has answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use kestrel_chain::Header;
+use kestrel_messages::Waste;
+use kestrel_poll::Presence;
+use serde::{Deserialize, Serialize};
+
+use super::calls::Purpose;
+use super::older_headers::OlderHeaders;
+use super::pages::Call;
+use super::patience::Patience;
+use super::weight::Weight;
+use super::{Context, Outcome, Provider, Setback, doubled};
+use crate::ProviderKey;
+use crate::limits::{
+    IDLE_SEARCH, LOOKUP_BLOCKS, MAX_PREFIXES, MAX_PROOF_PAGES, OLDER_PATIENCE, SEARCH_GRACE,
+};
+use crate::lookup::{Fingerprint, Hit, Lookup, MANY};
+use crate::proofs::Proofs;
+use crate::query::{Answer, Query};
+
+/// What the wallet's file keeps of this search.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OlderFindings {
+    /// The providers that have been asked about all that the wallet has found in those blocks.
+    searched: BTreeSet<ProviderKey>,
+    /// The figures wait for no other.
+    is_whole: bool,
+}
+
+impl OlderFindings {
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    pub(crate) fn has_searched(&self, provider: &ProviderKey) -> bool {
+        self.searched.contains(provider)
+    }
+}
+
+/// It holds nothing once every provider has been searched.
+#[derive(Default)]
+pub(super) struct OlderSearch(Option<Box<UnderWay>>);
+
+struct UnderWay {
+    began: Duration,
+    lanes: BTreeMap<ProviderKey, Lane>,
+    headers: OlderHeaders,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// What its finished passes have asked about.
+    asked: BTreeSet<Fingerprint>,
+    pass: Option<Pass>,
+    /// It has shown a transaction at this height, which the headers have yet to reach.
+    awaits_header: Option<u32>,
+    /// Since it last answered.
+    failures: u32,
+    paused_until: Duration,
+    patience: Patience,
+    waste: Waste,
+    /// In this poll.
+    has_brought_news: bool,
+    is_pruned: bool,
+    has_lied: bool,
+}
+
+struct Pass {
+    /// Sorted.
+    asked: Vec<Fingerprint>,
+    /// The first block that is still to be looked up.
+    next: u32,
+    /// The hits that are still to be proven.
+    hits: BTreeMap<u32, BTreeSet<Hit>>,
+}
+
+fn is_older(call: &Purpose) -> bool {
+    matches!(call, Purpose::Older(_) | Purpose::Headers { .. })
+}
+
+fn may_be_asked(provider: &Provider) -> bool {
+    !provider.is_blamed && (provider.heard_at.is_some() || provider.presence != Presence::Lapsed)
+}
+
+fn findings(context: &Context) -> OlderFindings {
+    context.wallet.older().map(|(_, findings)| findings.clone()).unwrap_or_default()
+}
+
+impl OlderSearch {
+    /// Says whether a restore is to wait a moment before it takes in later blocks. Its history then
+    /// comes in the chain's order, and it ends with a total.
+    pub fn run(&mut self, context: &mut Context) -> bool {
+        let Some((blocks, findings)) = context.wallet.older() else { return false };
+        let mut asked = context.situation.providers.iter().filter(|it| may_be_asked(it));
+        if findings.is_whole && asked.all(|it| findings.has_searched(&it.key)) {
+            if self.0.take().is_some() {
+                context.shared.calls.retain(|_, call| !is_older(call));
+            }
+            return false;
+        }
+        if self.0.is_none() {
+            self.0 = context.ledger.header(blocks.end).map(|header| {
+                let headers = OlderHeaders::below(blocks.end, header);
+                UnderWay { began: context.situation.now, lanes: BTreeMap::new(), headers }.into()
+            });
+        }
+        self.0.as_mut().is_some_and(|search| {
+            search.advance(&blocks, context);
+            search.conclude(context)
+        })
+    }
+}
+
+impl UnderWay {
+    fn advance(&mut self, blocks: &Range<u32>, context: &mut Context) {
+        let providers = &context.situation.providers;
+        self.lanes.retain(|key, _| providers.iter().any(|it| it.key == *key));
+        let mut has_news = false;
+        for provider in providers {
+            context.provider = provider.key;
+            let lane = self.lanes.entry(provider.key).or_default();
+            lane.take_answers(&mut self.headers, context);
+            has_news |= std::mem::take(&mut lane.has_brought_news);
+        }
+        for lane in self.lanes.values_mut() {
+            lane.awaits_header.take_if(|height| self.headers.hash_at(*height).is_some());
+            // A liar may show a payment late and hide its spend, so every other gets its time anew.
+            if has_news {
+                (lane.patience, lane.failures, lane.paused_until) = Default::default();
+            }
+        }
+        let lacks_headers = self.lacks_headers();
+        for provider in providers.iter().filter(|it| may_be_asked(it)) {
+            context.provider = provider.key;
+            let lane = self.lanes.entry(provider.key).or_default();
+            if !lane.is_free(context) {
+                continue;
+            }
+            if lane.awaits_header.is_none() && !findings(context).has_searched(&provider.key) {
+                lane.ask(blocks, context);
+            }
+            if lacks_headers && lane.is_free(context) {
+                self.headers.ask(context);
+            }
+        }
+    }
+
+    fn lacks_headers(&self) -> bool {
+        self.lanes.values().any(|lane| lane.awaits_header.is_some() && !lane.has_lied)
+    }
+
+    /// Keeps each provider's time, and makes the blocks whole once none is awaited. Says whether later
+    /// blocks are to wait.
+    fn conclude(&mut self, context: &mut Context) -> bool {
+        let findings = findings(context);
+        let (mut is_any_awaited, mut is_any_prompt) = (false, false);
+        for provider in &context.situation.providers {
+            let lane = self.lanes.entry(provider.key).or_default();
+            if findings.is_whole || findings.has_searched(&provider.key) {
+                lane.patience = Patience::default();
+            } else if !may_be_asked(provider)
+                || lane.is_pruned
+                || lane.has_lied
+                || lane.patience.has_run_out(OLDER_PATIENCE)
+            {
+                lane.patience.stop();
+            } else {
+                // Any provider can give the headers, so a liar can't make that wait last.
+                match lane.awaits_header {
+                    Some(_) => lane.patience.stop(),
+                    None => lane.patience.run(context.situation, &mut context.shared.calls),
+                }
+                is_any_awaited = true;
+                is_any_prompt |= lane.failures == 0
+                    && (provider.heard_at.is_some() || findings.searched.is_empty());
+            }
+        }
+        if !is_any_awaited && !findings.is_whole && !findings.searched.is_empty() {
+            context.wallet.note_older(OlderFindings { is_whole: true, ..findings });
+        }
+        is_any_prompt
+            && context.wallet.progress().rescanning_from().is_some()
+            && context.waits_until(self.began + SEARCH_GRACE)
+    }
+}
+
+impl Lane {
+    fn is_free(&self, context: &mut Context) -> bool {
+        let is_own = |(lane, call): (&_, &_)| *lane == context.provider && is_older(call);
+        !self.has_lied
+            && !context.shared.calls.iter().any(is_own)
+            && !context.waits_until(self.paused_until.max(self.waste.rests_until()))
+    }
+
+    /// Asks the next question, or notes that the provider has been searched.
+    fn ask(&mut self, blocks: &Range<u32>, context: &mut Context) {
+        while let Some(mut pass) = self.pass.take().or_else(|| self.next_pass(blocks, context)) {
+            if pass.ask(blocks.end, context) {
+                return self.pass = Some(pass);
+            }
+            self.asked.extend(pass.asked);
+        }
+        let mut findings = findings(context);
+        findings.searched.insert(context.provider);
+        context.wallet.note_older(findings);
+        self.asked.clear();
+    }
+
+    fn next_pass(&self, blocks: &Range<u32>, context: &Context) -> Option<Pass> {
+        let watched = BTreeSet::from_iter(context.wallet.watched_older());
+        let asked = Vec::from_iter(watched.difference(&self.asked).copied().take(MAX_PREFIXES));
+        (!asked.is_empty()).then_some(Pass { asked, next: blocks.start, hits: BTreeMap::new() })
+    }
+
+    fn take_answers(&mut self, headers: &mut OlderHeaders, context: &mut Context) {
+        let now = context.situation.now;
+        while let Some((purpose, answer)) =
+            context.shared.calls.take_answer_to(&context.provider, is_older)
+        {
+            let weight = Weight::of(&purpose, answer.as_ref());
+            let outcome = self.take(purpose, answer, headers, context);
+            self.waste.add(if outcome.is_ok() { weight.junk } else { weight.all }, now);
+            match outcome {
+                Ok(()) => self.failures = 0,
+                Err(Setback::Lied) => self.has_lied = true,
+                Err(_) => {
+                    self.paused_until = now + doubled(self.failures).min(IDLE_SEARCH);
+                    self.failures += 1;
+                }
+            }
+        }
+    }
+
+    fn take(
+        &mut self,
+        purpose: Purpose,
+        answer: Option<Answer>,
+        headers: &mut OlderHeaders,
+        context: &mut Context,
+    ) -> Outcome {
+        match (purpose, answer, &mut self.pass) {
+            (Purpose::Headers { last, asked_at }, Some(Answer::Headers(page)), _) => {
+                // It rests as long as it took, so the quickest providers give the most.
+                self.paused_until = 2 * context.situation.now - asked_at;
+                return headers.take(last, &page);
+            }
+            (
+                Purpose::Older(Call::Lookup { lookup, asked, goal }),
+                Some(Answer::Listing { listing, .. }),
+                Some(pass),
+            ) => {
+                if lookup.is_overfilled_by(&listing) {
+                    return Err(Setback::Lied);
+                }
+                if !lookup.is_met_by(&listing, goal) {
+                    return Err(Setback::Lagging);
+                }
+                (pass.next, self.is_pruned) = (listing.last.height + 1, false);
+                for hit in listing.hits {
+                    if asked.binary_search(&hit.fingerprint).is_ok() {
+                        pass.hits.entry(hit.height).or_default().insert(hit);
+                    }
+                }
+            }
+            (Purpose::Older(Call::Lookup { .. }), Some(Answer::Pruned { .. }), _) => {
+                self.is_pruned = true;
+                return Err(Setback::Failed);
+            }
+            (
+                Purpose::Older(Call::Proofs { height, fingerprints, from, replies }),
+                Some(Answer::Proofs { header, proofs, next }),
+                Some(pass),
+            ) => {
+                // All providers have the same blocks here, so none lists a hit that it can't prove.
+                if !proofs.is_page(&fingerprints, from, next)
+                    || proofs.transactions.is_empty()
+                    || replies == MAX_PROOF_PAGES
+                {
+                    return Err(Setback::Lied);
+                }
+                let known = context.wallet.fingerprints_at(height).len();
+                match (take_in((height, &header), proofs, headers, context)?, next) {
+                    (false, _) => self.awaits_header = Some(height),
+                    (true, None) => drop(pass.hits.remove(&height)),
+                    (true, Some(from)) => prove(height, fingerprints, from, replies + 1, context),
+                }
+                self.has_brought_news |= context.wallet.fingerprints_at(height).len() > known;
+            }
+            _ => return Err(Setback::Failed),
+        }
+        self.patience.answered();
+        Ok(())
+    }
+}
+
+impl Pass {
+    /// False if nothing is left to ask of the blocks below height `end`.
+    fn ask(&mut self, end: u32, context: &mut Context) -> bool {
+        while let Some((&height, hits)) = self.hits.first_key_value() {
+            let known = context.wallet.fingerprints_at(height);
+            let unexplained = hits.iter().filter(|hit| {
+                let count = known.values().filter(|it| it.contains(&hit.fingerprint)).count();
+                count < hit.count.max(1).into() || hit.count == MANY
+            });
+            let mut fingerprints = Vec::from_iter(unexplained.map(|hit| hit.fingerprint));
+            fingerprints.dedup();
+            if !fingerprints.is_empty() {
+                prove(height, fingerprints, 0, 0, context);
+                return true;
+            }
+            self.hits.pop_first();
+        }
+        if self.next < end {
+            let (first, goal) = (self.next, end.min(self.next + LOOKUP_BLOCKS) - 1);
+            let lookup = Lookup::new(first..=goal, goal + 1 - first, &self.asked);
+            let call = Call::Lookup { lookup: lookup.clone(), asked: self.asked.clone(), goal };
+            context.ask(Query::Lookup(lookup), Purpose::Older(call));
+        }
+        self.next < end
+    }
+}
+
+/// Gives the wallet what it wants of a page of proofs. False if that needs further headers.
+fn take_in(
+    (height, header): (u32, &Header),
+    proofs: Proofs,
+    headers: &OlderHeaders,
+    context: &mut Context,
+) -> Result<bool, Setback> {
+    let proven = proofs.verify(header).ok_or(Setback::Lied)?;
+    // A stranger's transaction may have one of the wallet's fingerprints, and is worth no headers.
+    if !proven.iter().any(|(tx, _)| context.wallet.concerns(*tx)) {
+        return Ok(true);
+    }
+    let Some(hash) = headers.hash_at(height) else { return Ok(false) };
+    if hash != header.block_hash() {
+        return Err(Setback::Lied);
+    }
+    context.wallet.found_under(context.ledger, (height, header), proofs).ok_or(Setback::Failed)?;
+    Ok(true)
+}
+
+fn prove(
+    height: u32,
+    fingerprints: Vec<Fingerprint>,
+    from: u32,
+    replies: usize,
+    context: &mut Context,
+) {
+    let query = Query::Proofs { height, hash: None, fingerprints: fingerprints.clone(), from };
+    context.ask(query, Purpose::Older(Call::Proofs { height, fingerprints, from, replies }));
+}

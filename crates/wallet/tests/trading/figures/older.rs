@@ -1,0 +1,256 @@
+//! A restore counts base coin that its words received before the token's genesis.
+
+use kestrel_wallet::api::Units;
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Action, Archive};
+
+use super::unhelpful::listen;
+use super::{SECOND, failing, is_current, pass};
+use crate::providers::{Line, Provider};
+use crate::reach::{draws, script_at, seed_count};
+use crate::trader::{Trader, send};
+use crate::truth::Truth;
+use crate::world::{RING_KEYS, World};
+
+const ALL: &[usize] = &[0, 1, 2];
+
+/// Makes the next block the genesis, and mines 30.
+fn launch(world: &mut World) {
+    world.network.genesis_height = world.height() + 1;
+    world.mine(30);
+}
+
+/// Words that were paid 50,000 this many blocks ago.
+fn paid(blocks: u32) -> (World, Trader) {
+    let mut world = World::new();
+    let mut lost = Trader::new(&mut world, 1);
+    world.pay(&lost.wallet.receive(false).coin_script, 50_000, 0);
+    world.mine(1);
+    lost.sync(&mut world);
+    world.mine(blocks);
+    (world, lost)
+}
+
+fn restored_after(blocks: u32) -> (World, Trader) {
+    let (mut world, lost) = paid(blocks);
+    launch(&mut world);
+    let found = lost.restored_unsynced(&world, 0);
+    (world, found)
+}
+
+fn is_older_lookup(world: &World, query: &Query) -> bool {
+    matches!(query, Query::Lookup(it) if it.first < world.network.genesis_height)
+}
+
+fn without_older_index() -> Provider {
+    Provider::new(|world, query| world.answer(query).filter(|_| !is_older_lookup(world, query)))
+}
+
+fn header_pages(line: &Line) -> usize {
+    line.count(|query| matches!(query, Query::Headers { .. }))
+}
+
+#[test]
+fn a_restore_counts_coin_from_before_the_genesis_and_can_spend_it() {
+    let (mut world, mut found) = restored_after(3);
+    found.sync(&mut world);
+    found.restart(&world);
+    let coin = found.balance(&world).coin;
+    assert_eq!((coin.total, coin.unheard_providers), (Some(Units(50_000)), 0));
+    let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
+    found.place(&mut world, send(&to, 20_000));
+    world.mine(1);
+    found.sync(&mut world);
+    assert!(is_current(&world, &mut found) && found.wallet.csv().is_ok());
+    Truth::of(&world, &found).check_searched(&world, &mut found);
+}
+
+/// The liars show the payment and nothing that follows it.
+#[test]
+fn liars_hide_no_spend_of_older_coin_whoever_answers_first() {
+    for (is_spent_before, honest_delay, lying_delay) in
+        [(true, 9, 1), (true, 1, 9), (false, 9, 1), (false, 1, 9)]
+    {
+        let (mut world, mut lost) = paid(1);
+        let paid_at = world.height() - 1;
+        let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
+        lost.sync(&mut world);
+        lost.place(&mut world, Action::Send { to, amount: None });
+        if is_spent_before {
+            world.mine(1);
+        }
+        launch(&mut world);
+        let liar = || Provider {
+            delay: lying_delay * SECOND,
+            ..Provider::altering(move |answer| {
+                if let Answer::Listing { listing, .. } = answer {
+                    listing.hits.retain(|hit| hit.height == paid_at);
+                }
+            })
+        };
+        let honest = Provider { delay: honest_delay * SECOND, ..Provider::honest() };
+        let mut found = lost.restored_unsynced(&world, 0);
+        pass(&mut Line::to([liar(), liar(), honest]), &world, &mut found, ALL, 120);
+        assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
+        assert_eq!(found.items().len(), 2);
+        Truth::of(&world, &found).check_searched(&world, &mut found);
+    }
+}
+
+#[test]
+fn one_slow_honest_provider_is_enough_for_older_coin() {
+    let (world, mut found) = restored_after(3);
+    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), slow]);
+    pass(&mut line, &world, &mut found, ALL, 200);
+    assert!(is_current(&world, &mut found));
+}
+
+#[test]
+fn older_payments_lead_to_keys_past_the_ring_that_later_blocks_pay() {
+    let (mut world, lost) = paid(1);
+    for step in 0..4 {
+        world.pay(&script_at(&lost, 0, RING_KEYS - 1 + 35 * step), 1_000, 0);
+        world.mine(1);
+    }
+    world.pay(&script_at(&lost, 0, RING_KEYS + 135), 1_000, 0);
+    launch(&mut world);
+    assert_eq!(lost.restored(&mut world, 0).balance(&world).coin.total, Some(Units(55_000)));
+}
+
+#[test]
+fn a_payment_in_a_block_that_the_genesis_does_not_descend_from_is_not_counted() {
+    let (other, lost) = paid(3);
+    let mut world = World::new();
+    world.mine(4);
+    launch(&mut world);
+    let inventor = Provider::new(move |world, query| match query {
+        Query::Proofs { .. } | Query::Headers { .. } => other.answer(query),
+        _ if is_older_lookup(world, query) => other.answer(query),
+        _ => world.answer(query),
+    });
+    let mut line = Line::to([inventor, Provider::honest(), Provider::honest()]);
+    let mut found = lost.restored_unsynced(&world, 0);
+    pass(&mut line, &world, &mut found, ALL, 10);
+    assert!(header_pages(&line) > 0);
+    assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
+
+    // It now gives the true headers.
+    let (other, _) = paid(3);
+    line.providers[0] = Provider::new(move |world, query| {
+        let invents = is_older_lookup(world, query) || matches!(query, Query::Proofs { .. });
+        if invents { other.answer(query) } else { world.answer(query) }
+    });
+    line.begin_anew();
+    let mut found = lost.restored_unsynced(&world, 0);
+    pass(&mut line, &world, &mut found, ALL, 10);
+    assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
+}
+
+#[test]
+fn only_a_wallet_with_older_coin_fetches_headers_and_each_once() {
+    let (mut world, mut found) = restored_after(2_100);
+    let mut unused = Trader::new(&mut world, 2).restored_unsynced(&world, 0);
+    for (trader, pages) in [(&mut found, 3), (&mut unused, 0)] {
+        let mut line = Line::to([(); 3].map(|()| Provider::honest()));
+        pass(&mut line, &world, trader, ALL, 4);
+        assert_eq!((is_current(&world, trader), header_pages(&line)), (true, pages));
+    }
+}
+
+#[test]
+fn there_is_no_total_until_a_provider_has_the_older_blocks() {
+    for lacking in [without_older_index, || Provider::pruned(4)] {
+        let (world, mut found) = restored_after(3);
+        let mut line = Line::to([lacking(), lacking(), lacking()]);
+        pass(&mut line, &world, &mut found, ALL, 300);
+        assert!(found.balance(&world).coin.unknown.unwrap().contains("before the token's genesis"));
+        assert!(found.wallet.csv().is_err() && found.wallet.info().rescanning_from.is_none());
+        line.providers[0] = Provider::honest();
+        pass(&mut line, &world, &mut found, ALL, 400);
+        assert!(is_current(&world, &mut found));
+        assert_eq!(found.balance(&world).coin.unheard_providers, 2);
+    }
+}
+
+#[test]
+fn a_provider_that_ignores_the_older_blocks_holds_a_total_for_a_minute_at_most() {
+    for (third, heard) in [(without_older_index(), ALL), (failing(), &[0, 1])] {
+        let (world, mut found) = restored_after(3);
+        let mut line = Line::to([Provider::honest(), Provider::honest(), third]);
+        pass(&mut line, &world, &mut found, heard, 60);
+        assert!(is_current(&world, &mut found));
+        assert_eq!(found.balance(&world).coin.unheard_providers, 1);
+    }
+}
+
+#[test]
+fn every_total_is_right_after_random_payments_on_both_sides_of_the_genesis() {
+    for seed in 0..seed_count() {
+        let (mut draw, (mut world, mut lost)) = (draws(seed), paid(1));
+        let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
+        let launch_at = draw(8);
+        for step in 0..8 {
+            lost.sync(&mut world);
+            if draw(2) == 0 || lost.balance(&world).coin.spendable < Units(20_000) {
+                world.pay(&lost.wallet.receive(true).coin_script, 30_000, 0);
+            } else {
+                let amount = (draw(3) > 0).then_some(9_000u64.into());
+                lost.place(&mut world, Action::Send { to: to.clone(), amount });
+            }
+            if step == launch_at {
+                launch(&mut world);
+            } else if draw(3) > 0 {
+                world.mine(1 + draw(3));
+            }
+        }
+        world.mine(1);
+        let mut line = Line::to([0, draw(1 << 30), draw(1 << 30)].map(|hidden: u32| Provider {
+            delay: SECOND * (1 + draw(50)) / 10,
+            ..Provider::altering(move |answer| {
+                if let Answer::Listing { listing, .. } = answer {
+                    listing.hits.retain(|hit| hidden >> (hit.height % 30) & 1 == 0);
+                }
+            })
+        }));
+        line.providers.rotate_left(draw(3) as usize);
+        let mut found = lost.restored_unsynced(&world, 0);
+        for _ in 0..draw(4) {
+            pass(&mut line, &world, &mut found, ALL, 1 + draw(20));
+            found.save();
+            found.restart(&world);
+            line.begin_anew();
+        }
+        pass(&mut line, &world, &mut found, ALL, 200);
+        assert!(is_current(&world, &mut found));
+        Truth::of(&world, &found).check_searched(&world, &mut found);
+    }
+}
+
+fn beside_liars_and_no_older_index() -> (World, Trader, Line) {
+    let (world, mut found) = restored_after(3);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), without_older_index()]);
+    listen(&mut line, &world, &mut found, 60);
+    (world, found, line)
+}
+
+#[test]
+fn hidden_older_coin_is_found_once_an_honest_provider_answers_even_after_a_restart() {
+    let (world, mut found, mut line) = beside_liars_and_no_older_index();
+    found.save();
+    found.restart(&world);
+    assert_eq!(found.balance(&world).coin.unheard_providers, 1);
+    line.begin_anew();
+    line.providers[2] = Provider::honest();
+    listen(&mut line, &world, &mut found, 10);
+    let coin = found.balance(&world).coin;
+    assert_eq!((coin.total, coin.unheard_providers), (Some(Units(50_000)), 0));
+}
+
+#[test]
+#[should_panic(expected = "open bug K7")]
+fn no_total_lacks_older_coin_while_the_only_honest_provider_indexes_those_blocks() {
+    let (world, mut found, _) = beside_liars_and_no_older_index();
+    let total = found.balance(&world).coin.total;
+    assert!(total.is_none_or(|it| it == Units(50_000)), "open bug K7: {total:?}");
+}
