@@ -508,7 +508,7 @@ impl Machine {
         }
     }
 
-    fn on_wake(&mut self, slept: Duration, is_stall: bool) {
+    pub(crate) fn on_wake(&mut self, slept: Duration, is_stall: bool) {
         self.signer.iter_mut().for_each(|signer| signer.on_wake());
         self.drop_silent_source();
         self.reconnect(slept >= LONG_SLEEP);

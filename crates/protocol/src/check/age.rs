@@ -5,6 +5,7 @@
 //! providers can set their clocks back, though, so their clocks never make younger a
 //! block that was there before the node looked, unless that builds on one which it saw arrive. They then
 //! correct its clock by no more than they did for that one, and never to before a block was mined.
+//! Nor can they take back any time that the node has seen pass.
 
 use std::time::Duration;
 
@@ -53,8 +54,10 @@ pub(super) struct TipAge {
     /// The last new block that the node showed, and when. A replay shows old ones again.
     newest: Option<Chain>,
     shown_at: Duration,
-    /// It came while the node was following the chain.
-    saw_arrive: bool,
+    /// If it came while the node was following the chain: how far the current providers' clocks then seemed fast.
+    lead_at_arrival: Option<Duration>,
+    /// The time is at least this plus the elapsed time. Clocks that say less have been set back.
+    least_offset: Duration,
     /// Until when the providers' clocks make that block recent.
     vouched_until: Option<Duration>,
     followed: Option<Followed>,
@@ -75,14 +78,14 @@ fn credible_clocks(now: Duration, roster: &Roster) -> Vec<Duration> {
     clocks
 }
 
-/// The time that most of the roster's clocks have not passed. None unless most are credible.
-fn providers_clock(now: Duration, roster: &Roster) -> Option<Duration> {
-    credible_clocks(now, roster).into_iter().nth(roster.ids().len() / 2)
+/// The time that most of the roster's clocks have passed. Zero unless most are credible.
+fn passed_by_most(now: Duration, roster: &Roster) -> Duration {
+    credible_clocks(now, roster).into_iter().nth_back(roster.ids().len() / 2).unwrap_or_default()
 }
 
-/// The time that most of them have passed.
-fn passed_by_most(now: Duration, roster: &Roster) -> Option<Duration> {
-    credible_clocks(now, roster).into_iter().nth_back(roster.ids().len() / 2)
+/// The time that every current provider's clock has passed.
+fn passed_by_current(now: Duration, roster: &Roster) -> Duration {
+    roster.current().filter_map(|watch| watch.clock(now)).min().unwrap_or_default()
 }
 
 impl TipAge {
@@ -93,8 +96,18 @@ impl TipAge {
             // No block is given longer, so the clock has been set back and says nothing of this one.
             (left <= quiet).then(|| Followed { block, until: now.elapsed + left, ahead, at: now })
         });
-        let (newest, shown_at, vouched_until, unsaved) = Default::default();
-        Self { quiet, newest, shown_at, saw_arrive: false, vouched_until, followed, unsaved }
+        let (newest, shown_at, lead_at_arrival, least_offset, vouched_until, unsaved) =
+            Default::default();
+        Self {
+            quiet,
+            newest,
+            shown_at,
+            lead_at_arrival,
+            least_offset,
+            vouched_until,
+            followed,
+            unsaved,
+        }
     }
 
     pub fn take_unsaved(&mut self) -> Option<RecentBlock> {
@@ -104,6 +117,23 @@ impl TipAge {
     /// Elapsed time stands still while a virtual machine is paused, so the providers' clocks must speak again.
     pub fn on_wake(&mut self) {
         self.vouched_until = None;
+    }
+
+    /// The time that most of the roster's clocks have not passed. None unless most are credible.
+    fn providers_clock(&self, now: Now, roster: &Roster) -> Option<Duration> {
+        let clock = credible_clocks(now.elapsed, roster).into_iter().nth(roster.ids().len() / 2)?;
+        Some(clock.max(self.least_time(now)))
+    }
+
+    fn least_time(&self, now: Now) -> Duration {
+        (self.least_offset + now.elapsed).min(now.unix)
+    }
+
+    /// A time has passed if the node's clock says so, and most of the roster or of the last miners agree.
+    fn note_passed(&mut self, now: Now, block: &Chain, roster: &Roster) {
+        let by_miners = Duration::from_secs(block.median_time().into());
+        let passed = by_miners.max(passed_by_most(now.elapsed, roster)).max(self.least_time(now));
+        self.least_offset = passed.min(now.unix).saturating_sub(now.elapsed);
     }
 
     /// How much longer a block is recent by a clock that reads `clock` now.
@@ -118,8 +148,11 @@ impl TipAge {
         }
         let now = time.elapsed;
         (self.newest, self.shown_at, self.vouched_until) = (Some(block.clone()), now, None);
-        self.saw_arrive = is_next;
-        if let Some(clock) = providers_clock(now, roster).filter(|_| is_next) {
+        let is_slow = time.unix + MINER_CLOCK_SLACK < mined_at(block);
+        let lead = passed_by_current(now, roster).saturating_sub(time.unix);
+        self.lead_at_arrival = is_next.then_some(if is_slow { Duration::ZERO } else { lead });
+        self.note_passed(time, block, roster);
+        if let Some(clock) = self.providers_clock(time, roster).filter(|_| is_next) {
             let left = self.time_left(block, clock).min(self.quiet);
             self.vouched_until = Some(now + left);
             self.note_followed(time, block.id(), left, clock.max(mined_at(block)));
@@ -151,7 +184,7 @@ impl TipAge {
         let has_jumped = !left.is_zero() && followed.has_clock_jumped(time);
         if (self.vouched_until.is_none() || has_jumped)
             && block.contains(followed.block)
-            && let Some(clock) = providers_clock(now, roster)
+            && let Some(clock) = self.providers_clock(time, roster)
         {
             let by_providers = self.time_left(block, clock);
             if has_jumped {
@@ -170,15 +203,14 @@ impl TipAge {
 
     /// The elapsed time from which the block is too old.
     pub fn recent_until(&self, now: Now, block: &Chain, roster: &Roster) -> Duration {
-        let mut clock = now.unix;
-        if !self.saw_arrive || clock + MINER_CLOCK_SLACK < mined_at(block) {
-            // The node's clock may be slow, and would then call an old block recent. It takes the
-            // earliest current provider's or most of the roster's, so that a few liars can't move it.
-            let earliest = roster.current().filter_map(|watch| watch.clock(now.elapsed)).min();
-            clock =
-                clock.max(earliest.max(passed_by_most(now.elapsed, roster)).unwrap_or_default());
-        }
-        let by_header = now.elapsed + self.time_left(block, clock);
+        // The node's clock may be slow or may have stood still, and would then call an old block recent.
+        // Beside one right clock, liars can age only a block that was there before the node looked.
+        let by_current = passed_by_current(now.elapsed, roster);
+        let by_providers = match self.lead_at_arrival {
+            Some(lead) => by_current.saturating_sub(lead),
+            None => by_current.max(passed_by_most(now.elapsed, roster)),
+        };
+        let by_header = now.elapsed + self.time_left(block, now.unix.max(by_providers));
         by_header.max(self.vouched_until.unwrap_or_default()).min(self.shown_at + self.quiet)
     }
 }

@@ -241,6 +241,18 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
+    /// This provider has signed a time that runs ahead of its anchor.
+    pub fn on_leap(&mut self, now: Duration, provider: ProviderId) {
+        self.roster[provider].on_leap(now);
+        self.alarm.ring();
+    }
+
+    /// Whether the providers' clocks show a pause that the node's own have missed. A tip round is exempt,
+    /// or the first provider to answer could begin it again for ever.
+    pub fn was_paused(&self, now: Duration, alarm: &mut Alarm) -> bool {
+        self.rounds.knows_tip() && self.roster.have_all_leapt(now, alarm)
+    }
+
     /// Takes a checked statement that a peer gives as evidence of a false dissent.
     pub fn on_past_statement(&mut self, statement: &Arc<Statement>, heaviest: &Chain) {
         self.roster[statement.claim.provider].false_dissents.note(statement, heaviest);
@@ -372,6 +384,12 @@ impl CrossCheck {
     /// A provider was asked for the header of this block, and did not give it.
     pub fn on_header_withheld(&mut self, provider: ProviderId, block: BlockId) {
         self.roster.failed_to_prove(provider, block);
+        self.alarm.ring();
+    }
+
+    /// A provider has sent good headers up to this one, and their times are too far ahead.
+    pub fn on_headers_put_off(&mut self, provider: ProviderId, branch: Chain) {
+        self.roster[provider].early_tip = Some(branch);
         self.alarm.ring();
     }
 

@@ -12,7 +12,9 @@ use super::dissent::narrow;
 use super::growth::Growth;
 use super::noes::Noes;
 use super::watch::Watch;
-use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, PAROLE, SILENCE};
+use crate::limits::{
+    FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, OUT_OF_TOUCH, PAROLE, SILENCE,
+};
 use crate::sync::tree::{Tree, distance, lead};
 use crate::timing::Alarm;
 use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing, Statement};
@@ -95,6 +97,12 @@ impl Roster {
     pub fn credible_tips(&self, now: Duration) -> impl Iterator<Item = &Chain> {
         let credible = self.watches.iter().filter(move |watch| watch.is_credible(now));
         credible.filter_map(|watch| watch.tip.as_ref())
+    }
+
+    /// The branches that those have proved, and that the node has put off as too far ahead of its time.
+    pub(super) fn early_tips(&self, now: Duration) -> impl Iterator<Item = &Chain> {
+        let credible = self.watches.iter().filter(move |watch| watch.is_credible(now));
+        credible.filter_map(|watch| watch.early_tip.as_ref())
     }
 
     /// Whether most of the roster are credible, and have tips near `target`. One that is absent or owes a
@@ -263,9 +271,19 @@ impl Roster {
         self.watches.iter_mut().for_each(|watch| watch.on_wake(keeps_anchors));
     }
 
-    /// Zero if no provider's clock is anchored.
+    /// Whether the clock of every provider in touch has leapt, so that it may be the node's which stood still.
+    pub(super) fn have_all_leapt(&self, now: Duration, alarm: &mut Alarm) -> bool {
+        let steady = self.watches.iter().filter(|watch| !watch.has_leapt(now));
+        self.watches.iter().any(|watch| watch.has_leapt(now))
+            && steady
+                .filter_map(|watch| watch.heard)
+                .all(|at| alarm.reached(now, at + OUT_OF_TOUCH))
+    }
+
+    /// The median clock of the providers that are heard, or zero. Any other's anchor may date from before a pause.
     pub fn median_clock(&self, now: Duration) -> Duration {
-        let mut clocks: Vec<_> = self.watches.iter().filter_map(|watch| watch.clock(now)).collect();
+        let heard = self.watches.iter().filter(|watch| watch.is_heard(now));
+        let mut clocks: Vec<_> = heard.filter_map(|watch| watch.clock(now)).collect();
         clocks.sort_unstable();
         clocks.get(clocks.len() / 2).copied().unwrap_or_default()
     }
@@ -298,7 +316,7 @@ impl Roster {
                 continue;
             };
             if let Some(tip) = tree.find(latest.claim.block) {
-                watch.tip = Some(tip.clone());
+                (watch.tip, watch.early_tip) = (Some(tip.clone()), None);
                 (watch.unresolved_since, watch.failed_to_prove) = (None, false);
                 resolved.push(provider);
             }

@@ -113,7 +113,8 @@ impl Showing {
             .trailing_since
             .is_some_and(|since| !self.is_following || alarm.reached(now, since + ROUND_DEADLINE));
         // The target may be a branch that nobody signs, beside the one that the providers follow.
-        let is_outrun = roster.current().filter_map(|watch| watch.tip.as_ref()).any(|tip| {
+        let tips = roster.current().filter_map(|watch| watch.tip.as_ref());
+        let is_outrun = tips.chain(roster.early_tips(now)).any(|tip| {
             tip.work() > shown.work() && !choice.disputes(tip) && distance(tip, shown) > MAX_LAG
         });
         // A withdrawn dissent does not bring the block back. It must win the vote again.

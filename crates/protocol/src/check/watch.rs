@@ -37,10 +37,14 @@ pub(crate) struct Watch {
     pub latest: Option<Arc<Statement>>,
     /// The newest of its signed blocks whose header is known.
     pub tip: Option<Chain>,
+    /// The end of the headers that it has sent since, if the node has put those off for their times.
+    pub(super) early_tip: Option<Chain>,
     /// From this time on, the other providers' statements are newer than its first of the block in `latest`.
     pub(super) named_at: Duration,
     pub(super) noes: Option<Box<Noes>>,
     anchor: Option<Anchor>,
+    /// When it was last found to have signed a time that runs ahead of its anchor.
+    leapt_at: Option<Duration>,
     /// When its newest statement of the anchored boot was signed, at the earliest. `None` until it has
     /// answered a nonce.
     pub heard: Option<Duration>,
@@ -78,9 +82,11 @@ impl Watch {
         Self {
             latest: None,
             tip: None,
+            early_tip: None,
             named_at: Duration::ZERO,
             noes: None,
             anchor: None,
+            leapt_at: None,
             heard: None,
             unresolved_since: None,
             failed_to_prove: false,
@@ -108,7 +114,7 @@ impl Watch {
         (self.heard, self.far_since, self.lacking) = (None, None, None);
         (self.unresolved_since, self.failed_to_prove) = (None, false);
         (self.absence, self.inquiry) = (None, Inquiry::default());
-        self.replaying_since = None;
+        (self.replaying_since, self.leapt_at) = (None, None);
     }
 
     /// `former` is the same provider under the last roster.
@@ -253,6 +259,20 @@ impl Watch {
         signed_at.is_some_and(|at| at > now + CLOCK_SLACK)
     }
 
+    /// Whether its clock has lately leapt ahead of the node's. Either it lies, or the node's stood still.
+    pub(super) fn has_leapt(&self, now: Duration) -> bool {
+        self.leapt_at.is_some_and(|at| now < at + SILENCE)
+    }
+
+    /// Whether this claim would be the first sign of that.
+    pub fn shows_leap(&self, now: Duration, claim: &Claim) -> bool {
+        self.can_date(claim) && self.runs_ahead(now, claim.time_ms) && !self.has_leapt(now)
+    }
+
+    pub(super) fn on_leap(&mut self, now: Duration) {
+        self.leapt_at = Some(now);
+    }
+
     /// Whether the anchor tells this claim's age. One of another boot may have been kept for any time.
     pub(super) fn can_date(&self, claim: &Claim) -> bool {
         self.anchor.is_some_and(|anchor| anchor.boot == claim.boot)
@@ -277,6 +297,9 @@ impl Watch {
 
     /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
     pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, answer: &Claim) -> bool {
+        if self.runs_ahead(now, answer.time_ms) {
+            self.on_leap(now);
+        }
         self.anchor = Some(Anchor { boot: answer.boot, time_ms: answer.time_ms, asked_at });
         let later = self.latest.clone().filter(|held| {
             self.can_date(&held.claim)
@@ -305,7 +328,7 @@ impl Watch {
         if self.tip.as_ref().is_none_or(|tip| tip.id() != statement.claim.block) {
             self.unresolved_since.get_or_insert(now);
         } else {
-            (self.unresolved_since, self.failed_to_prove) = (None, false);
+            (self.unresolved_since, self.failed_to_prove, self.early_tip) = (None, false, None);
         }
         self.latest = Some(statement);
     }

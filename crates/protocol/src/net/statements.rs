@@ -16,7 +16,9 @@ impl Machine {
                 continue;
             }
             let is_own = self.signer.as_ref().is_some_and(|signer| signer.id == claim.provider);
-            if is_own || !self.check.roster[claim.provider].is_news(self.out.now, claim) {
+            let watch = &self.check.roster[claim.provider];
+            let shows_leap = watch.shows_leap(self.out.now, claim);
+            if is_own || !shows_leap && !watch.is_news(self.out.now, claim) {
                 continue;
             }
             let Some(peer) = self.peers.get(&from) else { return };
@@ -26,6 +28,10 @@ impl Machine {
             if !self.verifier.is_signed(&self.rules, &statement) {
                 self.effort.charge(self.out.now, peer, SIGNATURE_EFFORT);
                 return self.refuse_statement(from);
+            }
+            if shows_leap {
+                self.check.on_leap(self.out.now, claim.provider);
+                continue;
             }
             self.peers.update(from, |peer| peer.feed.brought_news());
             self.want_header(from, statement.claim.block);

@@ -31,6 +31,9 @@ impl Machine {
                 HeaderEvent::Withheld(provider, block) => {
                     self.check.on_header_withheld(provider, block)
                 }
+                HeaderEvent::PutOff(provider, branch) => {
+                    self.check.on_headers_put_off(provider, branch)
+                }
                 HeaderEvent::Reply(id, message) => self.send_reply(id, message),
                 HeaderEvent::Lied(id, evidence) => self.convict(id, evidence),
                 HeaderEvent::Flooded(id) => self.expel(id),

@@ -88,6 +88,8 @@ pub(crate) enum HeaderEvent {
     Coming,
     /// A provider has failed to give the header of this block.
     Withheld(ProviderId, BlockId),
+    /// A provider's headers up to this one are good, except that their times are too far ahead.
+    PutOff(ProviderId, Chain),
     Reply(PeerId, Message),
     Lied(PeerId, Evidence),
     /// The peer has gone over a limit that no honest one reaches.
@@ -313,9 +315,13 @@ impl HeaderSync {
             true => u64::MAX,
             false => clock.as_secs() + u64::from(MAX_FUTURE_S),
         };
-        let (mut branch, mut checks, mut bad) = (parent, 0, None);
         // A header from the future is no lie. It is asked for again when it is next named.
-        for header in headers.iter().take_while(|header| u64::from(header.time) <= latest_time) {
+        let timely = headers.iter().take_while(|it| u64::from(it.time) <= latest_time).count();
+        let last_timely = parent.height() + timely as u32;
+        // A provider's is checked all the same, since that provider may have the only right clock.
+        let provider = cx.peers.get(&from).and_then(|peer| peer.provider());
+        let (mut branch, mut checks, mut bad) = (parent, 0, None);
+        for header in if provider.is_some() { headers } else { &headers[..timely] } {
             let id = || BlockId { height: branch.height() + 1, hash: header.block_hash() };
             let may_be_known = checks == 0 && header.prev_blockhash == branch.hash();
             let child = match may_be_known.then(|| cx.tree.find(id())).flatten() {
@@ -333,6 +339,12 @@ impl HeaderSync {
                     break;
                 }
             }
+        }
+        if let Some(provider) = provider.filter(|_| branch.height() > last_timely)
+            && let Some(kept) = branch.ancestor(last_timely).cloned()
+        {
+            self.events
+                .push_back(HeaderEvent::PutOff(provider, std::mem::replace(&mut branch, kept)));
         }
         let is_news = branch.work() > cx.tree.heaviest().work();
         if let Some(peer) = cx.peers.get(&from).filter(|_| !is_news) {

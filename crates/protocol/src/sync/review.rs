@@ -13,6 +13,9 @@ use crate::{Event, Job, Machine, Output, ProviderId, Reason, RollbackCause, Stat
 
 impl Machine {
     pub(crate) fn review(&mut self) {
+        if self.signer.is_none() && self.check.was_paused(self.out.now, &mut self.alarms.review) {
+            self.on_wake(Duration::ZERO, false);
+        }
         let source_target = self.sign(Signer::target);
         let view = View { now: self.out.time(), tree: &self.tree, replay: &self.replay };
         let (reason, valid_until) = match source_target {

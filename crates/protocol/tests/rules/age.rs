@@ -133,6 +133,47 @@ fn one_right_clock_is_enough_for_a_node_whose_own_is_slow() {
 }
 
 #[test]
+fn fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow() {
+    let mut bench = Bench::new(3);
+    bench.clock_error_s = -DAY_S;
+    bench.providers[1..].iter_mut().for_each(|script| script.clock_error_s = DAY_S);
+    bench.wait(1);
+    bench.reach(0..3, "a2");
+    bench.wait(QUIET_S - 10);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+/// The providers set their clocks back to when `tip` was mined, and pass it off as new.
+fn drip(bench: &mut Bench, tip: &str) {
+    set_providers_clocks(bench, -(bench.now.as_secs() as i64));
+    bench.wait(30);
+    bench.reach(0..3, tip);
+}
+
+#[test]
+fn slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass() {
+    for error_at_start_s in [0, -DAY_S] {
+        let mut bench = Bench::new(3);
+        set_providers_clocks(&mut bench, error_at_start_s);
+        for height in 2..12 {
+            bench.wait(500);
+            drip(&mut bench, &format!("a{height}"));
+            assert_eq!(bench.shows(), if height == 2 { Ok("a2") } else { Err(Reason::ChainQuiet) });
+            bench.sleep(4);
+        }
+    }
+}
+
+/// `journal/bugs/trailing-liars-keep-node-synced.md` says why no node can do this.
+#[test]
+#[should_panic(expected = "open bug trailing-liars-keep-node-synced")]
+fn slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started() {
+    let mut bench = Bench::starting_after(3, DAY_S as u64);
+    drip(&mut bench, "a2");
+    assert_ne!(bench.shows(), Ok("a2"), "open bug trailing-liars-keep-node-synced");
+}
+
+#[test]
 fn half_of_the_rosters_clocks_make_no_tip_older() {
     let mut bench = Bench::new(4);
     bench.providers[..2].iter_mut().for_each(|script| script.clock_error_s = DAY_S);

@@ -17,6 +17,7 @@ mod joining;
 mod monitors;
 mod noes;
 mod outages;
+mod pauses;
 mod proven;
 mod provider;
 mod reach;

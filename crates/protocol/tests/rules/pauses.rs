@@ -1,0 +1,110 @@
+//! A virtual machine whose clocks both stand still while it is paused. Only the providers' show the gap.
+
+use std::time::Duration;
+
+use kestrel_protocol::{Message, Reason};
+
+use crate::bench::Bench;
+
+const DAY_S: i64 = 86_400;
+
+/// A node that has seen `a2` arrive, and has then been paused. `b3` to `b11` were mined just before it resumed.
+fn paused(roster: u8, seconds: i64) -> Bench {
+    let mut bench = Bench::synced(roster);
+    bench.reach(0..roster, "a2");
+    for height in 2..11 {
+        let parent = format!("{}{height}", if height == 2 { "a" } else { "b" });
+        bench.blocks.fork_at("b", &parent, 1, Duration::from_secs(seconds as u64 - 11 + height));
+    }
+    bench.providers.iter_mut().for_each(|script| script.clock_error_s = seconds);
+    bench
+}
+
+#[track_caller]
+fn assert_leaves_a2(bench: &mut Bench, after_s: u64) {
+    bench.wait(after_s);
+    for second in after_s..120 {
+        assert_ne!(bench.shows(), Ok("a2"), "after {second} s");
+        bench.wait(1);
+    }
+}
+
+#[test]
+fn a_paused_guest_judges_its_block_by_the_providers_clocks() {
+    for heard in [3, 1] {
+        let mut bench = paused(3, DAY_S);
+        bench.providers[heard..].iter_mut().for_each(|script| script.mute = true);
+        assert_leaves_a2(&mut bench, 19);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    }
+}
+
+#[test]
+fn a_paused_guest_asks_afresh_once_every_heartbeat_runs_ahead() {
+    let mut bench = paused(3, 300);
+    bench.providers.iter_mut().for_each(|script| script.tip = "b11".into());
+    let heartbeats = (0..3).map(|provider| bench.sign(provider, None).into()).collect();
+    for through in 0..3 {
+        bench.relay(through, Message::Statements(Vec::clone(&heartbeats)));
+    }
+    assert_leaves_a2(&mut bench, 0);
+    assert_eq!(bench.shows(), Ok("b11"));
+}
+
+#[test]
+fn a_frozen_provider_does_not_spare_a_paused_guest_the_wait_for_a_slow_one() {
+    let mut bench = paused(3, 300);
+    let honest = &mut bench.providers[2];
+    (honest.tip, honest.dial_takes) = ("b11".into(), Duration::from_secs(7));
+    assert_leaves_a2(&mut bench, 19);
+    assert_eq!(bench.shows(), Ok("b11"));
+}
+
+#[test]
+fn dead_providers_clocks_keep_no_paused_guest_off_the_chain() {
+    for dead in [1, 2] {
+        let mut bench = paused(5, DAY_S);
+        bench.providers[0].tip = "b11".into();
+        bench.providers[dead..].iter_mut().for_each(|script| script.mute = true);
+        assert_leaves_a2(&mut bench, 19);
+        assert_eq!(bench.shows(), Ok("b11"));
+    }
+}
+
+#[test]
+fn nor_do_they_if_a_frozen_provider_was_paused_with_it() {
+    let mut bench = paused(5, DAY_S);
+    (bench.providers[0].tip, bench.providers[1].clock_error_s) = ("b11".into(), 0);
+    bench.providers[2..].iter_mut().for_each(|script| script.mute = true);
+    assert_leaves_a2(&mut bench, 19);
+    assert_eq!(bench.shows(), Ok("b11"));
+}
+
+#[test]
+fn headers_that_most_clocks_put_off_are_not_followed_and_end_the_sync_at_a_lead_of_three() {
+    for (tip, shown) in [("b4", Ok("a2")), ("b5", Err(Reason::AwaitingProviders))] {
+        let mut bench = paused(3, DAY_S);
+        bench.providers[0].tip = tip.into();
+        bench.providers[1..].iter_mut().for_each(|script| script.clock_error_s = 0);
+        for seconds in [19, 100] {
+            bench.wait(seconds);
+            assert_eq!((bench.shows(), bench.machine.stats().applied_height), (shown, 2));
+        }
+        bench.reach(1..3, "a5");
+        assert_eq!(bench.shows(), Ok("a5"));
+    }
+}
+
+#[test]
+fn clocks_that_keep_leaping_stop_no_node_beside_one_steady_provider() {
+    let mut bench = Bench::new(5);
+    bench.providers[4].dial_takes = Duration::from_secs(2);
+    for second in 0..200 {
+        bench.wait(1);
+        bench.change(0..4, |script| script.clock_error_s += 6);
+        if second == 10 {
+            bench.reach(0..5, "a2");
+        }
+        assert!(second < 3 || bench.shows().is_ok(), "{:?} after {second} s", bench.shows());
+    }
+}
