@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// A timer begins again at most this often for a failure of the node's own line, since a peer can feign one.
+/// A timer begins again at most this often for failures of the node's own line that a peer can have feigned.
 const MAX_RESTARTS: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,10 +42,16 @@ impl Timer {
         stops
     }
 
-    /// The same for users that learn of an outage only afterwards, from [`Attendance`](crate::Attendance).
+    /// The same for a failure that is beyond doubt, which always stops it.
+    pub fn on_certain_outage(&mut self, at: Duration) {
+        (self.line, self.restarts) = (Line::Down(at), 0);
+    }
+
+    /// For users that learn of an outage only afterwards, from [`Attendance`](crate::Attendance). The round
+    /// behind that has already limited the feigned ones.
     pub fn follow(&mut self, online_since: Duration) {
         if online_since > self.began {
-            self.on_cut_off(online_since);
+            self.on_certain_outage(online_since);
         }
     }
 
@@ -114,13 +120,16 @@ mod tests {
     }
 
     #[test]
-    fn outages_begin_it_again_but_not_for_ever() {
-        let mut timer = Timer::new(Duration::ZERO, 10 * SECOND);
-        let deadlines = [1, 2, 3, 4].map(|seconds| {
-            timer.follow(seconds * SECOND);
-            timer.on_heard(seconds * SECOND, seconds * SECOND);
-            timer.deadline().map(|deadline| deadline.as_secs())
-        });
-        assert_eq!(deadlines, [11, 12, 13, 13].map(Some));
+    fn only_certain_outages_begin_it_again_for_ever() {
+        let deadlines = |fail: fn(&mut Timer, Duration)| {
+            let mut timer = Timer::new(Duration::ZERO, 10 * SECOND);
+            [1, 2, 3, 4].map(|seconds| {
+                fail(&mut timer, seconds * SECOND);
+                timer.on_heard(seconds * SECOND, seconds * SECOND);
+                timer.deadline().map(|deadline| deadline.as_secs())
+            })
+        };
+        assert_eq!(deadlines(|timer, at| _ = timer.on_cut_off(at)), [11, 12, 13, 13].map(Some));
+        assert_eq!(deadlines(Timer::follow), [11, 12, 13, 14].map(Some));
     }
 }

@@ -30,9 +30,9 @@ impl FalseReports {
             block: None,
         });
         let report = OutageReport {
-            nonce: signed.report.nonce,
             outages: outages.collect(),
             least_work: u128::MAX,
+            ..signed.report.clone()
         };
         **signed = report.sign(&self.rules, &self.key);
     }

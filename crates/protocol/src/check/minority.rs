@@ -10,9 +10,11 @@ use std::time::Duration;
 use kestrel_chain::Chain;
 
 use super::dissent::narrow;
+use super::reports::Reports;
 use super::roster::Roster;
 use super::watch::Watch;
 use crate::limits::ROUND_DEADLINE;
+use crate::sync::tree::Tree;
 use crate::timing::Alarm;
 
 pub(super) struct Minority<'a> {
@@ -20,10 +22,8 @@ pub(super) struct Minority<'a> {
     pub online_since: Duration,
     pub roster: &'a Roster,
     pub target: &'a Chain,
-    /// The tips of all the checked headers, whatever dissents cut them.
-    pub branches: &'a [Chain],
-    /// The work that most of the roster have reached, or that the monitors demand of a current tip.
-    pub least_work: u128,
+    pub tree: &'a Tree,
+    pub reports: &'a Reports,
     /// A node that follows the chain has seen the target's last blocks arrive, so they are only news to a
     /// provider that lacks them. A node that has been away can't tell how many more lie beyond them.
     pub is_following: bool,
@@ -44,15 +44,16 @@ impl Minority<'_> {
             && !alarm.reached(self.now, self.online_since + ROUND_DEADLINE)
     }
 
-    /// No rejection excuses this, or one frozen liar could take a node back from blocks that most have signed.
+    /// No rejection excuses the first, or one frozen liar could take a node back from blocks that most have signed.
     fn is_outworked(&self, watch: &Watch) -> bool {
-        watch.tip.as_ref().is_some_and(|tip| narrow(tip.work()) < self.least_work)
+        watch.tip.as_ref().is_some_and(|tip| narrow(tip.work()) < self.roster.majority_work)
+            || self.reports.call_stale(self.now, watch, self.tree)
     }
 
     /// The target is no measure of this, since a stuck provider's dissent cuts it down to that one's tip.
     fn lags(&self, watch: &Watch) -> bool {
         watch.owes_header(self.now)
             || watch.admits_lag()
-            || self.branches.iter().any(|branch| watch.is_outweighed_by(branch))
+            || self.tree.tips().iter().any(|branch| watch.is_outweighed_by(branch))
     }
 }

@@ -138,6 +138,7 @@ pub(crate) struct CrossCheck {
     /// As it was last given out for saving.
     record: VoteRecord,
     minority_dissents: Vec<(ProviderId, BlockId)>,
+    /// Since the node last started, woke or moved.
     quickest_dial: Duration,
     met_newer_version: bool,
     events: VecDeque<CheckEvent>,
@@ -214,6 +215,11 @@ impl CrossCheck {
     /// When the node last started, woke, or came back from an outage of its own.
     pub fn online_since(&self) -> Duration {
         self.rounds.online_since()
+    }
+
+    /// Whether the monitors call the providers in reach stale, and so must prove it.
+    pub fn wants_monitors_headers(&self) -> bool {
+        self.reports.wants_headers()
     }
 
     /// When the next review is due.
@@ -370,6 +376,13 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
+    /// The computer has joined another network, or the same one again.
+    pub fn on_moved(&mut self, now: Duration) {
+        self.rounds.open_mut().for_each(|round| round.on_moved(now));
+        self.quickest_dial = Duration::MAX;
+        self.alarm.ring();
+    }
+
     /// The node is about to sign a swap, and must hear some provider first.
     pub fn want_contact(&mut self, now: Duration) {
         self.events.extend(self.contact.want(now, &self.roster).iter().map(CheckEvent::Ask));
@@ -495,6 +508,7 @@ impl CrossCheck {
     /// Nothing said before a sleep is current after it.
     pub fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
         self.roster.on_wake(now, keeps_anchors);
+        self.quickest_dial = Duration::MAX;
         self.showing.age.on_wake();
         self.proofs.on_absence();
         self.rounds = Rounds::starting(now.elapsed, &self.roster);
@@ -649,8 +663,8 @@ impl CrossCheck {
             online_since: self.rounds.online_since(),
             roster: &self.roster,
             target: &choice.target,
-            branches: view.tree.tips(),
-            least_work: self.roster.majority_work.max(self.reports.least_work()),
+            tree: view.tree,
+            reports: &self.reports,
             is_following: self.showing.is_following(),
         };
         minority.is_stale() || minority.awaits_headers(&mut self.alarm)

@@ -2,14 +2,21 @@
 //!
 //! A node asks only about an outage whose beginning it has missed, and at most twice for each start or
 //! wake. So the monitors' load follows the arrivals, whatever happens to the nodes that are awake.
-//! Only a node that their reports keep unsynced goes on asking.
+//! Only a node whose providers they call stale goes on asking, and it wants the headers that prove it.
 
 use std::time::Duration;
+
+use kestrel_chain::BlockId;
 
 use super::dissent::narrow;
 use super::downtime::Credit;
 use super::roster::Roster;
-use crate::limits::{ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, LATE_AFTER, MONITORS_NEEDED, SILENCE};
+use super::watch::Watch;
+use crate::limits::{
+    ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, LATE_AFTER, MAX_LAG, MONITORS_NEEDED, ROUND_DEADLINE,
+    SILENCE,
+};
+use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
 use crate::{MonitorId, Outage, OutageReport, ProviderId, Symptom};
 
@@ -19,6 +26,7 @@ struct Report {
     came_at: Duration,
     outages: Vec<Outage>,
     least_work: u128,
+    heaviest: BlockId,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -29,11 +37,21 @@ enum Asked {
     Again(Duration),
 }
 
+/// The monitors' first word that the providers in reach are stale.
+#[derive(Clone, Copy)]
+struct Charge {
+    /// The most work that one of those then had.
+    work: u128,
+    /// Headers should have proved it by this time.
+    proof_due: Duration,
+}
+
 /// The questions and answers since the node last came online.
 #[derive(Default)]
 pub(super) struct Reports {
     online_since: Duration,
     asked: Asked,
+    charge: Option<Charge>,
     /// The newest of each monitor.
     held: Vec<Report>,
 }
@@ -48,10 +66,30 @@ impl Reports {
     }
 
     /// The work that at least two monitors demand of a current tip.
-    pub fn least_work(&self) -> u128 {
+    fn least_work(&self) -> u128 {
         let works = || self.held.iter().map(|report| report.least_work);
         let is_seconded = |work: &u128| works().filter(|it| it >= work).count() >= MONITORS_NEEDED;
         works().filter(is_seconded).max().unwrap_or(0)
+    }
+
+    /// Whether enough monitors demand more work than this provider's tip has. One does not count if its
+    /// heaviest header is within 2 blocks of that tip, and is ahead only by blocks that the provider rejects.
+    /// One that does not prove its demand counts only until the providers' next block.
+    pub fn call_stale(&self, now: Duration, watch: &Watch, tree: &Tree) -> bool {
+        let Some(tip) = &watch.tip else { return false };
+        let work = narrow(tip.work());
+        let demanding = self.held.iter().filter(|report| work < report.least_work);
+        let counted = demanding.filter(|report| match tree.find(report.heaviest) {
+            Some(best) if narrow(best.work()) >= report.least_work => {
+                distance(tip, best) > MAX_LAG || watch.is_outweighed_by(best)
+            }
+            _ => self.charge.is_none_or(|charge| work <= charge.work || now < charge.proof_due),
+        });
+        counted.count() >= MONITORS_NEEDED
+    }
+
+    pub fn wants_headers(&self) -> bool {
+        self.charge.is_some()
     }
 
     /// Whether to ask the monitors now. `is_agreed` says that most of the roster are near the target.
@@ -64,7 +102,20 @@ impl Reports {
     ) -> bool {
         let most_work =
             || roster.current().filter_map(|it| Some(narrow(it.tip.as_ref()?.work()))).max();
-        let is_held = !is_agreed && most_work().is_some_and(|work| work < self.least_work());
+        let held_at = (!is_agreed).then(most_work).flatten().filter(|it| *it < self.least_work());
+        match (held_at, self.charge) {
+            (None, _) => {}
+            (Some(_), Some(charge)) => _ = alarm.reached(now, charge.proof_due),
+            // After a wake, every provider seems stale until its headers have come.
+            (Some(_), None) if roster.awaits_headers(now) => {}
+            (Some(work), None) => {
+                let proof_due = now + ROUND_DEADLINE;
+                alarm.set(proof_due);
+                (self.charge, self.asked) = (Some(Charge { work, proof_due }), Asked::Once(now));
+                return true;
+            }
+        }
+        let is_held = held_at.is_some();
         let untimed = |symptom| {
             let since = roster.iter().filter_map(|(_, it)| it.untimed(symptom, self.online_since));
             since.min()
@@ -111,7 +162,7 @@ impl Reports {
         now: Duration,
         roster: &mut Roster,
         (monitor, asked_at): (MonitorId, Duration),
-        OutageReport { mut outages, least_work, .. }: OutageReport,
+        OutageReport { mut outages, least_work, heaviest, .. }: OutageReport,
     ) {
         if asked_at < self.online_since {
             return;
@@ -121,7 +172,7 @@ impl Reports {
             outages.clear();
         }
         self.held.retain(|report| report.monitor != monitor);
-        self.held.push(Report { monitor, asked_at, came_at: now, outages, least_work });
+        self.held.push(Report { monitor, asked_at, came_at: now, outages, least_work, heaviest });
         for provider in roster.ids() {
             roster[provider].downtime.credit = self.credit(now, provider).map(Box::new);
         }

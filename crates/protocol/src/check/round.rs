@@ -245,6 +245,13 @@ impl Round {
         }
     }
 
+    /// The system itself says that the line has failed, so the limits for feigned failures start afresh.
+    pub fn on_moved(&mut self, now: Duration) {
+        self.poll.timer.on_certain_outage(now);
+        self.blockage = Blockage::default();
+        self.on_cut_off(now);
+    }
+
     fn call(&mut self, now: Duration, tally: Tally) -> Calls {
         (self.called_at, self.failed, self.retry) = (Some(now), ProviderSet::default(), None);
         self.has_tested = false;

@@ -18,8 +18,9 @@ use self::observer::Observer;
 pub(crate) use self::queries::Queries;
 use self::queries::Query;
 pub use self::report::*;
-use crate::limits::{SIGNATURE_EFFORT, SOUNDING_INTERVAL};
+use crate::limits::{MAX_LOCATOR, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT, SOUNDING_INTERVAL};
 use crate::net::peer::{Errand, Phase};
+use crate::sync::tree::headers_after;
 use crate::{
     CloseReason, Config, Hello, Input, Machine, Message, PeerId, ProviderId, Role, Target,
     Transport,
@@ -152,13 +153,20 @@ impl Machine {
         self.door.on_hello(id, peer.origin, peer.is_quic());
         match message {
             _ if peer.is_greeted() => {}
-            Message::Monitor(MonitorMessage::GetReport(nonce))
-                if self.effort.take(now, peer, SIGNATURE_EFFORT) =>
+            Message::Monitor(MonitorMessage::GetReport { nonce, locator })
+                if locator.len() <= MAX_LOCATOR
+                    && self.effort.take(now, peer, SIGNATURE_EFFORT) =>
             {
                 let outages = monitor.observer.outages(now, &self.check.roster);
-                let least_work = self.check.roster.least_current_work(self.tree.heaviest());
-                let signed =
-                    OutageReport { nonce, outages, least_work }.sign(&self.rules, &monitor.key);
+                let best = self.tree.heaviest();
+                let least_work = self.check.roster.least_current_work(best);
+                let heaviest = best.id();
+                let proof = headers_after(best, &locator).filter(|(_, headers)| {
+                    self.effort.take(now, peer, REPORTED_HEADER_EFFORT * headers.len() as u32)
+                });
+                let (parent, headers) = proof.unwrap_or((heaviest, Vec::new()));
+                let report = OutageReport { nonce, outages, least_work, heaviest, parent, headers };
+                let signed = report.sign(&self.rules, &monitor.key);
                 self.out.send(id, Message::Monitor(MonitorMessage::Report(Box::new(signed))));
                 self.stats.monitor_reports += 1;
                 // The caller hangs up, so that a report whose packet is lost is sent again.

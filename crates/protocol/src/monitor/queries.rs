@@ -98,16 +98,25 @@ impl Machine {
             Input::Connected { peer } => {
                 let own =
                     self.signer.as_ref().and_then(|it| self.check.roster[it.id].latest.clone());
-                let message =
-                    own.map_or(MonitorMessage::GetReport(query.nonce), MonitorMessage::Returned);
+                let locator = self
+                    .check
+                    .wants_monitors_headers()
+                    .then(|| self.tree.locator(self.tree.heaviest()));
+                let question = MonitorMessage::GetReport {
+                    nonce: query.nonce,
+                    locator: locator.unwrap_or_default(),
+                };
+                let message = own.map_or(question, MonitorMessage::Returned);
                 self.out.send(peer, Message::Monitor(message));
                 return true;
             }
-            Input::Received {
-                message: Message::Monitor(MonitorMessage::Report(signed)), ..
-            } if signed.answers(query.nonce, monitor, &self.rules) => {
+            Input::Received { message: Message::Monitor(MonitorMessage::Report(signed)), peer }
+                if signed.answers(query.nonce, monitor, &self.rules) =>
+            {
                 self.stats.monitor_reports += 1;
-                self.check.on_report(self.out.now, monitor, query.dialled_at, signed.report);
+                let report = signed.report;
+                self.follow(|it, cx| it.on_report(cx, peer, &report));
+                self.check.on_report(self.out.now, monitor, query.dialled_at, report);
             }
             _ => {}
         }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::{Signature, Signer, SigningKey};
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Header};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{FAR_GRACE, ROUND_DEADLINE, SILENCE};
+use crate::limits::{FAR_GRACE, MAX_HEADERS, ROUND_DEADLINE, SILENCE};
 use crate::{Nonce, ProviderId, Rules, Statement, VERSION};
 
 /// A place in the roster's list of monitors.
@@ -19,7 +19,11 @@ const DOMAIN: &[u8] = b"kestrel outages 1\0";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MonitorMessage {
     /// A node's only message to a monitor. No `Hello` comes before it.
-    GetReport(Nonce),
+    /// A node that wants the monitor's headers gives a locator.
+    GetReport {
+        nonce: Nonce,
+        locator: Vec<BlockId>,
+    },
     Report(Box<SignedReport>),
     /// A provider's only message to a monitor, with its first statement after an outage.
     Returned(Arc<Statement>),
@@ -82,6 +86,11 @@ pub struct OutageReport {
     pub outages: Vec<Outage>,
     /// A tip with less work is stale: most of the roster have passed it, or a header is 3 blocks ahead.
     pub least_work: u128,
+    /// The monitor's heaviest header.
+    pub heaviest: BlockId,
+    /// The block of the locator from which `headers` lead towards that one. With no headers it is `heaviest`.
+    pub parent: BlockId,
+    pub headers: Vec<Header>,
 }
 
 impl OutageReport {
@@ -111,6 +120,7 @@ impl SignedReport {
         let (report, [r, s]) = (&self.report, self.signature);
         let signature = Signature::from_components(r, s);
         report.nonce == nonce
+            && report.headers.len() <= MAX_HEADERS
             && report.outages.is_sorted_by(|a, b| a.provider < b.provider)
             && report.outages.iter().all(|it| usize::from(it.provider) < rules.roster.len())
             && (rules.monitors.get(usize::from(monitor))).is_some_and(|key| {

@@ -180,6 +180,7 @@ impl Machine {
         let relays = self.peers.chosen().filter(|(_, it)| it.is_member() && it.kind == Kind::Relay);
         let relays: Vec<_> = relays.filter_map(|(_, peer)| peer.dialable_at()).collect();
         self.reconnect(true);
+        self.check.on_moved(self.out.now);
         self.dialler.book.learn(&relays);
     }
 

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::landmarks::{Landmarks, Progress, Search};
 use super::presync::Presync;
-use super::tree::{Tree, blocks_after};
+use super::tree::{Tree, headers_after};
 use crate::check::roster::Roster;
 use crate::limits::{
     FAR_BEHIND_BLOCKS, HEADER_READ_EFFORT, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER,
@@ -19,7 +19,7 @@ use crate::net::effort::Effort;
 use crate::net::peers::Peers;
 use crate::outbox::Outbox;
 use crate::timing::Alarm;
-use crate::{Evidence, Job, Message, PeerId, ProviderId, Rules, Verifier};
+use crate::{Evidence, Job, Message, OutageReport, PeerId, ProviderId, Rules, Verifier};
 
 #[derive(Default)]
 pub(crate) struct PeerHeaders {
@@ -173,6 +173,13 @@ impl HeaderSync {
             self.accept_headers(cx, id, parent, headers);
         }
         self.want_header(cx, id, tip);
+    }
+
+    /// Takes the headers in a monitor's report.
+    pub fn on_report(&mut self, cx: &mut Context, id: PeerId, report: &OutageReport) {
+        if let Some(parent) = cx.tree.find(report.parent).cloned() {
+            self.accept_headers(cx, id, parent, &report.headers);
+        }
     }
 
     pub fn on_headers(
@@ -451,11 +458,7 @@ impl HeaderSync {
             return self.events.push_back(HeaderEvent::Flooded(id));
         }
         let branch = cx.tree.find_to_serve(want);
-        let in_memory: Option<(BlockId, Vec<Header>)> = branch.and_then(|branch| {
-            let parent = locator.iter().find(|block| branch.contains(**block))?;
-            let blocks = blocks_after(branch, parent.height, MAX_HEADERS);
-            Some((*parent, blocks.into_iter().map(|block| *block.header()).collect()))
-        });
+        let in_memory = branch.and_then(|branch| headers_after(branch, &locator));
         let length = in_memory.as_ref().map_or(MAX_HEADERS, |(_, found)| found.len());
         let cost = HEADER_READ_EFFORT * length as u32 / MAX_HEADERS as u32;
         if length > MAX_TIP_HEADERS && !cx.effort.take(cx.out.now, peer, cost) {

@@ -1,9 +1,9 @@
 //! The checked headers that a node knows, as the tips of their branches.
 
-use kestrel_chain::{BlockId, Chain};
+use kestrel_chain::{BlockId, Chain, Header};
 
 use super::landmarks::Landmarks;
-use crate::limits::{HEADERS_BEHIND, MAX_LOCATOR, UNSIGNED_BRANCHES};
+use crate::limits::{HEADERS_BEHIND, MAX_HEADERS, MAX_LOCATOR, UNSIGNED_BRANCHES};
 
 pub(crate) struct Tree {
     /// No tip is an ancestor of another. Heaviest first.
@@ -113,4 +113,11 @@ pub(crate) fn blocks_after(branch: &Chain, after: u32, limit: usize) -> Vec<&Cha
     let mut blocks: Vec<&Chain> = newest_first.take_while(|block| block.height() > after).collect();
     blocks.reverse();
     blocks
+}
+
+/// The first block of the locator that lies on `branch`, and one batch of the headers after it.
+pub(crate) fn headers_after(branch: &Chain, locator: &[BlockId]) -> Option<(BlockId, Vec<Header>)> {
+    let parent = locator.iter().find(|block| branch.contains(**block))?;
+    let blocks = blocks_after(branch, parent.height, MAX_HEADERS);
+    Some((*parent, blocks.into_iter().map(|block| *block.header()).collect()))
 }

@@ -41,7 +41,9 @@ impl Bench {
     /// The connection and the nonce of the newest question to this monitor.
     fn question(&self, monitor: MonitorId) -> (PeerId, Nonce) {
         match self.sent_to_monitors.iter().rfind(|(peer, _)| self.monitor_links[peer] == monitor) {
-            Some(&(peer, Message::Monitor(MonitorMessage::GetReport(nonce)))) => (peer, nonce),
+            Some(&(peer, Message::Monitor(MonitorMessage::GetReport { nonce, .. }))) => {
+                (peer, nonce)
+            }
             other => panic!("monitor {monitor} was sent {other:?}"),
         }
     }
@@ -66,10 +68,45 @@ impl Bench {
         outages: &[Outage],
         least_work: u128,
     ) {
+        self.give_report(monitors, OutageReport { least_work, ..self.bare_report(outages) });
+    }
+
+    /// Reports the work of `least`, and gives the headers up to `heaviest` if the node asks for them.
+    pub fn report_chain(&mut self, monitors: Range<MonitorId>, least: &str, heaviest: &str) {
+        let (least_work, heaviest) = (self.work(least), self.block(heaviest).id());
+        let mut asked = 0;
+        while std::mem::replace(&mut asked, self.monitor_links.len()) < asked {
+            let Some((_, Message::Monitor(MonitorMessage::GetReport { locator, .. }))) =
+                self.sent_to_monitors.last()
+            else {
+                panic!("no question")
+            };
+            let Message::Headers { parent, headers } = self.blocks.headers(heaviest, locator)
+            else {
+                unreachable!()
+            };
+            let report =
+                OutageReport { least_work, heaviest, parent, headers, ..self.bare_report(&[]) };
+            self.give_report(monitors.clone(), report);
+        }
+    }
+
+    fn bare_report(&self, outages: &[Outage]) -> OutageReport {
+        let (outages, heaviest) = (outages.to_vec(), self.block("a0").id());
+        OutageReport {
+            nonce: [0; 16],
+            outages,
+            least_work: 0,
+            heaviest,
+            parent: heaviest,
+            headers: Vec::new(),
+        }
+    }
+
+    fn give_report(&mut self, monitors: Range<MonitorId>, report: OutageReport) {
         for monitor in monitors {
             self.answer_with(monitor, |nonce, rules| {
-                OutageReport { nonce, outages: outages.to_vec(), least_work }
-                    .sign(&rules, &monitor_key(monitor))
+                OutageReport { nonce, ..report.clone() }.sign(&rules, &monitor_key(monitor))
             });
         }
     }
@@ -128,9 +165,9 @@ fn a_report_for_another_nonce_roster_or_network_or_by_another_key_counts_for_not
     for (index, flaw) in flaws.into_iter().enumerate() {
         let mut bench = Bench::arriving(0..1, hang);
         bench.report(0..1, &down(0..1));
+        let report = bench.bare_report(&down(0..1));
         bench.answer_with(1, |nonce, mut rules| {
-            let (mut report, mut signer) =
-                (OutageReport { nonce, outages: down(0..1), least_work: 0 }, 1);
+            let (mut report, mut signer) = (OutageReport { nonce, ..report }, 1);
             flaw(&mut report, &mut rules, &mut signer);
             report.sign(&rules, &monitor_key(signer))
         });
@@ -146,7 +183,7 @@ fn reports_from_before_a_sleep_count_for_nothing_even_if_they_are_replayed() {
     bench.give(Input::Woke);
     bench.wait(1);
     for (monitor, nonce) in old {
-        let report = OutageReport { nonce, outages: down(0..1), least_work: 0 };
+        let report = OutageReport { nonce, ..bench.bare_report(&down(0..1)) };
         bench.answer_with(monitor, |_, rules| report.sign(&rules, &monitor_key(monitor)));
     }
     assert_eq!(bench.waits(), UNAIDED);
@@ -301,7 +338,8 @@ impl Bench {
     /// What the monitor signs after so many more seconds.
     fn reported_after(&mut self, seconds: u64) -> Vec<(ProviderId, [u32; 4])> {
         self.wait(seconds);
-        self.call_monitor(MonitorMessage::GetReport([5; 16]));
+        let locator = vec![self.block("a3").id()];
+        self.call_monitor(MonitorMessage::GetReport { nonce: [5; 16], locator });
         let Some(Message::Monitor(MonitorMessage::Report(signed))) = self.sent.last() else {
             panic!("the monitor gave no report");
         };
@@ -342,6 +380,11 @@ fn a_monitor_reports_the_work_of_most_providers_or_of_the_block_two_below_its_he
             panic!("the monitor gave no report");
         };
         assert_eq!(signed.report.least_work, bench.work(least), "{heaviest}");
+        let best = bench.block(heaviest);
+        assert_eq!(signed.report.heaviest, best.id());
+        let OutageReport { parent, headers, .. } = signed.report.clone();
+        let wanted = bench.blocks.headers(best.id(), &[bench.block("a3").id()]);
+        assert_eq!(Message::Headers { parent, headers }, wanted);
     }
 }
 

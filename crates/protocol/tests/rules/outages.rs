@@ -92,7 +92,7 @@ fn a_line_that_keeps_dropping_holds_a_round_for_a_bounded_time() {
     for _ in 0..4 {
         bench.wait(5);
         assert_eq!(bench.shows(), Err(Reason::Starting));
-        bench.give(Input::Moved);
+        bench.drop_line();
     }
     bench.wait(5);
     assert_eq!(bench.shows(), Ok("a1"));
@@ -308,6 +308,21 @@ fn a_backer_that_answers_each_roll_call_and_fails_the_tests_after_it_holds_a_blo
             assert!(bench.shows().is_ok(), "{refuses}");
         }
         assert_eq!(bench.shows(), Ok("a2"), "{refuses}");
+    }
+}
+
+#[test]
+fn no_number_of_drops_that_the_system_reports_costs_a_provider_its_say() {
+    for drops in 1..10 {
+        let mut bench = Bench::new(3);
+        let honest = &mut bench.providers[2];
+        (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(7));
+        for _ in 0..drops {
+            assert_never_shows(&mut bench, "a1", 5);
+            bench.give(Input::Moved);
+        }
+        assert_never_shows(&mut bench, "a1", 30);
+        assert_eq!(bench.shows(), Ok("a9"), "{drops} drops");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kestrel_protocol::limits::HEARTBEAT;
-use kestrel_protocol::{Message, Standing};
+use kestrel_protocol::{Input, Message, Standing};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -350,6 +350,21 @@ fn started_far_from_backers(millis: [u64; 2]) -> Bench {
 fn backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow() {
     for millis in [[400, 600], [800, 800], [2_500, 2_900]] {
         assert_eq!(started_far_from_backers(millis).shows(), Ok("a5"), "{millis:?}");
+    }
+}
+
+#[test]
+fn a_quick_line_before_a_wake_or_a_move_does_not_slow_the_vote_on_a_slow_one() {
+    for change in [Input::Woke, Input::Moved] {
+        let mut bench = Bench::synced(7);
+        bench.heartbeat = HEARTBEAT / 2;
+        bench.change(3..7, |script| script.mute = true);
+        bench.change(0..3, |script| script.dial_takes = HEARTBEAT / 10);
+        bench.give(change);
+        bench.change(2..3, |script| script.dissent = Some("a2".into()));
+        bench.reach(0..2, "a5");
+        bench.wait(40);
+        assert_eq!(bench.shows(), Ok("a5"));
     }
 }
 

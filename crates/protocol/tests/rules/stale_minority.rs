@@ -125,7 +125,6 @@ fn one_false_monitor_holds_no_node_and_two_hold_it_until_it_hears_most_of_the_ro
 }
 
 #[test]
-#[should_panic(expected = "open bug false-monitors-hold-node-for-good")]
 fn two_false_monitors_hold_a_node_only_until_the_providers_next_block() {
     let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
     bench.wait(4);
@@ -133,7 +132,18 @@ fn two_false_monitors_hold_a_node_only_until_the_providers_next_block() {
     bench.wait(6);
     bench.reach(0..1, "a6");
     bench.wait(10);
-    assert_eq!(bench.shows(), Ok("a6"), "open bug false-monitors-hold-node-for-good");
+    assert_eq!(bench.shows(), Ok("a6"));
+}
+
+#[test]
+fn a_quick_block_leaves_the_monitors_their_time_to_prove_a_report() {
+    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+    bench.wait(4);
+    bench.report_first_provider_behind(2);
+    bench.reach(0..1, "a6");
+    bench.stays_unsynced(9);
+    bench.report_chain(0..2, "a20", "a20");
+    bench.stays_unsynced(120);
 }
 
 #[test]
@@ -147,14 +157,38 @@ fn a_frozen_liar_gains_nothing_against_the_monitors_by_rejecting_the_next_block(
 }
 
 #[test]
-#[should_panic(expected = "open bug true-monitors-hold-honest-rejecters")]
-fn monitors_hold_no_node_beside_a_provider_that_rejects_a_dead_majoritys_last_block() {
-    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+fn monitors_hold_a_node_beside_a_rejecter_only_if_their_chain_is_over_two_blocks_from_its_tip() {
+    for (least, heaviest, rejected, shown) in [
+        ("a6", "a6", Some("a6"), Some("a5")),
+        ("a6", "a7", Some("a6"), Some("a5")),
+        ("a7", "a7", Some("a6"), Some("a5")),
+        ("a6", "a6", None, None),
+        ("a7", "a7", Some("a7"), None),
+        ("a6", "a8", Some("a6"), None),
+        ("b6", "b6", Some("b3"), None),
+    ] {
+        for arrival in ARRIVALS {
+            let mut bench = with_one_provider_in_reach(arrival, "a2");
+            bench.fork("b", "a2", 4);
+            bench.change(0..1, |script| script.dissent = rejected.map(Into::into));
+            bench.wait(4);
+            bench.announce(0, "b4");
+            bench.report_chain(0..3, least, heaviest);
+            bench.wait(60);
+            assert_eq!(bench.shows().ok(), shown, "{least}, {heaviest}, {rejected:?}, {arrival:?}");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_believes_a_rejecter_goes_on_asking_the_monitors() {
+    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a5");
     bench.change(0..1, |script| script.dissent = Some("a6".into()));
-    bench.wait(4);
-    bench.report_work(0..3, &[], bench.work("a6"));
-    bench.wait(60);
-    assert_eq!(bench.shows(), Ok("a5"), "open bug true-monitors-hold-honest-rejecters");
+    for (seconds, heaviest, shown) in [(4, "a6", None), (13, "a7", Some("a5")), (45, "a20", None)] {
+        bench.wait(seconds);
+        bench.report_chain(0..3, heaviest, heaviest);
+        assert_eq!(bench.shows().ok(), shown, "{heaviest}");
+    }
 }
 
 #[test]
@@ -165,8 +199,10 @@ fn a_provider_that_trails_and_still_moves_is_believed_only_once_it_has_caught_up
         let height = 5 + second / 30;
         bench.reach(0..1, &format!("a{height}"));
         bench.stays_unsynced(1);
-        if std::mem::replace(&mut asked, bench.monitor_links.len()) < asked {
-            bench.report_work(0..2, &[], bench.work(&format!("a{}", height + 5)));
+        if asked < bench.monitor_links.len() {
+            let best = format!("a{}", height + 5);
+            bench.report_chain(0..2, &best, &best);
+            asked = bench.monitor_links.len();
         }
     }
     bench.reach(0..1, "a19");

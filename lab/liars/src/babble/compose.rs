@@ -138,7 +138,7 @@ impl Composer<'_> {
                 signatures: self.several(0, 17, |_| (NodeKey([2; 32]), [[3; 32]; 2])),
             })),
             Kind::Monitor => Message::Monitor(match self.style.random_range(0..4) {
-                0 => MonitorMessage::GetReport(self.noise.random()),
+                0 => MonitorMessage::GetReport { nonce: self.noise.random(), locator: vec![block] },
                 1 => MonitorMessage::Returned(self.statement()),
                 2 => MonitorMessage::GetVersion,
                 _ => MonitorMessage::Version("<9>\n".repeat(99)),
