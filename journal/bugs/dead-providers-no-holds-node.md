@@ -1,6 +1,6 @@
 # dead-providers-no-holds-node: providers that say no and then die keep a node unsynced for up to 102 blocks
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died`
 - **Found by:** a model, with `kestrel lab faults --family homes --seed 7300002`, which 0.5.0 passes
 

@@ -1,6 +1,6 @@
 # dropped-provider-costs-upgrade-its-ledger: If a provider has ever left, replacing only the program of 0.4.0 replays the whole history
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py`
 - **Found by:** a model that tested the operators' tools
 

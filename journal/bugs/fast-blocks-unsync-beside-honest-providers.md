@@ -1,6 +1,6 @@
 # fast-blocks-unsync-beside-honest-providers: Fast blocks keep a node unsynced beside two honest providers
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py`
 - **Found by:** a model that checked a record of clients' calls
 

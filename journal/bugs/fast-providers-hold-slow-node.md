@@ -1,9 +1,14 @@
 # fast-providers-hold-slow-node: most providers' fast clocks keep a node unsynced beside an honest provider
 
 - **State:** open
-- **Test:** `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow`
+- **Test:** `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow`
 - **Found by:** a model that gave the promises a second reading; no release had it
 
-If most providers' clocks are far ahead, a node that starts is unsynced until the next block, and for as long as its own clock is slow. That breaks promise 2.
+If most providers' clocks were far ahead, a node was unsynced for as long as its own clock was slow. That breaks promise 2.
 
-**Cause.** Most clocks age a tip, which closes a case of [N6](N6.md). That fix is kept, since it turns a stale answer into a refusal. No way to have both is known.
+**Cause.** Most clocks age a tip, which closes a case of [N6](N6.md).
+
+**Fixed.** They no longer age a block that the node has seen arrive, so the next block always ends the wait.
+
+**What remains** is the wait for that block after a start, and the second test is its expected failure. In one world the block is new, one provider is honest, and the others' clocks are a day fast.
+In the other the block is a day old, all are frozen, and that one provider's clock is a day slow. If the node's clock is a day slower there too, it has the same bytes. It must be synced in the first and unsynced in the second, so it refuses.

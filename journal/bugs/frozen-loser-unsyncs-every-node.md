@@ -1,6 +1,6 @@
 # frozen-loser-unsyncs-every-node: one provider that froze on a losing block makes every node unsynced
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead`
 - **Found by:** a model that tested the core
 

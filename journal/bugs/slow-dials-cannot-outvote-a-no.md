@@ -8,7 +8,7 @@ Eight of 14 providers were down, one was frozen and five were honest. A node beh
 
 **Cause.** Backers count together in a [roll call](../standing-noes.md#the-roll-call) only if each dial took its usual time. That estimate starts at 50 ms and rises by a quarter a dial, so every backer counted alone for a dozen dials.
 
-**Fixed.** The node's quickest dial to any provider stands in for the estimate, so a line that is evenly slow needs no learning.
+**Fixed.** The node's quickest dial to any provider stands in for the estimate, so a line that is evenly slow needs no learning. A wake or a change of network forgets that dial (`a_quick_line_before_a_wake_or_a_move_does_not_slow_the_vote_on_a_slow_one`).
 
 **What remains** is a backer that takes far longer than that, and the second test is its expected failure. A dial that met a split looks the same, so to believe each provider's first dial would let backers that take turns carry an invalid block.
 A nonce in one datagram would tell the two apart, but not through a proxy.

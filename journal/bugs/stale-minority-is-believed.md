@@ -26,7 +26,7 @@ The round also gets its 20 s once the providers with higher statements outnumber
 **The cost.** A node that reaches only an honest minority, and holds a header that they lack, waits until one of them signs as much work or rejects it. A stranger can cause that wait, for the price of a block's work.
 
 **A second fix.** At first the monitors' word was about one provider at one block, so that false monitors could hold no node for long. A provider escaped it by signing one more block, or by claiming to reject the next.
-A report now gives the least work of a current tip, and a node that it holds asks again every 45 s. Two false monitors can therefore hold a node for as long as it reaches only a minority. That is a refusal, where the first form gave a wrong answer.
+A report now gives the least work of a current tip, and a node that it holds asks again every 45 s. The monitors must [prove that work](false-monitors-hold-node-for-good.md) with headers.
 Honest monitors hold such a node too while an invalid branch leads by 3. With that branch's headers it would be in `conflict` anyway.
 
 **What remains** is [K9](K9.md), for a node with no such evidence.
