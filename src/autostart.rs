@@ -79,15 +79,26 @@ fn keep_settings(
     named_file: Option<PathBuf>,
 ) -> anyhow::Result<Option<PathBuf>> {
     // The data folder keeps its own network file and snapshot.
-    let mut given = Settings { network: None, snapshot: None, ..Settings::from_environment()? };
+    let mut given = Settings {
+        network: None,
+        snapshot: None,
+        api: context.api,
+        ..Settings::from_environment()?
+    };
     given.config = given.config.or(named_file);
     let at_login = given.clone().complete(context).context(
         "the node could not start at login; mend its settings, or forget a named file with `kestrel autostart off`",
     )?;
+    if at_login.network.is_some() || crate::shipped::network_file().is_none() {
+        at_login
+            .read_network(context)
+            .context("the node could not start at login; start it once first")?;
+    }
     if is_in_use(&context.folder()?) {
         let StatusReply { proxy, metered, .. } = context.client()?.get("/v1/status", &[])?;
         given.proxy = given.proxy.or(proxy.filter(|_| at_login.proxy.is_none()));
-        given.metered = given.metered.or((metered && at_login.metered.is_none()).then_some(true));
+        given.metered =
+            given.metered.or((metered && at_login.metered != Some(true)).then_some(true));
     }
     let file = std::path::absolute(given.file(context)?)?;
     let named_file = given.config.as_ref().map(|_| file.clone());

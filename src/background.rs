@@ -21,7 +21,7 @@ const OLD_LOG_FILE: &str = "node.old.log";
 /// A start sets aside a log that is longer than this.
 const LOG_BYTES: u64 = 10_000_000;
 const SHOWN_LINES: usize = 20;
-/// Held during a start, so that two clicks on a shortcut start one node.
+/// Held during a start or a stop, so that two clicks start one node, and no stop waits for the next node.
 const START_LOCK: &str = "start.lock";
 /// A first start checks and copies the whole snapshot, perhaps on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -82,6 +82,7 @@ fn check_running(args: &Args, context: &Context, folder: &Path) -> anyhow::Resul
 
 pub fn stop(context: &Context) -> anyhow::Result<()> {
     let folder = context.folder()?;
+    let _turn = is_in_use(&folder).then(|| take_turn(&folder));
     let stopped = is_running(&folder)? || context.api.is_some();
     let mut undelivered = Vec::new();
     if stopped {

@@ -25,7 +25,11 @@ fn one_order_pays_two_hundred_payees_in_one_block() {
     std::fs::write(folder.path().join("payees.csv"), list).unwrap();
 
     exchange.tokens();
-    let batch = exchange.run("send-many payees.csv --yes").unwrap()["batch"].take();
+    exchange.run("wallet only-copy").unwrap();
+    let batch = exchange.run("send-many payees.csv --yes --key pay-1").unwrap()["batch"].take();
+    std::fs::write(folder.path().join("payees.csv"), format!("address,zloty\n{to},4000")).unwrap();
+    let refusal = exchange.run("send-many payees.csv --yes --key pay-1").unwrap_err();
+    assert!(refusal.contains(&format!("has placed item {}", batch[0])), "{refusal}");
     let parts = batch.as_array().unwrap();
     eventually(|| {
         let held = mempool(base).len();

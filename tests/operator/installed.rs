@@ -1,15 +1,18 @@
 //! A trader whose program came in a package, with the network file beside it.
 
 use std::fs;
+use std::io::{BufRead as _, BufReader, Write as _};
+use std::net::TcpListener;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use kestrel_network::{Network, Release, Revoked};
+use kestrel_node::folder::LockedFolder;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::programs::forget_settings;
+use crate::programs::{forget_settings, signal};
 use crate::{Site, eventually, json, refuses};
 
 /// A home folder, which also holds the package. Its browser notes what it is asked to open.
@@ -287,6 +290,61 @@ fn autostart_is_not_turned_on_with_settings_that_a_login_could_not_read() {
     refuses(&mut laptop.command("autostart on"), "tor.toml");
     laptop.json("autostart off");
     assert_eq!(laptop.json("autostart on")["autostart"], true);
+}
+
+#[test]
+fn autostart_is_not_turned_on_if_a_login_would_find_no_network() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::create_dir_all(laptop.data("")).unwrap();
+    fs::write(laptop.data("kestrel.toml"), "network = 'gone.toml'").unwrap();
+    refuses(&mut laptop.command("autostart on"), "gone.toml");
+    fs::remove_file(laptop.data("kestrel.toml")).unwrap();
+    let named = laptop.path("named.toml");
+    fs::rename(laptop.path("my package/network.toml"), &named).unwrap();
+    refuses(laptop.command("autostart on").env("KESTREL_NETWORK", named), "start it once");
+}
+
+#[test]
+fn the_node_that_starts_at_login_keeps_the_address_and_metering_that_it_was_given() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::create_dir_all(laptop.data("")).unwrap();
+    fs::write(laptop.data("kestrel.toml"), "metered = false").unwrap();
+    json(laptop.command("autostart on").env("KESTREL_API", "127.0.0.2:0").output().unwrap())
+        .unwrap();
+    json(laptop.command("start").env("KESTREL_METERED", "true").output().unwrap()).unwrap();
+    laptop.json("autostart on");
+    laptop.json("stop");
+    laptop.log_in();
+    let address = fs::read_to_string(laptop.data("api.address")).unwrap();
+    assert_eq!((&address[..9], &laptop.json("status")["metered"]), ("127.0.0.2", &true.into()));
+}
+
+#[test]
+fn a_stop_ends_although_a_start_takes_its_nodes_place() {
+    let laptop = Laptop::new(&Site::new().network);
+    let (node, api) =
+        (LockedFolder::open(&laptop.data("")), TcpListener::bind("127.0.0.1:0").unwrap());
+    fs::write(laptop.data("api.address"), format!("{}\n", api.local_addr().unwrap())).unwrap();
+    let stop = laptop.command("stop").stdout(Stdio::piped()).spawn().unwrap();
+    for mut caller in api.incoming().flatten() {
+        let head = Vec::from_iter(
+            BufReader::new(&caller).lines().map_while(|it| it.ok().filter(|it| !it.is_empty())),
+        );
+        caller
+            .write_all(b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}")
+            .unwrap();
+        if head[0].starts_with("POST /v1/stop") {
+            break;
+        }
+    }
+    // The command sleeps through the moment in which the folder is free.
+    signal(&stop, "STOP");
+    drop(node.unwrap());
+    let start = laptop.command("start").stdout(Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    signal(&stop, "CONT");
+    assert_eq!(json(start.wait_with_output().unwrap()).unwrap()["started"], true);
+    assert_eq!(json(stop.wait_with_output().unwrap()).unwrap()["stopped"], true);
 }
 
 #[test]

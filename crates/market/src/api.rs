@@ -289,7 +289,7 @@ impl Fill {
         Ok(Self {
             row: fill.map(|fill| fill.row.to_string()),
             kind: fill.map(|fill| fill.source.kind()),
-            tokens: size(item.tokens).ok_or_else(unknown)?,
+            tokens: wallet.size_of_trade(&item).ok_or_else(unknown)?,
             // An item's coin includes a fee that is unknown.
             price: size(item.fee.and(item.coin)),
             fee: size(wallet.fee_if_mined(&item)),

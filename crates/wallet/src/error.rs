@@ -136,7 +136,7 @@ pub enum Error {
 
 impl Error {
     /// Says in which `place` of a long input a bad value is.
-    pub(crate) fn within(mut self, place: &str) -> Self {
+    pub fn within(mut self, place: &str) -> Self {
         if let Self::BadRequest(cause) | Self::BadAddress(cause) | Self::BadAmount(cause) =
             &mut self
         {

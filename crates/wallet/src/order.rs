@@ -435,6 +435,9 @@ impl Wallet {
             preview.total_fee =
                 self.fees_with_children(*id).map(|paid| Units(paid + i128::from(fee)));
         }
+        if let Action::Sell { seconds: Some(_), .. } = action {
+            preview.agreed.ending_fee = Some(self.ending_fee().into());
+        }
         if let Action::SendMany(payees) = action.tidied() {
             preview.payees = payees;
         }
@@ -654,6 +657,11 @@ impl Agreed {
         };
         if let Some(fee) = self.fee.filter(|&fee| now.fee > fee) {
             return changed("the fee", now.fee, fee, Asset::COIN);
+        }
+        if let Some((is, was)) = now.agreed.ending_fee.zip(self.ending_fee)
+            && is > was
+        {
+            return changed("the fee of the offer's ending", is, was, Asset::COIN);
         }
         match (now.agreed.total_fee, self.total_fee) {
             (Some(is), Some(was)) if is > was => {

@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use kestrel_market::BestRows;
 use kestrel_wallet::api::{
-    Merge, Options, Outcome, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
+    Merge, Options, Outcome, Payee, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
 };
 use kestrel_wallet::{Action, Order, Side, Terms};
 use utoipa_axum::router::OpenApiRouter;
@@ -71,6 +71,21 @@ impl Market {
 }
 
 impl Desk {
+    /// An earlier release may have paid a list that this one refuses, so a refusal names the key's item.
+    async fn read_payees(&self, list: &str) -> Result<Vec<Payee>, kestrel_wallet::Error> {
+        let purse = &self.market.0.purse;
+        let (refusal, key) = match (purse.network().read_payees(list), self.key.clone()) {
+            (Err(refusal), Some(key)) => (refusal, key),
+            (read, _) => return read,
+        };
+        Err(match purse.with(move |wallet, _| Ok(wallet.item_under(&key))).await? {
+            Some(id) => refusal.within(&format!(
+                "that key has placed item {id} already, so look at that before you pay again; this list was not read"
+            )),
+            None => refusal,
+        })
+    }
+
     async fn place(self, action: Action, options: Options) -> Result<Placed, ApiError> {
         let (Self { market, key, rows }, Options { fee_rate, dry_run, agreed }) = (self, options);
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
@@ -131,7 +146,7 @@ async fn send_many(desk: Desk, Body(body): Body<SendMany>) -> Result<Placed, Api
     let SendMany { payees, list, fee_rate, dry_run, agreed } = body;
     let payees = match (payees, list) {
         (Some(payees), None) => payees,
-        (None, Some(list)) => desk.market.0.purse.network().read_payees(&list)?,
+        (None, Some(list)) => desk.read_payees(&list).await?,
         _ => return Err(bad_request("give either `payees` or `list`")),
     };
     desk.place(Action::SendMany(payees), Options { fee_rate, dry_run, agreed }).await

@@ -149,6 +149,9 @@ pub struct Agreed {
     /// The most that the item of a replacement may have cost in all. It rules out a child, whose fee comes on top.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub total_fee: Option<Units>,
+    /// The most that a new offer's ending may pay, if nobody takes the offer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ending_fee: Option<Units>,
     /// The later items that a cancellation may stop too, because they spend its item's change.
     #[serde(default)]
     pub stops: Vec<u64>,

@@ -5,11 +5,12 @@ use kestrel_ledger::Tokens;
 
 use super::Mandate;
 use crate::activity::{Activity, Role, is_on_offer};
-use crate::api::{LimitOrder, State, Units};
+use crate::api::{self, LimitOrder, State, Units};
 use crate::limits::WORKING_SECONDS;
 use crate::pending::ancestry;
 use crate::quote::SharedStock;
 use crate::record::Record;
+use crate::versions::amounts;
 use crate::{Terms, Wallet};
 
 /// The part of a working order that is neither traded nor in the book.
@@ -132,6 +133,16 @@ impl Wallet {
         self.parts(order).any(|(_, part)| self.has_run_out(part))
     }
 
+    /// The tokens that a trade's item buys or sells. If a [revocation](crate::provenance) has taken its
+    /// amounts, the payload that this copy signed still has them.
+    pub fn size_of_trade(&self, item: &api::Activity) -> Option<Units> {
+        let signed = || {
+            let known = self.graph.txs.get(&item.txid?).filter(|known| known.made.is_some())?;
+            Some(amounts(known).first()?.1.0.into())
+        };
+        item.tokens.map(|tokens| Units(tokens.0.abs())).or_else(signed)
+    }
+
     /// The figures of an item that is a limit order.
     pub(crate) fn limit_order(&self, order: u64, stock: &SharedStock) -> Option<LimitOrder> {
         let saved = self.limit_orders.get(order).ok()?;
@@ -140,7 +151,7 @@ impl Wallet {
         let mut unplaced = i128::from(self.unplaced_tokens(order).unwrap_or_default().0);
         let (mut listed, mut holders) = (0, Vec::new());
         for item in saved.parts.iter().filter_map(|&part| self.figures(part).ok()) {
-            let tokens = item.tokens.map_or(0, |tokens| tokens.0.abs());
+            let tokens = self.size_of_trade(&item).unwrap_or_default().0;
             let is_mined = matches!(item.state, State::Confirmed | State::Final);
             // Of two swaps that exclude each other, only the likelier counts.
             let is_expected = item.txid.is_some_and(|txid| self.view().is_leading(txid));

@@ -1,8 +1,8 @@
 //! Offers that providers end, with a cancellation that was signed ahead.
 
 use kestrel_messages::Ending;
-use kestrel_wallet::api::{Activity, State, Units};
-use kestrel_wallet::{Action, Order, is_valid_ending};
+use kestrel_wallet::api::{Activity, Outcome, State, Units};
+use kestrel_wallet::{Action, Error, Order, is_valid_ending};
 
 use crate::trader::{TOKENS, Trader, market, offer_of};
 use crate::world::World;
@@ -127,4 +127,19 @@ fn no_offer_gets_an_end_from_a_clock_that_differs_from_the_providers() {
             }
         }
     }
+}
+
+#[test]
+fn an_offer_whose_ending_would_cost_more_than_agreed_is_refused() {
+    let (world, mut seller, _) = market();
+    let sell = Action::Sell { tokens: Units(100), price: Units(900_000), seconds: Some(600) };
+    let order = Order { fee_rate: Some(2.0), dry_run: true, ..sell.into() };
+    let Ok(Outcome::Preview(preview)) = seller.wallet.place(&world.shown(), NOW, &order) else {
+        panic!("no preview");
+    };
+    let order = Order { dry_run: false, agreed: preview.agreed, ..order };
+    seller.wallet.place(&world.shown(), NOW, &order).unwrap();
+    seller.wallet.estimated([9; 32], 35_000);
+    let refusal = seller.wallet.place(&world.shown(), NOW, &order);
+    assert!(matches!(&refusal, Err(Error::Changed(why)) if why.contains("ending")), "{refusal:?}");
 }

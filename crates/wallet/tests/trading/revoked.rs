@@ -6,8 +6,8 @@ use kestrel_ledger::{Delta, Tokens};
 use kestrel_wallet::{Ledger, Mandate, Releases, Side, Terms, Ties};
 
 use crate::quotes::swap;
-use crate::steps::wait;
-use crate::trader::{Trader, market};
+use crate::steps::{deposit, wait};
+use crate::trader::{TOKENS, Trader, market, send};
 use crate::world::World;
 
 const FALSE: [u8; 32] = [1; 32];
@@ -80,7 +80,17 @@ fn a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount() {
 
 #[test]
 fn a_limit_order_keeps_its_rest_and_its_bound_when_its_amounts_go() {
+    revoke_under_limit_order(false);
+}
+
+#[test]
+fn a_limit_order_counts_what_it_has_bought_and_spent_when_its_amounts_go() {
+    revoke_under_limit_order(true);
+}
+
+fn revoke_under_limit_order(spends: bool) {
     let (mut world, mut maker, mut taker) = market();
+    spends.then(|| deposit(&mut world, &mut maker, 100_000));
     let terms = Terms { side: Side::Buy, tokens: Tokens(500), price: 500_000 };
     let (fee_rate, max_fee, lots, allow_crossing) = Default::default();
     let mandate = Mandate { terms, fee_rate, max_fee, lots, ends: Some(60), allow_crossing };
@@ -88,6 +98,10 @@ fn a_limit_order_keeps_its_rest_and_its_bound_when_its_amounts_go() {
     maker.wallet.place_rest(&world.shown(), (0, &mut ties), &mandate, terms.tokens).unwrap();
     let quote = maker.wallet.quote_items()[0];
     swap(&mut world, &mut maker, &mut taker, quote, 100);
+    if spends {
+        wait(&mut world, &mut maker, 1);
+        maker.place(&mut world, send(&taker.wallet.receive(false).token_address, TOKENS + 100));
+    }
     wait(&mut world, &mut maker, 7);
     start(&mut maker, &world, &[CORRECTED], &[FALSE]);
     maker.sync(&mut world);
