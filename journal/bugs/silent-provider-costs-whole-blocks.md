@@ -10,6 +10,7 @@ No figure is wrong in any of these cases.
 |---|---|
 | Gives no filters, or signs false ones | Each new block whole |
 | Does not defend its commitment, or has none | Every block of the search whole: 150 MB for a night, and 300 GB for two years |
+| Invents a payment from [before the genesis](../older-coin.md) | The headers down to it: up to 85 MB on Litecoin |
 | Has a true commitment and answers no lookup | Openings, which by arithmetic pass 10 MB in a restore of about a year |
 | Pads its replies | A full message for each call that is open when the first arrives. That was 25 MB in one run |
 

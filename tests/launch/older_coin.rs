@@ -28,6 +28,9 @@ fn a_restore_counts_and_trades_coin_from_before_the_genesis() {
     assert_eq!(buyer.at_tip("balance")["coin"]["total"], "5100000");
 
     seller.tokens();
+    let issued = seller.at_tip("history")["items"].take();
+    let kinds = Vec::from_iter(issued.as_array().unwrap().iter().map(|item| &item["kind"]));
+    assert_eq!(kinds, ["receive"; 2]);
     let sale = seller.run("sell 250 --for 0.01 --yes").unwrap();
     eventually(|| mempool(base).first().map(|txid| base.confirm(txid)).ok_or("no offer is sent"));
     let offer = seller.item(&sale)["offer"]["text"].take();

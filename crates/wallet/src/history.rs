@@ -342,6 +342,7 @@ impl Wallet {
         };
         let (spends, reattaches) = (self.spends_own(known), self.reattaches(txid));
         match (legs.tokens.map(i128::signum), legs.coin.map(i128::signum)) {
+            _ if self.network.genesis_txid == Some(txid) => Kind::Receive,
             _ if reattaches.is_none() => Kind::Unknown,
             _ if reattaches == Some(true) => Kind::Reattach,
             _ if self.detaches(txid) => Kind::Detach,
