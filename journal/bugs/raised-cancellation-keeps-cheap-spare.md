@@ -10,4 +10,4 @@ A seller cancelled at rate 2, raised that to 7, and left. After a fork, provider
 
 **Fix.** It takes one that leaves under 255/256 as much. The least raise of a fee is more than that share of the largest reserve.
 
-**Cost.** One output can make a provider write some thousand records, where it was some tens.
+**Cost.** One output can make a provider write some thousand records, where it was some tens. Each must be a spare that is due, since endings that are not due cause at most two.

@@ -7,4 +7,4 @@
 A fork removes the deposit that paid for a cancellation, and later payments rest on that cancellation's change. The node cancels again, unasked, and outbids them all. In one run an item's fees rose from 4,638 to 57,286.
 
 **Fix.** The node outbids a lost cancellation only for up to twice its fee. Otherwise it pays the usual rate. A mempool that then refuses the new one holds the old one, which ends the offer too.
-The usual rate itself has no bound, since an offer that stays open can cost more than any fee.
+That fee has [a bound](renewed-cancellation-outcosts-its-offer.md) too.

@@ -28,6 +28,7 @@ struct Shelf {
     held: BTreeMap<OutPoint, Held>,
 }
 
+#[derive(Clone)]
 struct Held {
     /// The output's earliest.
     ending: Ending,
@@ -103,6 +104,21 @@ impl Held {
         (ending.lot(), Self { ending, later: None, absent_since: None, tokens })
     }
 
+    /// Whether another ending is worth a write to the disk. None if it may be so once it is due.
+    fn needs(&self, other: &Ending, median_time: u64) -> Option<bool> {
+        let is_due = |ending: &Ending| ending.time() < median_time;
+        if other.time() > self.last_time() {
+            // Two copies of a wallet may each have left a spare before the offer's own ending came.
+            let is_spare = |later: &Ending| is_due(later) && left_by(other) < left_by(later);
+            return Some(self.later.as_ref().is_none_or(is_spare));
+        }
+        let is_sooner = other.time() < self.ending.time() && !is_due(&self.ending);
+        match is_sooner || is_dearer(other, &self.ending) {
+            true => is_due(other).then_some(true),
+            false => Some(false),
+        }
+    }
+
     /// Keeps the earliest and the latest. Of two with one time, the [dearer](is_dearer) counts.
     fn take(&mut self, mut other: Ending) {
         if other.time() < self.ending.time() || is_dearer(&other, &self.ending) {
@@ -125,10 +141,11 @@ impl Held {
 
 /// Whether an ending has the time of the `held` one, and pays as much more as any raised fee does.
 fn is_dearer(ending: &Ending, held: &Ending) -> bool {
-    let left = |ending: &Ending| -> u128 {
-        ending.transaction().output.iter().map(|to| u128::from(to.value.to_sat())).sum()
-    };
-    ending.time() == held.time() && 256 * left(ending) < 255 * left(held)
+    ending.time() == held.time() && 256 * left_by(ending) < 255 * left_by(held)
+}
+
+fn left_by(ending: &Ending) -> u128 {
+    ending.transaction().output.iter().map(|to| u128::from(to.value.to_sat())).sum()
 }
 
 impl Shelf {
@@ -152,25 +169,26 @@ impl Shelf {
         }
     }
 
-    /// An output gets one ending, and another only if that is due at once or [dearer](is_dearer). So one fee
-    /// pays for a bounded number of writes to the disk.
+    /// An output gets two endings, and a further one only if it has one that the provider is about to send.
     fn add(&mut self, endings: Vec<Option<Ending>>) -> Option<Vec<bool>> {
-        let mut new = BTreeMap::new();
-        let takes = |ending: Option<Ending>| {
-            let Some(ending) = ending else { return false };
-            let held = new.get(&ending.lot()).or(self.held.get(&ending.lot()));
-            let is_due = |ending: &Ending| ending.time() < self.median_time;
-            match held.map(|held: &Held| &held.ending) {
-                Some(held) if is_dearer(&ending, held) => new.extend([Held::new(ending, 0)]),
-                Some(held) if held.time() <= ending.time() || is_due(held) => return true,
-                Some(_) if !is_due(&ending) => return false,
-                _ => new.extend([Held::new(ending, 0)]),
-            }
-            true
+        let (mut changed, mut records) = (BTreeMap::<OutPoint, Held>::new(), Vec::new());
+        let mut take = |ending: Ending| {
+            let (lot, record) = (ending.lot(), ending.encode());
+            let held = match changed.get(&lot).or(self.held.get(&lot)).cloned() {
+                Some(held) if !held.needs(&ending, self.median_time)? => return Some(()),
+                Some(mut held) => {
+                    held.take(ending);
+                    held
+                }
+                None => Held::new(ending, 0).1,
+            };
+            changed.insert(lot, held);
+            records.push(record);
+            Some(())
         };
-        let taken = endings.into_iter().map(takes).collect();
-        self.register.append(&Vec::from_iter(new.values().map(|held| held.ending.encode())))?;
-        new.into_iter().for_each(|held| self.hold(held));
+        let taken = endings.into_iter().map(|it| it.and_then(&mut take).is_some()).collect();
+        self.register.append(&records)?;
+        self.held.extend(changed);
         Some(taken)
     }
 
@@ -260,14 +278,26 @@ mod tests {
         assert_eq!(saved(&disk), [ending_at(0, END - 60)]);
     }
 
+    fn leaving(sats: u64) -> Option<Ending> {
+        let value = bitcoin::Amount::from_sat(sats);
+        let output = vec![bitcoin::TxOut { value, ..bitcoin::TxOut::NULL }];
+        Ending::new(Transaction { output, ..ending(0).transaction().clone() })
+    }
+
+    #[test]
+    fn endings_that_are_not_due_cause_two_writes_for_an_output() {
+        let (mut shelf, disk) = shelf_with(0);
+        for nth in 1..100 {
+            shelf.add(vec![leaving(20_000 - 200 * nth), Some(ending_at(0, END + nth))]).unwrap();
+        }
+        let time = std::time::Duration::from_secs(2);
+        assert_eq!(Register::open(Arc::new(disk), "endings", time).unwrap().1.len(), 2);
+    }
+
     #[test]
     fn only_a_dearer_ending_takes_the_place_of_one_with_its_time() {
-        let leaving = |sats| {
-            let value = bitcoin::Amount::from_sat(sats);
-            let output = vec![bitcoin::TxOut { value, ..bitcoin::TxOut::NULL }];
-            Ending::new(Transaction { output, ..ending(0).transaction().clone() })
-        };
         let (mut shelf, disk) = shelf_with(0);
+        shelf.review(1, END + 1, |_| Some(9));
         for (sats, kept) in
             [(2_200, 2_200), (2_195, 2_200), (2_000, 2_000), (660, 660), (2_200, 660)]
         {
@@ -279,13 +309,18 @@ mod tests {
 
     #[test]
     fn an_offers_ending_is_still_sent_beside_a_spare() {
-        let ((mut shelf, disk), early) = (shelf_with(1), END - 2 * ENDING_TRIED_SECONDS);
-        shelf.review(1, early + 1, |_| Some(9));
-        shelf.add(vec![Some(ending_at(0, early))]).unwrap();
+        let early = END - 2 * ENDING_TRIED_SECONDS;
         let both = [ending(0).encode(), ending_at(0, early).encode()];
-        for mut shelf in [shelf, start(&disk, 2)] {
-            assert_eq!(shelf.review(2, END, |_| Some(9)), both[1..]);
-            assert_eq!(shelf.review(3, END + 1, |_| Some(9)), both);
+        for (times, in_one_call) in [[END, early], [early, END]].iter().cartesian_product([1, 2]) {
+            let (mut shelf, disk) = shelf_with(0);
+            shelf.review(1, early + 1, |_| Some(9));
+            for call in times.chunks(in_one_call) {
+                shelf.add(call.iter().map(|&time| Some(ending_at(0, time))).collect()).unwrap();
+            }
+            for mut shelf in [shelf, start(&disk, 2)] {
+                assert_eq!(shelf.review(2, END, |_| Some(9)), both[1..]);
+                assert_eq!(shelf.review(3, END + 1, |_| Some(9)), both);
+            }
         }
     }
 

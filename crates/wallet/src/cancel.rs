@@ -12,7 +12,7 @@ use crate::amounts::Amounts;
 use crate::api::State;
 use crate::coins::{Coins, Spendable};
 use crate::draft::{Draft, Fee, Funded};
-use crate::error::items;
+use crate::error::{coin, items};
 use crate::graph::{Known, spends};
 use crate::keys::Branch;
 use crate::limits::RENEWAL_FEE_FACTOR;
@@ -139,6 +139,15 @@ impl Wallet {
             ));
         }
         let funded = self.fund_cancellation(draft, price)?;
+        let inputs = &funded.psbt.unsigned_tx.input;
+        if self.vault().is_ok() && inputs.len() > 1 && threat.lot == Some(inputs[0].previous_output)
+        {
+            warnings.push(format!(
+                "If a race or a reorganisation takes the coin for this fee, the offer is cancelled anew \
+                 at the usual fee rate, but for no more than twice the lost fee, the reserve or {}.",
+                coin(self.most_for_renewal(id, funded.fee)?)
+            ));
+        }
         Ok(Plan { stops, warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
     }
 

@@ -2,7 +2,8 @@
 //! of every block until the offer's end. Providers hold it, and send it then.
 //!
 //! It spends only the offer's output and pays the whole [reserve](crate::reserve), since nobody will be
-//! there to raise its fee. The wallet treats it as a transaction only once a block has it.
+//! there to raise its fee. The wallet treats it as a transaction only once a block has it, or mempools have
+//! it in place of a cancellation.
 //!
 //! Each cancellation has a *spare*, which is an ending that is due at once and costs no more. Providers
 //! hold that too, so the offer stays cancelled whatever becomes of this wallet.
@@ -12,11 +13,11 @@ use std::collections::BTreeMap;
 use bitcoin::absolute::LockTime;
 use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
 use bitcoin::sighash::{SighashCache, TapSighashType};
-use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
+use bitcoin::{OutPoint, Psbt, Transaction, TxOut, Txid};
 use kestrel_ledger::find_nonce;
-use kestrel_messages::Ending;
+use kestrel_messages::{Cause, Ending};
 
-use crate::activity::{Activity, is_on_offer};
+use crate::activity::{Activity, Role, is_on_offer};
 use crate::api::State;
 use crate::check::{Net, is_signed};
 use crate::draft::value_of;
@@ -48,6 +49,8 @@ pub(crate) struct Endings {
     holders: BTreeMap<OutPoint, usize>,
     /// The seconds by which this computer's clock was last ahead of the providers'. It is not saved.
     clock_lead: i64,
+    /// Of the last block. Endings with an earlier time are due. It is not saved.
+    pub median_time: u32,
 }
 
 impl Endings {
@@ -121,16 +124,52 @@ impl Wallet {
     /// they are mined, and the spares of those whose cancellations are not final.
     pub fn open_endings(&self) -> Vec<Ending> {
         let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let open = items.filter(|item| item.state.is_some_and(is_on_offer));
+        // A cancellation may be too cheap to be mined by the offer's end.
+        let can_be_taken = |state| is_on_offer(state) || state == State::Cancelling;
+        let open = items.filter(|item| item.state.is_some_and(can_be_taken));
         let ends = open.filter_map(|item| self.endings.get(&self.listing(item)?.0));
         let may_return =
             |lot: &OutPoint| !self.graph.txs[&lot.txid].dead && !self.is_gone_for_good(*lot);
-        let spares = self.endings.spares.iter().filter(|(lot, _)| may_return(lot));
-        let spares = spares.filter_map(|(lot, spares)| {
-            // Providers send it while the ledger has the offer, so it must not outbid the cancellation.
-            spares.iter().rfind(|spare| spare.made.fee <= self.most_for_spare(lot))
-        });
+        let lots = self.endings.spares.keys().filter(|lot| may_return(lot));
+        let spares = lots.filter_map(|lot| self.spare_of(lot));
         ends.chain(spares.filter_map(|spare| Ending::new(spare.tx.clone()))).collect()
+    }
+
+    /// Providers send it while the ledger has the offer, so it must not outbid the cancellation.
+    fn spare_of(&self, lot: &OutPoint) -> Option<&Presigned> {
+        self.endings.spares.get(lot)?.iter().rfind(|it| it.made.fee <= self.most_for_spare(lot))
+    }
+
+    /// The endings that providers may have sent, if mempools keep out this cancellation for a conflict.
+    /// One that pays less does not count, since the owner then still lacks what was ordered.
+    pub(crate) fn stand_ins(&self, cancellation: Txid) -> Vec<&Presigned> {
+        let find = || {
+            self.verdicts.cause(cancellation).filter(|cause| *cause == Cause::Conflict)?;
+            self.view().get(cancellation).filter(|open| !open.is_withdrawn)?;
+            let lot = self.graph.txs[&cancellation].spends().next()?;
+            let last = self.last_cancellation(&lot);
+            let (_, made) = last.filter(|(tx, _)| tx.compute_txid() == cancellation)?;
+            let is_due =
+                |it: &&Presigned| it.tx.lock_time.to_consensus_u32() < self.endings.median_time;
+            let ending = self.endings.signed.get(&lot).filter(is_due);
+            let signed = ending.into_iter().chain(self.spare_of(&lot));
+            Some(Vec::from_iter(signed.filter(|it| {
+                it.made.fee + it.tx.vsize() as u64 > made.fee
+                    && !self.graph.txs.contains_key(&it.tx.compute_txid())
+            })))
+        };
+        find().unwrap_or_default()
+    }
+
+    /// Makes a [stand-in](Wallet::stand_ins) that providers accept the cancellation of its offer.
+    pub(crate) fn adopt_stand_in(&mut self, txid: Txid) -> Option<()> {
+        let (id, Presigned { tx, made, moved }) = self.graph.open.iter().find_map(|refused| {
+            let found =
+                self.stand_ins(*refused).into_iter().find(|it| it.tx.compute_txid() == txid);
+            self.graph.txs[refused].activity.zip(found.cloned())
+        })?;
+        self.enter(id, Role::Cancel, tx, made, moved);
+        Some(())
     }
 
     /// How many spares the wallet has signed. A raised fee brings one, and no event.

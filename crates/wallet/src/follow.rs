@@ -316,6 +316,7 @@ impl Wallet {
     }
 
     fn place_blocks(&mut self, ledger: &dyn Ledger) {
+        self.endings.median_time = ledger.recent_chain().map_or(0, |chain| chain.median_time());
         for block in self.graph.sort_unplaced(|block| ledger.contains(block)) {
             self.record(Record::Placed { block, on_chain: true });
             self.adopt(block, false);

@@ -37,6 +37,8 @@ pub(crate) struct Outbox {
     /// Those with a longer [backlog](crate::view::Prospect::backlog) than a parcel holds, which no full
     /// node could take yet. A fork may undo thousands of swaps that rest on each other.
     held: Vec<Txid>,
+    /// The verdicts on these tell whether they are what keeps a cancellation out of the mempools.
+    stand_ins: Vec<Transaction>,
 }
 
 impl Outbox {
@@ -51,6 +53,9 @@ impl Outbox {
     }
 
     fn pop(&mut self, graph: &Graph, view: &View) -> Option<Parcel> {
+        if let Some(tx) = self.stand_ins.pop() {
+            return Some(Parcel { txid: tx.compute_txid(), transactions: vec![tx] });
+        }
         let is_sent = |txid: &Txid| view.get(*txid).is_some_and(|open| !open.is_withdrawn);
         let txid = loop {
             let txid = self.queue.pop_front()?;
@@ -86,7 +91,8 @@ impl Wallet {
     /// The next parcel for every provider. There is none while anything is unsaved, so no crash
     /// can leave a transaction in the world that the wallet does not know.
     pub fn poll_send(&mut self) -> Option<Parcel> {
-        if !self.unsaved.is_empty() || self.outbox.queue.is_empty() {
+        let is_empty = self.outbox.queue.is_empty() && self.outbox.stand_ins.is_empty();
+        if !self.unsaved.is_empty() || is_empty {
             return None;
         }
         let mut outbox = std::mem::take(&mut self.outbox);
@@ -144,6 +150,9 @@ impl Wallet {
     pub fn take_verdicts(&mut self, verdicts: impl IntoIterator<Item = (Txid, Verdict)>) {
         let (mut accepted, mut displaced, mut has_news) = (Vec::new(), Vec::new(), false);
         for (txid, verdict) in verdicts {
+            if verdict == Verdict::Accepted && !self.graph.txs.contains_key(&txid) {
+                self.adopt_stand_in(txid);
+            }
             let verdict = match verdict {
                 _ if !self.graph.open.contains(&txid) => continue,
                 Verdict::Refused(_) if self.may_lie_in_gap(txid) => Verdict::Accepted,
@@ -151,6 +160,8 @@ impl Wallet {
             };
             let is_news = self.verdicts.note(txid, verdict.clone());
             has_news |= is_news;
+            let stand_ins = Vec::from_iter(self.stand_ins(txid).iter().map(|it| it.tx.clone()));
+            self.outbox.stand_ins.extend(stand_ins);
             match verdict {
                 Verdict::Unanswered => self.outbox.push(txid),
                 Verdict::Accepted => accepted.push(txid),

@@ -216,13 +216,8 @@ impl Wallet {
         at_rate: impl Fn(u64) -> Result<Plan, Error>,
         from_reserve: Option<Plan>,
     ) -> Result<Plan, Error> {
-        let item = self.activities.get(id)?;
-        let deals = item.versions(&self.graph, Role::Deal);
-        let fees = deals.filter_map(|(_, known)| Some(known.made.as_ref()?.fee));
-        let agreed = fees.fold(self.dearest_cancellation(item), u64::max);
-        let price = self.figures(id)?.coin.map_or(0, |coin| coin.0.unsigned_abs() as u64);
         let reserve = from_reserve.as_ref().map_or(0, |plan| plan.funded.fee);
-        let most = (RENEWAL_FEE_FACTOR * agreed).max(price / BUDGET_SHARE);
+        let most = self.most_for_renewal(id, 0)?;
         if usual.funded.fee <= most.max(reserve) {
             return Ok(usual);
         }
@@ -230,6 +225,17 @@ impl Wallet {
         let fits =
             |plan: &Plan| from_reserve.is_none() || (reserve..=most).contains(&plan.funded.fee);
         Ok(at_rate(rate).ok().filter(fits).or(from_reserve).unwrap_or(usual))
+    }
+
+    /// The bound of that fee, once the owner has also agreed to `fee`. Ending an offer is worth up to its price.
+    pub(crate) fn most_for_renewal(&self, id: u64, fee: u64) -> Result<u64, Error> {
+        let item = self.activities.get(id)?;
+        let deals = item.versions(&self.graph, Role::Deal);
+        let fees = deals.filter_map(|(_, known)| Some(known.made.as_ref()?.fee));
+        let agreed = fees.fold(self.dearest_cancellation(item).max(fee), u64::max);
+        let price = self.figures(id)?.coin.map_or(0, |coin| coin.0.unsigned_abs() as u64);
+        let worth = if item.offers.is_empty() { price / BUDGET_SHARE } else { price };
+        Ok((RENEWAL_FEE_FACTOR * agreed).max(worth))
     }
 
     /// A cancellation that costs no more than the owner has agreed to. For a taker that is its own

@@ -26,8 +26,28 @@ pub(super) struct ProvenSwaps {
     source: OnceLock<Box<BundleSource>>,
     /// A provider's answer at one block.
     given: Mutex<Option<(BlockId, Option<Bytes>)>>,
-    /// What providers have proven below one height.
-    heard: Mutex<Option<(u32, Vec<SpendProof>)>>,
+    heard: Mutex<Option<Heard>>,
+}
+
+/// What providers have proven when they were last asked.
+struct Heard {
+    /// The height below which the node lacked the blocks, and its tip.
+    asked: (u32, u32),
+    proofs: Vec<SpendProof>,
+    answers: usize,
+    providers: usize,
+}
+
+impl Heard {
+    /// The only honest provider may have been among the silent ones.
+    fn stands(&self, now: (u32, u32)) -> bool {
+        self.asked.0 == now.0
+            && (self.answers == self.providers || self.is_of_most() && self.asked == now)
+    }
+
+    fn is_of_most(&self) -> bool {
+        2 * self.answers > self.providers
+    }
 }
 
 impl Market {
@@ -65,13 +85,16 @@ impl Market {
             .then(|| encode(&proofs).into())
     }
 
-    /// The prices of one token in the latest swaps below `height`, newest first. None if no provider answers.
+    /// The prices of one token in the latest swaps below `height`, newest first. None if most providers are
+    /// silent, and the others prove none.
     pub(super) async fn prices_below(&self, height: u32) -> Option<Vec<f64>> {
-        let mut heard = self.0.swaps.heard.lock().await;
-        if heard.as_ref().is_none_or(|(below, _)| *below != height) {
-            *heard = Some((height, self.ask_for_swaps().await?));
+        let mut last = self.0.swaps.heard.lock().await;
+        let now = (height, self.0.handle.view().block().height);
+        if !last.as_ref().is_some_and(|heard| heard.stands(now)) {
+            *last = Some(self.ask_for_swaps(now).await);
         }
-        let (proofs, market) = (heard.as_ref()?.1.clone(), self.clone());
+        let heard = last.as_ref()?;
+        let (proofs, market) = (heard.proofs.clone(), self.clone());
         let check = move || {
             let purse = &market.0.purse;
             purse.with_ledger(|ledger| {
@@ -87,17 +110,38 @@ impl Market {
                 newest.map(|trade| trade.price as f64 / trade.tokens.0 as f64).collect()
             })
         };
-        Some(blocking(check).await)
+        let prices: Vec<f64> = blocking(check).await;
+        (heard.is_of_most() || !prices.is_empty()).then_some(prices)
     }
 
-    async fn ask_for_swaps(&self) -> Option<Vec<SpendProof>> {
+    async fn ask_for_swaps(&self, asked: (u32, u32)) -> Heard {
+        let providers = self.0.handle.roster().providers.len();
         let bodies = self.ask_providers(&Call::Swaps).await.into_iter();
         let answers = bodies.filter(|body| body.len() <= MAX_NOTE_BYTES);
         let answers = answers.filter_map(|body| decode::<Vec<SpendProof>>(&body));
-        let lists = answers.filter(|proofs| proofs.len() <= LATEST_SWAPS);
-        lists.reduce(|mut all, more| {
-            all.extend(Vec::from_iter(more.into_iter().filter(|proof| !all.contains(proof))));
-            all
-        })
+        let lists = Vec::from_iter(answers.filter(|proofs| proofs.len() <= LATEST_SWAPS));
+        let mut heard = Heard { asked, proofs: Vec::new(), answers: lists.len(), providers };
+        for proof in lists.into_iter().flatten() {
+            if !heard.proofs.contains(&proof) {
+                heard.proofs.push(proof);
+            }
+        }
+        heard
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn providers_are_asked_for_swaps_again_while_any_is_unheard() {
+        let stands = |answers| {
+            let heard = Heard { asked: (50, 60), proofs: Vec::new(), answers, providers: 14 };
+            [(50, 60), (50, 61), (55, 60)].map(|now| heard.stands(now))
+        };
+        assert_eq!(stands(1), [false, false, false]);
+        assert_eq!(stands(13), [true, false, false]);
+        assert_eq!(stands(14), [true, true, false]);
     }
 }

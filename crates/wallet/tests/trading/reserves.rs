@@ -1,6 +1,6 @@
 //! An offer's output holds the fee of its cancellation.
 
-use kestrel_wallet::api::{State, Units};
+use kestrel_wallet::api::{Outcome, Preview, State, Units};
 use kestrel_wallet::{Action, Error, Order, Origin, Signer, Wallet};
 
 use crate::cheat::Cheat;
@@ -145,24 +145,45 @@ fn a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has
     }
 }
 
+/// Loses the cancellation of an offer, and renews it once the usual rate has risen to 100. Gives the
+/// first one's preview, and the second one's fee.
+fn renew_in_a_spike(price: u64) -> (Preview, i128) {
+    let (mut world, mut seller, other) = market();
+    let (id, _) = seller.list(&mut world, 400, price);
+    let fee = |seller: &Trader| seller.wallet.activity(id).unwrap().fee.unwrap().0;
+    let (opening, script) = (fee(&seller), seller.wallet.receive(true).coin_script);
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
+    wait(&mut world, &mut seller, 1);
+    let order = Order { dry_run: true, ..dear_cancel(id) };
+    let Ok(Outcome::Preview(shown)) = seller.wallet.place(&world.shown(), 0, &order) else {
+        panic!()
+    };
+    seller.place(&mut world, dear_cancel(id));
+    wait(&mut world, &mut seller, 1);
+    fork(&mut world, &mut seller, 2, vec![rival]);
+    (7..=9).for_each(|provider| seller.wallet.estimated([provider; 32], 100_000));
+    seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    wait(&mut world, &mut seller, 1);
+    assert_eq!(seller.state(id), State::Cancelled);
+    (shown, fee(&seller) - opening)
+}
+
+const FEE_IN_A_SPIKE: i128 = 23_700;
+
 #[test]
-fn a_lost_cancellation_is_renewed_at_a_risen_rate_only_if_that_is_a_small_share_of_the_price() {
-    for (price, is_worth_it) in [(5_000, false), (5_000_000, true)] {
-        let (mut world, mut seller, other) = market();
-        let (id, _) = seller.list(&mut world, 400, price);
-        let fee = |seller: &Trader| seller.wallet.activity(id).unwrap().fee.unwrap().0;
-        let (opening, script) = (fee(&seller), seller.wallet.receive(true).coin_script);
-        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
-        wait(&mut world, &mut seller, 1);
-        seller.place(&mut world, dear_cancel(id));
-        let agreed = fee(&seller) - opening;
-        wait(&mut world, &mut seller, 1);
-        fork(&mut world, &mut seller, 2, vec![rival]);
-        (7..=9).for_each(|provider| seller.wallet.estimated([provider; 32], 100_000));
-        seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
-        wait(&mut world, &mut seller, 1);
-        assert_eq!(seller.state(id), State::Cancelled);
-        let paid = fee(&seller) - opening;
-        assert_eq!(paid > 2 * agreed, is_worth_it, "{paid} after {agreed}");
+fn a_lost_cancellation_is_renewed_at_the_usual_rate_up_to_the_bound_in_its_preview() {
+    for (price, bound) in [(30_000, "0.0003"), (5_000_000, "0.05")] {
+        let (shown, paid) = renew_in_a_spike(price);
+        assert_eq!(paid, FEE_IN_A_SPIKE);
+        assert!(shown.advice.warnings[0].contains(&format!("reserve or {bound}")), "{shown:?}");
     }
+    let (shown, paid) = renew_in_a_spike(5_000);
+    assert!(paid <= 2 * shown.fee.0, "{paid} after {shown:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug cheap-offer-is-cancelled-anew-below-usual-rate")]
+fn the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate() {
+    let (_, paid) = renew_in_a_spike(5_000);
+    assert_eq!(paid, FEE_IN_A_SPIKE, "open bug cheap-offer-is-cancelled-anew-below-usual-rate");
 }

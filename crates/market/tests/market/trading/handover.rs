@@ -152,11 +152,10 @@ fn a_stop_names_an_item_that_providers_refuse_and_then_takes_no_order() {
 }
 
 #[test]
-#[should_panic(expected = "open bug own-spare-reads-as-refusal")]
 fn a_cancellation_does_not_read_as_refused_while_its_spare_is_in_the_mempool() {
     let mut floor = Floor::new();
     let (id, _) = floor.nodes[TAKER].trader.list(&mut floor.world, 100, 9_000);
-    floor.nodes[TAKER].trader.place(&mut floor.world, Action::Cancel(id));
+    let fee = floor.nodes[TAKER].trader.place(&mut floor.world, Action::Cancel(id)).fee;
     floor.turn(TAKER);
     floor.run(seconds(1.0));
     floor.world.base.forget_pending();
@@ -165,5 +164,34 @@ fn a_cancellation_does_not_read_as_refused_while_its_spare_is_in_the_mempool() {
     floor.nodes[TAKER].trader.wallet.resend();
     floor.turn(TAKER);
     let item = floor.nodes[TAKER].trader.wallet.activity(id).unwrap();
-    assert_eq!(item.refusal, None, "open bug own-spare-reads-as-refusal");
+    assert_eq!((item.refusal, item.fee), (None, fee));
+    assert!(floor.nodes[TAKER].trader.wallet.unaccepted_items().is_empty());
+    floor.mine();
+    let seller = &mut floor.nodes[TAKER].trader;
+    let mined = seller.wallet.activity(id).unwrap();
+    assert_eq!((mined.state, mined.txid, mined.fee), (State::Cancelled, item.txid, fee));
+    seller.audit(&mut floor.world);
+}
+
+#[test]
+fn a_cancellation_reads_as_refused_while_a_buyers_swap_is_in_the_mempool() {
+    let mut floor = Floor::new();
+    let (id, offer) = floor.nodes[TAKER].trader.list(&mut floor.world, 100, 9_000);
+    floor.settle();
+    let take = kestrel_wallet::Order { fee_rate: Some(50.0), ..Action::Take(offer).into() };
+    floor.nodes[MAKER].trader.place(&mut floor.world, take);
+    let seller = &mut floor.nodes[TAKER].trader;
+    seller.order(&mut floor.world, Action::Cancel(id)).unwrap();
+    assert!(seller.wallet.activity(id).unwrap().refusal.is_some());
+}
+
+#[test]
+fn providers_get_the_ending_of_an_offer_that_is_cancelled_at_once() {
+    let mut floor = Floor::new();
+    let item = floor.sell_with_end();
+    let ending = floor.nodes[TAKER].trader.wallet.open_endings().remove(0).encode();
+    floor.nodes[TAKER].trader.place(&mut floor.world, Action::Cancel(item.id));
+    floor.turn(TAKER);
+    floor.run(seconds(1.0));
+    assert!(floor.nodes[TAKER].kept.iter().any(|(_, endings)| endings.contains(&ending)));
 }

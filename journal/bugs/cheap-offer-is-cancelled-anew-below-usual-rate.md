@@ -1,0 +1,15 @@
+# cheap-offer-is-cancelled-anew-below-usual-rate: a lost cancellation is renewed below the usual rate, if that costs more than the offer's price
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate`
+- **Found by:** a model that compared the manual with the promises of 0.5.0
+
+Release 0.5.0 promises to renew a lost cancellation at the usual rate. The fix for [renewed-cancellation-outcosts-its-offer](renewed-cancellation-outcosts-its-offer.md) capped its fee at a twentieth of the price.
+In a fee spike the offer then stayed open for longer.
+
+**What is fixed.** The cap is the offer's whole price, and the first cancellation's preview names it. `a_lost_cancellation_is_renewed_at_the_usual_rate_up_to_the_bound_in_its_preview` tests both.
+
+**What remains.** The usual fee may be above the price, the reserve and twice the lost fee. The renewal then pays the largest of those, and a buyer may take the offer while it waits.
+
+The two bugs' tests play the same case, an offer of 5,000 at a rate of 100. One requires a fee of 23,700, and the other at most twice the lost one, so no wallet passes both.
+Providers supply the rate, so paying it would let liars burn more than the offer is worth. The owner can still raise the fee with `bump`.
