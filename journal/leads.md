@@ -85,19 +85,14 @@ A new user met these with releases and packages:
 
 - A put-back with `cp -u` over a replaced wallet once opened the replacement.
 - A pending migration's funds show both as pending and as not counted.
-- A restored watch-only backup lists a cancelled offer as waiting for its signer.
 
 These concern orders, and were read from the code:
 
 - A bare key that is repeated at another fee rate gets `key_reused`, and nothing is signed. Only a preview's key holds at other terms.
-- A revived item has no `paused` text while a later order of the wallet races it. That order ends it as a cancellation would.
 
 These come from models that tested the fixes of 0.6.0:
 
-- In recorded loads ([the changes to the recorder](attempts/record-with-liars.patch)), an unpaused quote was missing from a complete book with seeds 9102 and 9105. With 9103, a limit purchase rested without taking a row within its limit.
-- That patch's rule M38 excuses a reclaimed lot without checking that its tokens were placed anew.
 - A list's bump once paid 118,000 base units more, perhaps to outbid a refused cancellation.
-- `proven_swaps.rs` keeps its first answers, so one liar may suppress a price warning.
 - After a disk image, a quote read `cancelled` and stayed in another node's book. It could not be taken.
 - Two liars may be able to prolong a hearing by taking turns to agree and to default.
 - `quickest_dial` seems to outlast a wake and a change of network.

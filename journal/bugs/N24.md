@@ -9,3 +9,6 @@ provider, give a node the same bytes as thirteen honest ones who call a taken of
 send every buyer to dead offers.
 
 The harm is bounded: an order keeps to its limit, and to the swaps of a preview that was agreed.
+
+**Trying a disputed row first** does not help, although a lost race is free. The same majority gives the verdict on the swap. If it says that the race is lost, the order must sign for the next row, and liars hand that version to miners.
+An order that waited on one provider's word would let a single liar end every purchase with a dead offer.

@@ -7,9 +7,9 @@
 Each swap from one output spends the change of the last, whose txid is not known until that taker has built it. So takers are served in turn, and one
 that has waited 12 s gives up with "the maker is busy". It has signed and paid nothing.
 
-The test's six takers could all be served. A taker hears the same `Wait` from a maker with a crowd and from one that lies and will never trade, but only because `Wait` carries no evidence.
-It could name the maker's last swap, and the taker could wait on while providers confirm new ones. That changes the market's messages, and has not been tried.
+**What was tried.** A taker went back to a busy maker whose new sheet showed that it was trading. That served four of the test's six, and was dropped. An order is promised to start no swap after 15 s, or 30 s of races.
+Evidence in `Wait` would meet the same bound.
 
-That would only move the limit. For a large enough crowd no wait is long enough. Full nodes relay only 25 swaps in a block that descend from one output, however the swaps divide their change, so the rest wait for blocks.
+For a large enough crowd no wait is long enough. Full nodes relay only 25 swaps in a block that descend from one output, however the swaps divide their change, so the rest wait for blocks.
 
 The default fee budget splits the stock into 12 outputs, so this takes a budget of 0 or the first block.

@@ -10,4 +10,5 @@ A wallet whose only coin came in a transaction with 250 outputs got "no quote ca
 
 **Fix.** The quote's budget is the fee of that payment, if the wallet needs one. The preview shows it, and `max_fee` bounds it.
 
-**What remains.** Such a wallet's first live rest or bid costs one fee, and is listed a block later, where the promise is that it costs nothing. The fix left to try is to list a sheet by its stake's outpoint, and have carriers fetch the long proof once. That changes the wire.
+**What remains.** Such a wallet's first live rest or bid costs one fee, and is listed a block later, where the promise is that it costs nothing. The fix left to try is to list a sheet by its stake's outpoint, and have carriers fetch the long proof once. That changes the wire, and any holder of one large transaction could then make each node fetch 100 KB.
+A hash's midstate would cut only the bytes before the output, and a sheet with no stake would cost a flooder nothing.

@@ -9,3 +9,5 @@ For some seconds after a fork of 30 blocks, an order for 100 KST had 100 traded 
 **Cause.** `traded` went by the history, which was held on the old chain, and `unplaced` by the order's line, which was on the new one.
 
 **Fix.** Tokens that the history still shows as traded are not unplaced, so the order neither counts them twice nor lists them meanwhile. The line gets the tokens back only once providers have refused the old swap, which the first test left out.
+
+A later load showed the same for lots that the new chain had made impossible: they counted as resting and as unplaced. They no longer rest (`lots_that_a_fork_has_killed_do_not_rest_while_the_history_is_held`).

@@ -8,3 +8,5 @@ A failed fill gives its amount back, and the quote's item shows that. If a fork 
 Keeping it open would overfill the quote.
 
 A fork alone ends no quote, also in the wallet's random trading with forks and restarts. The tester's three items were not traced, and an expiry reads `cancelled` too.
+
+One real cause of such a reading was found later, and is fixed: [a restart forgot a refusal](restart-cancels-returned-quote.md).

@@ -10,7 +10,7 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Advice, Preview, Units};
 use kestrel_wallet::{Asset, Error, Relisting, Side, Terms, Wallet};
 
-use crate::limits::LIVE_VBYTES;
+use crate::limits::{CROSSING_FEE_KVB, LIVE_VBYTES};
 use crate::row::{best_first, better};
 use crate::{Gossip, Row, coins_each};
 
@@ -141,7 +141,7 @@ impl BestRows {
 
     /// For an order that has heard of every row within its limit, if only from providers.
     pub(crate) fn known(self) -> Self {
-        Self { is_known: true, is_heard: true, ..self }
+        Self { is_known: true, ..self }
     }
 
     pub fn is_heard(&self) -> bool {
@@ -166,7 +166,7 @@ impl BestRows {
     /// Refuses new listings that would give away more than a swap's fee, or that may do so unseen. A
     /// crumb at a fine price must not block them.
     pub fn check(&self, wallet: &Wallet, listed: &Relisting) -> Result<(), Error> {
-        let fee = wallet.fee_rate(None)?.saturating_mul(LIVE_VBYTES) / 1000;
+        let fee = wallet.fee_rate(None)?.min(CROSSING_FEE_KVB) * LIVE_VBYTES / 1000;
         match self.worst(&listed.added, &[&listed.kept[..], &listed.eased].concat()) {
             Some(crossing) if crossing.loss > fee => Err(Error::Crossed(crossing.to_string())),
             _ if self.is_heard || listed.added.is_empty() => Ok(()),

@@ -218,8 +218,8 @@ pub const FIRM_FOR: Duration = ms(10_000);
 pub(crate) const SIGN_WITHIN: Duration = ms(7_000);
 /// How long a taker waits to be synced, with the block that has brought the maker its tokens.
 pub(crate) const BLOCK_WAIT: Duration = ms(4_000);
-/// The most slower takers whose swaps a share shuts out. Its taker pays for an input for each.
-pub(crate) const MAX_DISPLACED: usize = 3;
+/// A share that can't shut out all slower takers waits until it can do so for this many.
+pub(crate) const SURE_TIES: usize = 3;
 /// How long a maker may then take over a proposal. It outlasts the wait for providers.
 pub(crate) const SETTLE_TIME: Duration = ms(5_000);
 /// A swap is over this long after its share was given. A wallet gives none this close to its lock.
@@ -245,6 +245,8 @@ pub(crate) const LIVE_VBYTES: u64 = 350;
 /// A price that is this much worse than the median of this many latest swaps is likely a slip.
 pub(crate) const ODD_PRICE_SHARE: f64 = 0.1;
 pub const LATEST_SWAPS: usize = 25;
+/// The fee that a listing may give away by crossing is at no higher rate, since providers supply the estimate.
+pub(crate) const CROSSING_FEE_KVB: u64 = 10_000;
 /// How long a new standing offer waits for the book, and the pause before it asks providers again.
 pub const OFFER_BOOK_WAIT: Duration = ms(15_000);
 pub const BOOK_RETRY: Duration = ms(1_000);

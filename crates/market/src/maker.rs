@@ -10,18 +10,17 @@
 //!
 //! Nothing is written until the maker has a swap that the taker has signed.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bitcoin::consensus::serialize;
 use bitcoin::{OutPoint, Psbt, TxOut};
 use kestrel_protocol::{Allowance, Now};
-use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
+use kestrel_wallet::limits::{MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS};
 use kestrel_wallet::{Bond, Error, Ledger, Quote, Reserved, Share, TakersInputs, Terms, Wallet};
 
 use crate::limits::{
-    BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, MAX_DISPLACED, REQUEST_BURST, REQUEST_INTERVAL,
-    SETTLE_TIME, SWAP_TIME,
+    BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, REQUEST_BURST, REQUEST_INTERVAL, SETTLE_TIME,
+    SURE_TIES, SWAP_TIME,
 };
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
@@ -179,15 +178,17 @@ impl Maker {
             let kept = self.holds().chain(young[young.len() - count..].iter().copied());
             let reserved = Reserved { taker: Some(bond.outpoint), ..reserved(kept, quote) };
             let displaced = self.displaced(wallet, (quote, terms), &reserved);
-            let mut share = |reserved: &Reserved| {
-                wallet.share(ledger, now.unix.as_secs(), (quote, terms.tokens), reserved)
+            let mut share = |ties: usize| {
+                let displaced = displaced.iter().copied().take(ties).collect();
+                let reserved = Reserved { displaced, ..reserved.clone() };
+                wallet.share(ledger, now.unix.as_secs(), (quote, terms.tokens), &reserved)
             };
-            let is_tied = !displaced.is_empty();
-            match share(&Reserved { displaced, ..reserved.clone() }) {
+            let with_all = (displaced.len() > SURE_TIES).then(|| share(MAX_SHARE_INPUTS).ok());
+            with_all.flatten().or_else(|| match share(SURE_TIES) {
                 // Otherwise a caller who never finishes could keep a large quote from being taken whole.
-                Err(Error::TooManyInputs) if is_tied => share(&reserved).ok(),
+                Err(Error::TooManyInputs) if !displaced.is_empty() => share(0).ok(),
                 share => share.ok(),
-            }
+            })
         });
         let (share, given) = (share.ok_or(Refusal::Wait)?, now.elapsed);
         let (reply, standing) = (Reply::Firm(share.clone().into()), Standing::New);
@@ -204,13 +205,13 @@ impl Maker {
     }
 
     /// An output of each firm that is not `kept`, and for which the quote has no room beside a share
-    /// on `terms` and the newer firms.
+    /// on `terms` and the newer firms. The newest come first.
     fn displaced(
         &self,
         wallet: &Wallet,
         (quote, terms): (u64, Terms),
         kept: &Reserved,
-    ) -> BTreeSet<OutPoint> {
+    ) -> Vec<OutPoint> {
         let open = self.firms.iter().rev().filter(|it| it.standing != Standing::Void);
         let open = open.map(|firm| &firm.share).filter(|share| share.quote == quote);
         // Of the shares that have an output in common, at most one is filled.
@@ -232,7 +233,7 @@ impl Maker {
             }
             !fits
         });
-        left_out.map(|(share, _)| share.inputs[0].0).take(MAX_DISPLACED).collect()
+        left_out.map(|(share, _)| share.inputs[0].0).collect()
     }
 
     fn holds(&self) -> impl Iterator<Item = &Firm> {

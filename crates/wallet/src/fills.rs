@@ -132,8 +132,12 @@ impl Wallet {
         let (refused, standing, failed) = Default::default();
         let mut tally = Tally { left: quota.tokens.0.into(), refused, standing, failed };
         let fills = posted.fills.iter().skip(quota.first_fill);
-        for fill in fills.filter_map(|&id| self.activities.get(id).ok()) {
+        for (id, fill) in fills.filter_map(|id| Some((id, self.activities.get(*id).ok()?))) {
             let tokens = fill.negotiation.as_ref().map_or(Tokens::ZERO, |it| it.terms.tokens);
+            if posted.stopped.contains(id) {
+                tally.left -= i128::from(tokens.0);
+                continue;
+            }
             let swap = fill.txs.iter().filter(|(_, role)| *role == Role::Deal).map(|it| it.0);
             let has_failed = match fill.state {
                 Some(State::Conflicted | State::Cancelling | State::Cancelled) => true,
@@ -182,6 +186,18 @@ impl Wallet {
             excluded.extend((!owed.is_empty()).then_some((winners, losers)));
         }
         Room { left, doubts, roots, excluded }
+    }
+
+    /// Keeps quotes and limit orders from making up for the items that a preview said to order again.
+    pub(crate) fn leave_to_owner(&mut self, stops: &[u64]) {
+        for &id in stops {
+            let item = self.activities.get(id).ok();
+            let fill = item.filter(|it| !it.is_restock && !it.is_cancel_asked(&self.graph));
+            if let Some(quote) = fill.and_then(|fill| fill.quote) {
+                self.record(Record::Attached { id, quote, part: Part::Stopped });
+            }
+        }
+        self.stop_orders_of(stops);
     }
 
     pub(crate) fn is_final(&self, known: &Known) -> bool {

@@ -340,11 +340,14 @@ impl Graph {
         placed.map(|(_, outpoint, proof)| (*outpoint, proof))
     }
 
-    /// Whether no proof of base coin is from `block`, or from another that may be on the chain.
-    pub fn lacks_coin_proof(&self, block: BlockId) -> bool {
-        let may_hold =
-            |its: &BlockId| *its == block || self.is_placed(*its) || self.unplaced.contains(its);
-        !self.coin_proofs.iter().any(|(its, ..)| may_hold(its))
+    /// Whether no proof of base coin is from `block`, or from another that may be on the chain with it.
+    /// One that has `txid` too is not.
+    pub fn lacks_coin_proof(&self, block: BlockId, txid: Txid) -> bool {
+        let may_hold = |its: &BlockId| self.is_placed(*its) || self.unplaced.contains(its);
+        !self
+            .coin_proofs
+            .iter()
+            .any(|(its, at, _)| *its == block || at.txid != txid && may_hold(its))
     }
 
     fn is_placed(&self, block: BlockId) -> bool {

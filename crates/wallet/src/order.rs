@@ -469,7 +469,7 @@ impl Wallet {
                 wallet.sign_later_versions(ledger, time, id, later).map(|()| id)
             };
             let id = if has_later { self.atomically(sign) } else { sign(self) }?;
-            self.stop_orders_of(&stops);
+            self.leave_to_owner(&stops);
             return Ok(id);
         };
         let later = (plan.later.clone(), plan.funded.rate);

@@ -127,10 +127,12 @@ impl Wallet {
             .collect()
     }
 
-    /// Saves the verdicts on what is no longer sent, since no start would learn them again.
+    /// Saves refusals, so that no item changes at a start, and the verdicts on what is no longer sent,
+    /// which no start would learn again.
     pub(crate) fn save_verdicts(&mut self) {
-        let withdrawn = self.view().iter().filter(|(_, open)| open.is_withdrawn);
-        let records = Vec::from_iter(withdrawn.filter_map(|(txid, _)| self.verdicts.unsaved(txid)));
+        let open = self.view().iter();
+        let kept = open.filter(|(txid, it)| it.is_withdrawn || self.verdicts.was_refused(*txid));
+        let records = Vec::from_iter(kept.filter_map(|(txid, _)| self.verdicts.unsaved(txid)));
         records.into_iter().for_each(|record| self.record(record));
     }
 

@@ -51,6 +51,8 @@ pub(crate) enum Part {
     Cancellation,
     /// It is the quote's first item, and the quote is one of the ladder's.
     Rung,
+    /// It is a fill that its owner has agreed to stop, and was told to order again.
+    Stopped,
 }
 
 #[derive(Clone)]
@@ -61,6 +63,8 @@ pub(crate) struct Posted {
     pub fills: Vec<u64>,
     pub splits: Vec<u64>,
     pub cancellations: BTreeSet<u64>,
+    /// The fills whose amounts never return.
+    pub stopped: BTreeSet<u64>,
     /// How many transactions the wallet knew when the quote was first posted.
     pub known_txs: usize,
     /// The block at which its newest fill was signed, if that was since the wallet was opened.
@@ -114,9 +118,17 @@ pub(crate) struct Postings {
 impl Postings {
     pub fn post(&mut self, quote: u64, settings: Settings, known_txs: usize) {
         self.changes += u64::from(self.all.contains_key(&quote));
-        let (fills, splits, cancellations, filled_at) = Default::default();
-        let new =
-            || Posted { settings, item: quote, fills, splits, cancellations, known_txs, filled_at };
+        let (fills, splits, cancellations, stopped, filled_at) = Default::default();
+        let new = || Posted {
+            settings,
+            item: quote,
+            fills,
+            splits,
+            cancellations,
+            stopped,
+            known_txs,
+            filled_at,
+        };
         self.all.entry(quote).or_insert_with(new).settings = settings;
         self.running.insert(quote);
         self.by_item.insert(quote, quote);
@@ -129,6 +141,7 @@ impl Postings {
             Part::Fill => posted.fills.push(id),
             Part::Split => posted.splits.push(id),
             Part::Cancellation => _ = posted.cancellations.insert(id),
+            Part::Stopped => _ = posted.stopped.insert(id),
             Part::Successor => {
                 posted.item = id;
                 self.by_item.insert(id, quote);

@@ -136,6 +136,10 @@ impl Wallet {
                 "it had ended, but a reorganisation has made it possible again; the wallet does not \
                  send or list it, and only a cancellation keeps others from completing it"
             }
+            _ if activity.has_ended && activity.state != Some(State::Cancelling) => {
+                "it had ended, but a reorganisation has made it possible again; the wallet does not \
+                 send or list it, and a later item that spends its coins ends it once that is mined"
+            }
             _ if is_dropped && is_unopposed() => {
                 "another copy of this wallet signed it, and a reorganisation has removed it; this \
                  copy does not send it, and only a cancellation keeps others from completing it"

@@ -43,6 +43,11 @@ impl Wallet {
         Ok(funds)
     }
 
+    /// Changes with what decides the stock between blocks. Providers' verdicts cause no event.
+    pub fn stock_version(&self) -> u64 {
+        self.last_event() + self.verdicts.changes
+    }
+
     /// What a maker trades from, on chains of up to this length.
     pub(crate) fn stock(&self, ledger: &dyn Ledger, longest: usize) -> Result<Funds, Error> {
         let funds = self.swap_funds_among(&Coins::within(self, longest), ledger)?;

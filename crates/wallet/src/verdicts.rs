@@ -14,6 +14,8 @@ pub(crate) struct Verdicts {
     last: BTreeMap<Txid, Verdict>,
     /// The causes of those in the wallet's file. An acceptance has none.
     saved: BTreeMap<Txid, Option<Cause>>,
+    /// How often more has changed than the words.
+    pub changes: u64,
 }
 
 impl Verdicts {
@@ -30,6 +32,11 @@ impl Verdicts {
 
     pub fn is_refused(&self, txid: Txid) -> bool {
         self.refusal(txid).is_some()
+    }
+
+    /// Whether the last verdict or the saved one is a refusal.
+    pub fn was_refused(&self, txid: Txid) -> bool {
+        self.is_refused(txid) || self.saved.get(&txid).is_some_and(Option::is_some)
     }
 
     pub fn is_accepted(&self, txid: Txid) -> bool {
@@ -51,7 +58,9 @@ impl Verdicts {
         if verdict != Verdict::Unanswered || !self.last.contains_key(&txid) {
             self.last.insert(txid, verdict);
         }
-        before != (self.is_accepted(txid), self.cause(txid))
+        let is_news = before != (self.is_accepted(txid), self.cause(txid));
+        self.changes += u64::from(is_news);
+        is_news
     }
 
     pub fn load(&mut self, txid: Txid, refusal: Option<Refusal>) {

@@ -97,9 +97,17 @@ impl Wallet {
 
     /// None if the wallet is locked, or the output is not its own.
     pub fn vouch(&self, outpoint: OutPoint, message: &[u8]) -> Option<Voucher> {
-        let proof =
-            self.graph.coin_proofs().find(|(at, _)| *at == outpoint).map(|it| it.1.clone().into());
+        let proof = self.coin_proof(outpoint).cloned().map(Box::new);
         Some(Voucher { outpoint, signature: self.sign_message(outpoint, message)?, proof })
+    }
+
+    /// Whether a new voucher by the same output would have the same proof.
+    pub fn has_proof_of(&self, voucher: &Voucher) -> bool {
+        self.coin_proof(voucher.outpoint) == voucher.proof.as_deref()
+    }
+
+    fn coin_proof(&self, outpoint: OutPoint) -> Option<&SpendProof> {
+        self.graph.coin_proofs().find(|(at, _)| *at == outpoint).map(|(_, proof)| proof)
     }
 
     /// A bond by `coin`, or else by the output that providers are likeliest to know.
@@ -131,7 +139,7 @@ impl Wallet {
         txid: Txid,
         prove: impl FnOnce() -> Option<SpendProof>,
     ) {
-        if !self.graph.lacks_coin_proof(block) {
+        if !self.graph.lacks_coin_proof(block, txid) {
             return;
         }
         let is_coin = |at: &OutPoint| self.own_key(at).is_some_and(|key| key.branch.is_coin());

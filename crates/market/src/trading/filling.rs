@@ -17,7 +17,7 @@ use super::swap::{Milestone, Swap};
 use super::unspent::{UnspentCheck, Verdict};
 use crate::limits::{MAX_FILLS, MAX_LIMIT_FILLS, MAX_SKIPPED, SEARCH_POLL, VERDICT_TIME};
 use crate::message::Refusal;
-use crate::{BestRows, Fill, Source, Wish, api};
+use crate::{BestRows, Fill, RowId, Source, Wish, api};
 
 const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
 const WORSE_BOOK: &str = "what is left in the book is worse than was agreed";
@@ -187,9 +187,17 @@ impl Filling {
     /// The rows that others can trade on once the order has made its swaps, and those `further` ones.
     pub fn rows_left(&self, turn: &Turn, further: &[(Fill, u64)]) -> BestRows {
         let taken = BTreeSet::from_iter(further.iter().map(|(fill, _)| fill.row));
-        let rows = BestRows::corrected(turn.gossip, turn.now(), |row| {
-            self.remainders.correct(row).filter(|row| !taken.contains(&row.id))
+        // A swap that has failed since has left its row as it was.
+        let failed = self.done.fills.iter().filter_map(|fill| {
+            let fate = turn.wallet.fate(fill.item.as_ref()?.id).ok()?;
+            fill.row.as_ref().filter(|_| matches!(fate, Fate::Lost | Fate::Halted))?.parse().ok()
         });
+        let failed: BTreeSet<RowId> = failed.collect();
+        let rows =
+            BestRows::corrected(turn.gossip, turn.now(), |row| match failed.contains(&row.id) {
+                true => Some(row),
+                false => self.remainders.correct(row).filter(|row| !taken.contains(&row.id)),
+            });
         if self.done.skipped.iter().any(|why| why == PARTIAL_BOOK) { rows } else { rows.known() }
     }
 

@@ -1,7 +1,5 @@
 //! What a limit order does before and after it trades with the book, which it does as any order does.
 
-use std::task::Poll;
-
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Advice};
 use kestrel_wallet::limits::{MAX_LOTS, QUOTE_SECONDS};
@@ -9,7 +7,6 @@ use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet};
 
 use super::filling::Filling;
 use super::order::{Progress, Ticket};
-use super::unspent::Probe;
 use super::{OrderError, Turn};
 use crate::api::{Fill, Rest, Resting, RowKind, Traded};
 use crate::limits::{LIVE_VBYTES, MAX_FILLS};
@@ -80,15 +77,6 @@ pub(super) fn admit(
     let mandate = Mandate { terms, fee_rate, max_fee, lots, ends, allow_crossing };
     turn.wallet.check_mandate(turn.ledger, time, &mandate)?;
     Ok(mandate)
-}
-
-/// A listing has no other side whose coins a provider could vouch for. So it needs an answer of its own,
-/// to show that the node is not cut off.
-pub(super) fn may_list(turn: &mut Turn, probe: &mut Probe) -> Poll<Result<(), Error>> {
-    if turn.is_closing {
-        return Poll::Ready(Err(Error::Stopping));
-    }
-    probe.poll(turn).map(|has_answer| has_answer.then_some(()).ok_or(Error::Unsynced))
 }
 
 /// Adds to a dry run the swaps that would follow the order's reply, and what it would leave in the book.

@@ -8,6 +8,7 @@
 
 mod canceller;
 mod chooser;
+mod clearance;
 mod counter;
 mod departure;
 mod filling;

@@ -9,9 +9,9 @@ use kestrel_wallet::api::{Activity, Units};
 use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Ties, Wallet};
 use serde::Serialize;
 
+use super::clearance::Clearance;
 use super::filling::Filling;
 use super::resumer::Resumer;
-use super::unspent::Probe;
 use super::{Effect, Turn, limit};
 use crate::api::{self, Traded};
 use crate::limits::MAX_FILLS;
@@ -196,7 +196,7 @@ struct Entry {
     stopped: Option<Result<(), Error>>,
     /// Whether it has begun anew after a pause of the node.
     has_restarted: bool,
-    probe: Probe,
+    clearance: Clearance,
     /// The progress that the wallet's file bears out.
     saved: Option<Progress>,
     result: Option<Result<Box<Traded>, OrderError>>,
@@ -212,8 +212,8 @@ impl Orders {
         let is_repeat = at_work.any(|key| Some(key) == ticket.signing_key());
         let result = is_repeat.then_some(Err(OrderError::InProgress));
         self.last += 1;
-        let (filling, stopped, has_restarted, probe, saved) = Default::default();
-        let entry = Entry { ticket, filling, stopped, has_restarted, probe, saved, result };
+        let (filling, stopped, has_restarted, clearance, saved) = Default::default();
+        let entry = Entry { ticket, filling, stopped, has_restarted, clearance, saved, result };
         self.open.insert(self.last, entry);
         self.last
     }
@@ -302,7 +302,7 @@ impl Entry {
             return self.poll(turn);
         }
         let may_list = match stopped {
-            Ok(()) if !filling.is_filled() => ready!(limit::may_list(turn, &mut self.probe)),
+            Ok(()) if !filling.is_filled() => ready!(self.clearance.poll(turn)),
             stopped => stopped,
         };
         Poll::Ready(match ticket.order.dry_run {

@@ -39,7 +39,7 @@ pub(super) struct Publisher {
 
 /// What the wallet has to list. Working it out takes a pass over the wallet's coins.
 struct Stock {
-    /// It holds while the block, the wallet's last event, its lock and the fee rate that it asks
+    /// It holds while the block, the stock's version, the wallet's lock and the fee rate that it asks
     /// of its stock's parents stay as they were.
     basis: (BlockId, u64, [bool; 2], u64),
     /// When it was worked out, and when that must be done again at the latest.
@@ -73,7 +73,7 @@ impl Publisher {
             let locks = [turn.wallet.check_unlocked().is_err(), is_closing];
             (
                 turn.ledger.block(),
-                turn.wallet.last_event(),
+                turn.wallet.stock_version(),
                 locks,
                 turn.wallet.usual_least_fee_rate(),
             )
@@ -173,7 +173,9 @@ impl Publisher {
     fn advertise(&mut self, turn: &mut Turn, counter: &Counter, stake: OutPoint, stock: &Stock) {
         let last = self.sheet.as_ref();
         let blocks_left = last.map_or(0, |sheet| sheet.until.saturating_sub(turn.height()));
-        let is_fresh = (SHEET_BLOCKS / 2..=SHEET_BLOCKS).contains(&blocks_left);
+        // A fork may have moved a stake of base coin to another block, for which it needs a new proof.
+        let stands = last.is_some_and(|sheet| turn.wallet.has_proof_of(&sheet.voucher));
+        let is_fresh = stands && (SHEET_BLOCKS / 2..=SHEET_BLOCKS).contains(&blocks_left);
         let mut stall = Stall::default();
         if !stock.quotes.is_empty() {
             let serial = last.map(|sheet| sheet.serial);

@@ -544,3 +544,13 @@ fn takers_who_come_together_pay_different_keys() {
         assert_eq!((outputs.len(), keys.len()), (6, 6));
     }
 }
+
+#[test]
+fn a_share_shuts_out_each_of_six_slow_takers_whose_parts_it_takes() {
+    let mut table = Table::new(Side::Sell);
+    let callers = table.spread(6, 6);
+    let slow = Vec::from_iter(callers.iter().map(|it| table.share_as(Some(it), 50).unwrap()));
+    table.linger(false);
+    let winner = table.share(300).unwrap();
+    assert!(slow.iter().all(|firm| conflict(&winner, firm)));
+}

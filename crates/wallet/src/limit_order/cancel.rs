@@ -9,6 +9,7 @@ use bitcoin::OutPoint;
 
 use crate::activity::{Activity, Role};
 use crate::api::{Advice, Kind, Outcome, Preview, Units};
+use crate::error::coin;
 use crate::error::items;
 use crate::plan::Plan;
 use crate::record::Record;
@@ -111,7 +112,7 @@ impl Wallet {
         }
         stops.retain(|&item| self.limit_orders.order_of(item) != Some(order));
         let stops = Vec::from_iter(stops);
-        self.stop_orders_of(&stops);
+        self.leave_to_owner(&stops);
         self.call_off(order, parts);
         for &id in parts {
             self.answer_threats(ledger, id, rate);
@@ -127,9 +128,18 @@ impl Wallet {
         warn(&dear, DEAR);
         warn(&late, LATE);
         warn(&dormant, DORMANT);
-        let signed = self.graph.txs[known_before..].iter();
-        let sent = signed.filter(|(txid, _)| !self.view().is_withdrawn(**txid));
-        let fee: u64 = sent.filter_map(|(_, known)| Some(known.made.as_ref()?.fee)).sum();
+        let [fee, kept_back] = [false, true].map(|is_kept_back| {
+            let signed = self.graph.txs[known_before..].iter();
+            let such = signed.filter(|(txid, _)| self.view().is_withdrawn(**txid) == is_kept_back);
+            such.filter_map(|(_, known)| Some(known.made.as_ref()?.fee)).sum::<u64>()
+        });
+        if kept_back > 0 {
+            warnings.push(format!(
+                "This replaces lots that are not yet mined. If they are mined all the same, \
+                 cancelling them costs {}.",
+                coin(kept_back)
+            ));
+        }
         let mut preview = Preview::new(ledger.block(), Units(0), Units(0), fee.into());
         (preview.fee_rate, preview.agreed.stops) = (rate as f64 / 1000.0, stops);
         Ok(Preview { advice: Advice::new(None, warnings), ..preview })

@@ -56,9 +56,8 @@ impl Wallet {
     /// The line follows a fork at once, while the history may [stay on the old chain](crate::horizon).
     /// These tokens then read as traded, though the line has them back.
     fn traded_only_on_old_chain(&self, order: u64) -> u64 {
-        let is_on_line = |&(txid, role): &(Txid, Role)| {
-            role != Role::Cancel && !self.graph.txs[&txid].dead && self.is_mined_or_leading(txid)
-        };
+        let is_on_line =
+            |&(txid, role): &(Txid, Role)| role != Role::Cancel && self.is_mined_or_leading(txid);
         let undone = self.parts(order).filter(|(_, part)| {
             matches!(self.old_outcome(part), Some((State::Confirmed | State::Final, _)))
                 && !part.txs.iter().any(is_on_line)
@@ -90,7 +89,8 @@ impl Wallet {
     }
 
     fn is_mined_or_leading(&self, txid: Txid) -> bool {
-        self.view().get(txid).is_none() || self.view().is_leading(txid)
+        self.view().get(txid).is_none() && !self.graph.txs[&txid].dead
+            || self.view().is_leading(txid)
     }
 
     /// An order is open while it can still trade. After that it is as far as its slowest part.

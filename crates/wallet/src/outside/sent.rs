@@ -9,7 +9,7 @@ use crate::idempotency::is_bare;
 use crate::order::Item;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Error, Order, Wallet};
+use crate::{Error, Offer, Order, Wallet};
 
 impl Wallet {
     /// If a transaction from the chain is a waiting order's, records that order as placed, and says so.
@@ -74,11 +74,13 @@ impl Wallet {
         Ok(())
     }
 
-    /// Whether a block has an order, and the wallet needs nothing more from its signer. An offer can't be
-    /// listed without its own signature.
+    /// Whether a block has an order, and the wallet needs nothing more from its signer. An open offer
+    /// can't be listed without its own signature.
     pub(super) fn is_carried_out(&self, prepared: &Prepared) -> bool {
         let known = self.graph.txs.get(&prepared.transaction().compute_txid());
-        prepared.offer.is_none() && known.is_some_and(|it| it.block.and(it.activity).is_some())
+        let is_open = |offer: &Offer| self.graph.mined_spender(&offer.outpoint).is_none();
+        !prepared.offer.as_ref().is_some_and(is_open)
+            && known.is_some_and(|it| it.block.and(it.activity).is_some())
     }
 
     /// Stops waiting for the signatures of such orders once they are final.

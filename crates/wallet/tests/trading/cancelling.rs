@@ -191,3 +191,18 @@ fn a_cancellation_that_no_full_node_would_take_is_refused() {
     assert!(matches!(refusal, Err(kestrel_wallet::Error::InsufficientCoin { .. })), "{refusal:?}");
     assert_eq!(maker.state(fill), State::Pending);
 }
+
+#[test]
+fn a_revived_purchase_says_so_while_a_later_order_races_it() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let purchase = buyer.place(&mut world, Action::Take(offer)).id;
+    world.mine_only(vec![seller.cancellation(&world, id)]);
+    buyer.sync(&mut world);
+    buyer.place(&mut world, send(&stranger(1).0, 50_000));
+    fork(&mut world, &mut buyer, 1, Vec::new());
+    let item = buyer.wallet.activity(purchase).unwrap();
+    assert_eq!(item.state, State::Reorged);
+    assert!(item.paused.unwrap().contains("a later item"));
+}

@@ -184,3 +184,47 @@ fn a_fork_ends_no_quote_unless_it_brings_back_a_fill_that_uses_up_the_rest() {
     maker.sync(&mut world);
     assert_eq!([quote, successor].map(|id| maker.state(id)), [State::Confirmed, State::Cancelled]);
 }
+
+#[test]
+fn a_fill_that_its_maker_was_told_to_order_again_does_not_return_to_its_quote() {
+    for (taken, left) in [(100, vec![200]), (300, vec![])] {
+        for is_stopped in [true, false] {
+            let (mut world, mut maker, mut taker) = market();
+            let to = taker.wallet.receive(false).token_address;
+            let payment = maker.place(&mut world, crate::trader::send(&to, 10)).id;
+            let parent = world.sent.last().unwrap().clone();
+            let quote = post(&mut maker, &world, terms(Side::Sell));
+            let fill = swap(&mut world, &mut maker, &mut taker, quote, taken);
+            crate::orders::agree(&mut maker, &mut world, Action::Cancel(payment));
+            match is_stopped {
+                true => world.mine(1),
+                false => world.mine_only(vec![parent, fill]),
+            }
+            maker.restart(&world);
+            maker.sync(&mut world);
+            assert_eq!(maker.state(payment) == State::Cancelled, is_stopped);
+            assert_eq!(
+                Vec::from_iter(maker.wallet.open_quotes(0).iter().map(|it| it.most.0)),
+                left
+            );
+        }
+    }
+}
+
+#[test]
+fn a_restart_keeps_the_item_of_a_quote_that_a_refused_fill_has_brought_back() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = post(&mut maker, &world, terms(Side::Sell));
+    let fill = swap(&mut world, &mut maker, &mut taker, quote, 300).compute_txid();
+    world.mine_only(Vec::new());
+    maker.sync(&mut world);
+    for refusal in [Some("mempool min fee not met"), None] {
+        maker.wallet.submitted(fill, refusal);
+        maker.save();
+        let open = maker.wallet.quote_items();
+        assert_eq!(open.is_empty(), refusal.is_none());
+        maker.restart(&world);
+        maker.wallet.follow(&world.shown());
+        assert_eq!(maker.wallet.quote_items(), open);
+    }
+}

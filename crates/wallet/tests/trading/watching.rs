@@ -694,3 +694,15 @@ fn a_signer_may_use_sighash_all_where_the_psbt_names_no_type() {
     world.mine(1);
     assert_eq!(world.payments_to(&to.coin_script), 1);
 }
+
+#[test]
+fn a_backup_does_not_wait_for_the_signature_of_an_offer_that_has_ended() {
+    let (mut world, mut watcher, ..) = watched_market();
+    let psbts = watcher.signed(&world, sell(100, 9_000));
+    let mut backup = watcher.backed_up(&world);
+    let id = watcher.submit(&mut world, &psbts).unwrap().id;
+    wait(&mut world, &mut watcher, 1);
+    watcher.place_outside(&mut world, Action::Cancel(id));
+    wait(&mut world, &mut backup, 1);
+    assert_eq!(backup.wallet.unsigned_orders(&world.shown(), NOW).unwrap().orders, []);
+}

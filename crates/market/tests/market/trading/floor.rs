@@ -84,8 +84,9 @@ pub struct Floor {
     pub sheets: Gossip,
     /// Whether that book hears of each opening that the mempool has taken.
     pub tells_provider: bool,
-    /// Whether providers answer a buyer with a shortlist of those sheets.
+    /// Whether providers give shortlists and the best rows of those sheets.
     pub gives_shortlists: bool,
+    pub peers_withhold_book: bool,
     /// A further maker, behind a host of its own, and its reply to everything.
     pub liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
@@ -152,6 +153,7 @@ impl Floor {
             provider: Gossip::new(Book::new(world.network, 100), true),
             sheets: Gossip::new(Book::new(world.network, 100), true),
             gives_shortlists: false,
+            peers_withhold_book: false,
             tells_provider: false,
             world,
             nodes,
@@ -220,7 +222,9 @@ impl Floor {
         let shown = Shown { synced: *is_synced, ..shown };
         gossip.advance(&shown, self.now);
         let best = Note::Best { listings: Vec::new(), cuts: Some([None; 2]) };
-        gossip.receive(PeerId(1), best, &shown, self.now);
+        if !self.peers_withhold_book {
+            gossip.receive(PeerId(1), best, &shown, self.now);
+        }
         trading.turn(&mut trader.wallet, &shown, gossip, &situation);
         let mut saved = Ok(());
         if trader.wallet.last_event() > before && std::mem::take(is_disk_full) {
@@ -314,6 +318,12 @@ impl Floor {
                 self.nodes[index]
                     .trading
                     .answered(call, shortlist.map(|it| encode(&it.finish(None))));
+            }
+            Effect::Ask { call, service: Service::Market, body, .. }
+                if self.gives_shortlists && matches!(decode(&body), Some(Call::Best)) =>
+            {
+                let best = self.sheets.providers_best(&self.world.shown(), self.now);
+                self.nodes[index].trading.answered(call, best);
             }
             Effect::Ask { call, to: Callee::Provider(provider), service, body }
                 if service == Service::Wallet

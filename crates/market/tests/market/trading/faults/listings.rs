@@ -373,3 +373,38 @@ fn an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_other
     let traded = floor.order(Order { agreed: preview.agreed, ..purchase(800, 100_000) }).unwrap();
     assert_eq!(Vec::from_iter(traded.fills.iter().map(|fill| fill.tokens.0)), [290, 300, 200]);
 }
+
+#[test]
+fn a_quote_leaves_the_book_and_returns_with_the_verdicts_on_its_stock() {
+    let mut floor = Floor::new();
+    let to = floor.nodes[TAKER].trader.wallet.receive(false).token_address;
+    let quote = floor.nodes[MAKER].trader.wallet.open_quotes(0)[0].id;
+    let parent = floor.nodes[MAKER].trader.place(&mut floor.world, send(&to, 10)).txid.unwrap();
+    for refusal in [Some("mempool min fee not met"), None].repeat(2) {
+        floor.nodes[MAKER].trader.wallet.submitted(parent, refusal);
+        floor.turn(MAKER);
+        floor.run(seconds(5.0));
+        let paused = floor.nodes[MAKER].trader.wallet.activity(quote).unwrap().paused;
+        assert_eq!((paused.is_none(), floor.asks() == 1), (refusal.is_none(), refusal.is_none()));
+    }
+}
+
+#[test]
+fn a_bid_stays_listed_if_a_fork_moves_the_deposit_that_it_stands_on() {
+    let mut floor = Floor::new();
+    let mut bidder = Trader::new(&mut floor.world, 7);
+    let deposit = floor.world.pay(&bidder.wallet.receive(false).coin_script, 1_000_000, 0).txid;
+    (floor.nodes[MAKER].trader, floor.nodes[MAKER].trading) = (bidder, Trading::new([99; 32]));
+    floor.mine();
+    let bid = Posting::new(Terms { side: Side::Buy, ..ASK }, Tokens(100), 600);
+    floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &bid).unwrap();
+    floor.settle();
+    floor.run(seconds(5.0));
+    assert_eq!(floor.nodes[TAKER].gossip.book().rows(Side::Buy, floor.now).len(), 1);
+    let deposit = floor.world.transaction(deposit).unwrap().clone();
+    floor.world.reorganise(1, Vec::new());
+    floor.world.mine_only(vec![deposit]);
+    floor.settle();
+    floor.run(seconds(5.0));
+    assert_eq!(floor.nodes[TAKER].gossip.book().rows(Side::Buy, floor.now).len(), 1);
+}

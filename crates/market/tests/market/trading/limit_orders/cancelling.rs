@@ -323,3 +323,20 @@ fn a_cancelled_order_does_not_send_its_refused_purchase_again() {
     floor.mine();
     assert_eq!((floor.tokens()[1], floor.progress()), (1_000, (State::Cancelled, [0, 0, 0])));
 }
+
+#[test]
+fn a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_all() {
+    let mut floor = floor_with_bid();
+    let sent = floor.world.sent.len();
+    floor.place_order(TAKER, Side::Sell, limit_order(400, 720_000)).unwrap();
+    let (openings, before) = (floor.world.sent[sent..].to_vec(), floor.own_order());
+    floor.nodes[TAKER].trader.wallet.submitted(openings[0].compute_txid(), Some("no"));
+    let preview = floor.cancel(before.id, None);
+    floor.world.mine_only(openings);
+    floor.settle();
+    floor.mine();
+    assert_eq!(floor.own_order().state, State::Cancelled);
+    let [before, after] = [before, floor.own_order()].map(|it| it.order.unwrap().fee.unwrap().0);
+    let paid = format!("costs {}.", Units(after - before).named(kestrel_wallet::Asset::COIN));
+    assert!(preview.advice.warnings.iter().any(|it| it.ends_with(&paid)), "{paid} {preview:?}");
+}

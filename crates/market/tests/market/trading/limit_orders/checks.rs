@@ -1,8 +1,9 @@
 //! What a limit order does before it lists its rest, and what its preview and its reply say of that.
 
-use kestrel_market::BestRows;
+use kestrel_market::{BestRows, Book, Gossip};
 
 use super::*;
+use crate::trader::send;
 
 /// Each side with each form of rest.
 const KINDS: [(Side, RowKind); 3] =
@@ -320,4 +321,69 @@ fn a_bid_on_unmined_change_outlives_a_bump_and_a_sweep_says_that_it_ends() {
     (0..2).for_each(|_| floor.mine());
     let bid = floor.nodes[TAKER].trader.wallet.activity(bid.id).unwrap();
     assert_eq!((bid.state, bid.order.unwrap().listed), (State::Negotiating, Units(100)));
+}
+
+/// The maker sells no fewer than 100 tokens, at 100 each. Only providers will tell the taker of that.
+fn floor_with_withheld_book() -> Floor {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
+    let mut floor = Floor::with(1, Posting::new(terms, Tokens(100), 86_400));
+    (floor.peers_withhold_book, floor.gives_shortlists) = (true, true);
+    floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), false);
+    floor
+}
+
+#[test]
+fn no_rest_is_listed_over_a_lot_that_is_too_large_for_the_shortlists() {
+    floor_with_withheld_book().assert_refuses(Side::Buy, &limit_order(50, 50_000), "crossed");
+}
+
+#[test]
+fn peers_that_withhold_the_book_keep_no_rest_from_being_listed() {
+    for (side, kind) in KINDS {
+        let (mut floor, order) = (floor_with_withheld_book(), limit_order(50, 4_000));
+        floor.place_order(TAKER, side, resting_as(kind, order)).unwrap();
+        assert_eq!(floor.progress(), (State::Negotiating, [0, 50, 0]));
+    }
+}
+
+#[test]
+fn a_purchase_takes_a_quote_that_a_passing_refusal_of_its_stock_had_paused() {
+    let (mut floor, order) = crossing(Side::Buy, RowKind::Live, None);
+    let to = floor.nodes[RIVAL].trader.wallet.receive(false).token_address;
+    let parent = floor.nodes[MAKER].trader.place(&mut floor.world, send(&to, 10)).txid.unwrap();
+    floor.settle();
+    floor.nodes[MAKER].trader.wallet.submitted(parent, Some("mempool min fee not met"));
+    floor.place_order(TAKER, Side::Buy, Order { rest: None, ..order.clone() }).unwrap_err();
+    floor.nodes[MAKER].trader.wallet.submitted(parent, None);
+    floor.turn(MAKER);
+    floor.place_order(TAKER, Side::Buy, order).unwrap();
+    assert_eq!(floor.progress(), (State::Negotiating, [100, 100, 0]));
+}
+
+#[test]
+fn providers_who_name_a_high_fee_rate_let_no_rest_cross() {
+    let (mut floor, _) = crossing(Side::Buy, RowKind::Live, None);
+    (7..=9).for_each(|it| floor.nodes[TAKER].trader.wallet.estimated([it; 32], 100_000));
+    let order = Order { fee_rate: Some(10.0), ..limit_order(100, 120_000) };
+    floor.assert_refuses(Side::Buy, &order, "crossed");
+}
+
+#[test]
+fn no_rest_is_listed_across_the_row_of_a_swap_that_providers_have_refused_since() {
+    for (side, kind) in KINDS {
+        let (mut floor, order) = crossing(side, kind, None);
+        (floor.is_gossiping, floor.nodes[TAKER].delay) = (false, seconds(0.5));
+        floor.nodes[TAKER].trading.order(side, order, None);
+        let swap = |floor: &Floor| {
+            let items = floor.nodes[TAKER].trader.items();
+            items.iter().find(|item| item.state == State::Pending && item.part_of.is_some())?.txid
+        };
+        floor.run_until(|floor| swap(floor).is_some());
+        let swap = swap(&floor).unwrap();
+        floor.nodes[TAKER].is_sending = true;
+        floor.nodes[TAKER].trader.wallet.submitted(swap, Some("mempool min fee not met"));
+        floor.run(seconds(2.0));
+        let order = floor.results.pop().unwrap().unwrap().order.unwrap().order.unwrap();
+        assert_eq!([order.traded.0, order.resting.0], [0, 0]);
+    }
 }

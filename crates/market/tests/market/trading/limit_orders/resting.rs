@@ -100,6 +100,34 @@ fn an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain
     assert_eq!(floor.progress(), (State::Negotiating, [0, 100, 0]));
 }
 
+#[test]
+fn lots_that_a_fork_has_killed_do_not_rest_while_the_history_is_held() {
+    let (mut floor, _) = floor_with(&[]);
+    let mut copy = floor.nodes[TAKER].trader.copied(&floor.world);
+    let to = floor.nodes[RIVAL].trader.wallet.receive(false).token_address;
+    copy.sync(&mut floor.world);
+    copy.place(&mut floor.world, crate::trader::send(&to, 1));
+    let rival = floor.world.sent.last().unwrap().clone();
+    floor.world.base.forget_pending();
+    let pocket = floor.nodes[TAKER].trader.wallet.receive(false).coin_script;
+    floor.world.pay(&pocket, 50_000_000, 0);
+    floor.mine();
+    floor.place_order(TAKER, Side::Sell, limit_order(400, 720_000)).unwrap();
+    let id = floor.own_order().id;
+    floor.world.mine(30);
+    floor.settle();
+    floor.world.reorganise(30, Vec::new());
+    floor.nodes[TAKER].trader.skip(&floor.world);
+    floor.nodes[TAKER].trader.wallet.follow(&floor.world.shown());
+    floor.world.mine_only(vec![rival]);
+    floor.nodes[TAKER].trader.observe(&floor.world, &floor.world.shown());
+    floor.nodes[TAKER].trader.wallet.follow(&floor.world.shown());
+    let wallet = &floor.nodes[TAKER].trader.wallet;
+    let order = wallet.activity(id).unwrap().order.unwrap();
+    assert_eq!(wallet.activity(order.parts[0]).unwrap().state, State::Signed);
+    assert_eq!(order.resting, Units(0));
+}
+
 /// The taker's only coin has come in a transaction that is too large to prove in a listing.
 fn floor_with_batched_coin() -> Floor {
     let (mut floor, _) = floor_with(&[]);

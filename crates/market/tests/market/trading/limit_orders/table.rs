@@ -1,5 +1,5 @@
 //! Every kind of order, with each kind of fault at each step of the order and of its
-//! cancellation. Every cell of that table must keep all the rules in [`Cell::check`].
+//! cancellation, which may come in mid-order. Every cell of that table must keep all the rules in [`Cell::check`].
 
 use kestrel_wallet::api::{Ladder, Payee, Placement, Rung};
 use kestrel_wallet::{PreviewKey, Signer, read_psbts};
@@ -374,6 +374,36 @@ impl Cell {
         self.check_end(i128::from(AMOUNT) - listed, 0);
     }
 
+    /// Cancels all that the order has made so far, and has a fault follow.
+    fn check_early_cancellation(mut self, fault: Fault) {
+        let is_open = |item: &Activity| {
+            matches!(item.state, State::Negotiating | State::Signed | State::Pending)
+        };
+        let (made, mut agreed) = (self.items(), self.max_fee.unwrap().0);
+        if made.is_empty() {
+            return;
+        }
+        for id in made.iter().filter(|item| item.part_of.is_none()).map(|item| item.id) {
+            if is_open(&self.floor.nodes[TAKER].trader.wallet.activity(id).unwrap()) {
+                agreed += self.cancel(id);
+            }
+        }
+        self.suffer(fault);
+        self.calm_down();
+        self.post();
+        self.calm_down();
+        let (traded, items) = (self.traded(), self.items());
+        let signed: i128 = made.iter().map(|item| item.tokens.unwrap().0.abs()).sum();
+        // A market order has no item of its own, so only its swaps can be cancelled.
+        let has_stopped = items.len() == made.len() && traded <= signed;
+        assert!(
+            has_stopped || self.form == Form::Market && traded <= 200,
+            "{made:?} became {items:?}"
+        );
+        assert!(self.fees() <= agreed, "{} in fees, for {agreed}", self.fees());
+        self.check_end(traded, 0);
+    }
+
     fn check_end(mut self, traded: i128, open: i128) {
         assert_eq!(self.rival_takes_all(), open, "the book has what the items say");
         assert_eq!((self.traded(), self.listings()), (traded + open, vec![]));
@@ -418,6 +448,13 @@ fn fill_row(side: Side, form: Form) {
             cell.suffer(fault);
             cell.check(fault, (nth + step) % 2 == 1);
         }
+    }
+    for (fault, step) in OWN_FAULTS.into_iter().flat_map(|it| (0..hops).map(move |step| (it, step)))
+    {
+        let (_place, mut cell) = (Place(fault, step), Cell::new(side, form));
+        cell.post();
+        cell.floor.run(HOP * step as u32);
+        cell.check_early_cancellation(fault);
     }
     let faults = OWN_FAULTS.into_iter().filter(|_| {
         !matches!(form, Form::Market | Form::Taking | Form::OutsideTaking | Form::List)
