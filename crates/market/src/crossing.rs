@@ -144,6 +144,12 @@ impl BestRows {
         Self { is_known: true, ..self }
     }
 
+    /// Adds other traders' rows that the book hides or lacks.
+    pub(crate) fn with(mut self, rows: impl Iterator<Item = Terms>) -> Self {
+        self.levels.extend(rows.map(|rate| Level { is_own: false, ..Level::own(rate) }));
+        self
+    }
+
     pub fn is_heard(&self) -> bool {
         self.is_heard
     }

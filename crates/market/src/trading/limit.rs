@@ -169,7 +169,9 @@ fn list_rest(
         return Err(Error::OrderHeld("it has more rows to trade with first"));
     }
     if !mandate.allow_crossing {
-        filling.rows_left(turn, &[]).check(turn.wallet, &turn.wallet.listed_by_adding(terms))?;
+        let refused = ties.order.iter().flat_map(|&order| turn.wallet.rows_of_refused_swaps(order));
+        let rows = filling.rows_left(turn, &[]).with(refused);
+        rows.check(turn.wallet, &turn.wallet.listed_by_adding(terms))?;
     }
     turn.wallet.place_rest(turn.ledger, (turn.time(), ties), mandate, terms.tokens)
 }

@@ -2,6 +2,7 @@
 
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
+use kestrel_messages::Cause;
 
 use super::Mandate;
 use crate::activity::{Activity, Role, is_on_offer};
@@ -71,6 +72,20 @@ impl Wallet {
         let terms = mandate.terms.part(self.unplaced_tokens(order)?);
         let (max_fee, coin) = (self.fees_left(order), self.line_coin(order).ok());
         Some(Unplaced { mandate, terms, max_fee, coin })
+    }
+
+    /// The makers' terms in an order's swaps that providers refuse, though no rival has beaten them.
+    /// Those rows are open again, or soon will be, whatever the book shows.
+    pub fn rows_of_refused_swaps(&self, order: u64) -> Vec<Terms> {
+        let row = |(id, part): (u64, &Activity)| {
+            let (swap, _) = self.read(part).open_version(Role::Deal)?;
+            let is_refused = self.view().get(swap)?.rests_on_refusal
+                && self.verdicts.cause(swap) != Some(Cause::Conflict);
+            let item = self.figures(id).ok().filter(|_| is_refused && part.quote.is_none())?;
+            let side = self.limit_orders.get(order).ok()?.mandate.terms.side.opposite();
+            Terms::new(side, Units(item.tokens?.0.abs()), Units(item.coin?.0.abs())).ok()
+        };
+        self.parts(order).filter(|(_, part)| part.offers.is_empty()).filter_map(row).collect()
     }
 
     fn fees_of_order(&self, order: u64) -> Option<i128> {

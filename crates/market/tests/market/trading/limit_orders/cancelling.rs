@@ -340,3 +340,16 @@ fn a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_
     let paid = format!("costs {}.", Units(after - before).named(kestrel_wallet::Asset::COIN));
     assert!(preview.advice.warnings.iter().any(|it| it.ends_with(&paid)), "{paid} {preview:?}");
 }
+
+#[test]
+fn a_cancellation_just_after_a_start_reaches_a_refused_purchase() {
+    let (mut floor, _) = floor_with(&[(100, 8_000)]);
+    floor.place_order(TAKER, Side::Buy, limit_order(100, 8_000)).unwrap();
+    let purchase = floor.world.sent.last().unwrap().compute_txid();
+    floor.world.base.forget_pending();
+    floor.nodes[TAKER].trader.wallet.submitted(purchase, Some("min relay fee not met"));
+    floor.nodes[TAKER].trader.save();
+    floor.restart_taker(9);
+    floor.cancel_order();
+    assert_eq!((floor.tokens()[1], floor.own_order().state), (1_000, State::Cancelled));
+}

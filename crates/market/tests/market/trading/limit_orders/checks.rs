@@ -381,9 +381,26 @@ fn no_rest_is_listed_across_the_row_of_a_swap_that_providers_have_refused_since(
         floor.run_until(|floor| swap(floor).is_some());
         let swap = swap(&floor).unwrap();
         floor.nodes[TAKER].is_sending = true;
-        floor.nodes[TAKER].trader.wallet.submitted(swap, Some("mempool min fee not met"));
+        floor.nodes[TAKER].trader.wallet.submitted(swap, Some("bad-txns-inputs-missingorspent"));
         floor.run(seconds(2.0));
         let order = floor.results.pop().unwrap().unwrap().order.unwrap().order.unwrap();
         assert_eq!([order.traded.0, order.resting.0], [0, 0]);
+    }
+}
+
+#[test]
+fn no_rest_is_listed_over_a_row_whose_swap_a_fee_spike_has_dropped() {
+    for lots in [&[(100, 8_000)][..], &[]] {
+        let (mut floor, _) = floor_with(lots);
+        floor.place_order(TAKER, Side::Buy, limit_order(100, 20_000)).unwrap();
+        floor.nodes[MAKER].trader.wallet.withdraw_all();
+        floor.settle();
+        let swap = floor.world.sent.last().unwrap().compute_txid();
+        floor.nodes[TAKER].is_sending = true;
+        floor.nodes[TAKER].trader.wallet.submitted(swap, Some("min relay fee not met"));
+        floor.turn(TAKER);
+        floor.run(seconds(20.0));
+        assert_eq!(floor.progress(), (State::Negotiating, [0, 0, 100]));
+        assert!(floor.own_order().paused.unwrap().contains("over an ask"));
     }
 }
