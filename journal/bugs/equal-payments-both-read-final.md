@@ -9,11 +9,12 @@ Two copies paid one payee the same amount from one coin, one of them with no key
 **Cause.** An order with no key had no tag, so only its shape was compared.
 
 **Fix.** Every new order has a tag. With no key, it is made from the node's random run and the order's place in it. Where one of the two has no tag, as a payment with no key of 0.5.0 has none, the fees decide too.
-Every version of an order outbids the first, so a transaction that pays no more is another order. That covers two copies which both use the providers' estimate.
+By BIP125, every later version of an order pays the first one's fee, and one base unit for each of its own virtual bytes on top. A transaction that pays less is another order.
+That covers two copies which both use the providers' estimate, also if it has moved a little. A first fix took one base unit more for a bump.
 
-**Cost.** Providers list more transactions as tagged.
+**Cost.** Providers list more transactions as tagged. A full node that is set to take a smaller step would relay other software's bump that the wallet then calls another order.
 
-**What remains.** One of the two payments has no tag, and the one that is mined pays the higher fee. The copy with the cheaper one still takes it for its own, and nothing can tell it otherwise:
+**What remains.** One of the two payments has no tag, and the one that is mined pays at least that step more. The copy with the cheaper one still takes it for its own, and nothing can tell it otherwise:
 
 | The cheaper one | The dearer one | What has the same form |
 |---|---|---|
@@ -21,15 +22,12 @@ Every version of an order outbids the first, so a transaction that pays no more 
 | No tag | A tag | A bump with a preview's key, as the commands make it. A tag is a hash, and does not show what its key was for |
 | A tag | No tag | A bump by other software that has the wallet's words, and sets its own sequence numbers |
 
-Calling those another order would report a payee as unpaid whom a bump has paid, and the owner would pay twice. The case ends once no copy runs 0.5.0.
+Calling those another order would report a payee as unpaid whom a bump has paid, and the owner would pay twice. The first two rows end once 0.5.0's last payment is settled. The third does not.
 `versions.rs::a_dearer_equal_payment_with_no_tag_is_another_order` is its expected failure.
 
-## Second reading
+A second reader upheld this for every transaction that a bump could have made byte for byte.
 
-The argument holds for a transaction that a bump could have made byte for byte. It is refuted in three ways:
-
-- Not every dearer payment can be a bump. Release 0.5.0 adds at least the least fee rate for the whole size, as BIP125 asks, but `could_be_bump` accepts one unit more. Payments at nearly equal estimates can still be told apart.
-- `final` and `conflicted` are not the only answers. The wallet knows when it has matched by shape alone, and the item could say that the payee has one payment which may be another order's.
-- The case does not end with 0.5.0. Other software with the words can sign the third row's equal payment at any time.
-
-A check letter in new tags would also settle the second row where today's release signed the dearer one. None of these has been tried.
+| Option | Verdict |
+|---|---|
+| A check letter in new tags | It would settle the second row, but a key's tag must stay what 0.5.0 makes it, or copies would miss each other's orders |
+| The item says that it was matched by shape | Not built. The item is true as it stands: the payee has this amount from this transaction, and both copies name the same `txid`. A note would not tell the owner whether a second payment is due |

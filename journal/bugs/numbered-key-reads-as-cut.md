@@ -1,6 +1,6 @@
 # numbered-key-reads-as-cut: a program's numbered key is refused as a cut preview's key
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/versions.rs::a_long_numbered_key_is_taken_after_one_that_it_begins_with`
 - **Found by:** a model that tried to break a fix
 
@@ -8,4 +8,4 @@ After `paymentrequest20270209002`, the key `paymentrequest202702090023` gets `ba
 
 **Cause.** One holds the other, as [two pieces of a preview's key](cut-preview-key-pays-twice.md) do.
 
-No fix has been tried. Without that rule two such pieces pay twice, which is worse. A mark throughout each preview's key would make the rule needless.
+**Fix.** A preview's key now repeats its prefix throughout, so its pieces show what they are. The rule that compared two bare keys is gone.

@@ -1,4 +1,7 @@
 //! The idempotency key that a preview gives out, and its text.
+//!
+//! The text is Bech32m, with its prefix repeated throughout and at its end. No bare key may hold that
+//! prefix, so a key that has been cut is refused, and does not place its order again as a bare key.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,7 +16,12 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Wallet};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstkey");
-const VERSION: u8 = 1;
+const MARK: &str = "kstkey1";
+/// The fewest letters between two marks with which the longest key fits the limit on keys.
+const LETTERS_BETWEEN_MARKS: usize = 13;
+const VERSION: u8 = 2;
+/// That of release 0.5.0, whose keys have only their first mark.
+const UNMARKED_VERSION: u8 = 1;
 /// This many letters hold 60 bits, so no two keys share them by chance.
 const PIECE_LETTERS: usize = 12;
 /// A bare key may itself be a piece if it has this many. Clients' own keys often share fewer.
@@ -32,6 +40,8 @@ pub struct PreviewKey {
     pub(crate) binding: Option<Binding>,
     /// The run that gave it out, and a number that tells equal previews apart.
     issue: Option<(RunId, [u8; 8])>,
+    /// A key keeps the spelling that it was given out with, since its tag is a hash of that.
+    is_unmarked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,17 +69,17 @@ impl PreviewKey {
     /// key it would place its order again.
     pub fn canonical(key: &str) -> Result<String, Error> {
         let text = unpaste(key).to_ascii_lowercase();
-        // The checksum shows a key that has lost any part of its prefix.
+        // The checksum shows an unmarked key that has lost any part of its prefix.
         let mut parts = text.split(|c: char| c == '1' || !c.is_ascii_alphanumeric());
-        let is_data = |part| format!("{PREFIX}1{part}").parse::<Self>().is_ok();
-        match text.contains("kstkey1") || parts.any(is_data) {
+        let is_data = |part| format!("{MARK}{part}").parse::<Self>().is_ok();
+        match text.contains(MARK) || parts.any(is_data) {
             true => key.parse::<Self>().map(String::from),
             false => Ok(key.into()),
         }
     }
 
     pub(crate) fn bound(binding: Option<Binding>) -> Self {
-        Self { binding, issue: None }
+        Self { binding, ..Self::default() }
     }
 
     pub(crate) fn amending(self, amended: Option<[u8; 8]>) -> Self {
@@ -87,22 +97,14 @@ impl PreviewKey {
 
 impl Wallet {
     /// Refuses a new bare key that is what pasting has left of a preview's key, since it would place that
-    /// key's order again. A piece is known by what it spells, or by the keys that have been used.
+    /// key's order again. A piece with no mark is known by what it spells, or by the keys that have been used.
     pub(crate) fn require_no_cut_key(&self, key: &str) -> Result<(), Error> {
         let text = unpaste(key).to_ascii_lowercase();
         let is_piece = |piece| {
-            self.used_keys().any(|used| used.starts_with("kstkey1") && used.contains(piece))
+            self.used_keys().any(|used| used.starts_with(MARK) && used.contains(piece))
                 || may_be_long_piece(piece) && self.is_named_in(piece)
         };
-        let is_other_cut = |used: &str| {
-            let used = unpaste(used).to_ascii_lowercase();
-            may_be_long_piece(&used)
-                && used != text
-                && (used.contains(&text) || text.contains(&used))
-        };
-        match pieces(&text).any(is_piece)
-            || may_be_long_piece(&text) && self.used_keys().any(is_other_cut)
-        {
+        match text.contains(MARK) || pieces(&text).any(is_piece) {
             true => Err(Error::BadRequest("that preview's key is mistyped or cut short".into())),
             false => Ok(()),
         }
@@ -110,7 +112,7 @@ impl Wallet {
 
     /// Refuses a new preview's key if a piece of it has been used as a bare key.
     pub(crate) fn require_no_used_piece(&self, key: &str) -> Result<(), Error> {
-        let bare = self.used_keys().filter(|used| !used.starts_with("kstkey1"));
+        let bare = self.used_keys().filter(|used| !used.starts_with(MARK));
         // A short stretch from the middle may be in every preview of the same order.
         let is_part = |piece: &str| {
             key.ends_with(piece) || piece.len() >= LONG_PIECE_LETTERS && key.contains(piece)
@@ -142,7 +144,7 @@ impl Wallet {
 }
 
 fn is_letter(c: char) -> bool {
-    Fe32::from_char(c).is_ok()
+    c == '1' || Fe32::from_char(c).is_ok()
 }
 
 /// The stretches of a text that could be from a preview's key.
@@ -159,9 +161,17 @@ fn may_be_long_piece(text: &str) -> bool {
 
 impl fmt::Display for PreviewKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = postcard::to_stdvec(&(VERSION, self.binding, self.issue));
-        bech32::encode_to_fmt::<Bech32m, _>(f, PREFIX, &bytes.map_err(|_| fmt::Error)?)
-            .map_err(|_| fmt::Error)
+        let version = if self.is_unmarked { UNMARKED_VERSION } else { VERSION };
+        let bytes = postcard::to_stdvec(&(version, self.binding, self.issue));
+        let text = bech32::encode::<Bech32m>(PREFIX, &bytes.map_err(|_| fmt::Error)?);
+        let text = text.map_err(|_| fmt::Error)?;
+        if self.is_unmarked {
+            return f.write_str(&text);
+        }
+        for letters in text.as_bytes()[MARK.len()..].chunks(LETTERS_BETWEEN_MARKS) {
+            write!(f, "{MARK}{}", String::from_utf8_lossy(letters))?;
+        }
+        f.write_str(MARK)
     }
 }
 
@@ -171,14 +181,16 @@ impl FromStr for PreviewKey {
     fn from_str(text: &str) -> Result<Self, Error> {
         let refusal = |why| Error::BadRequest(format!("that preview's key is {why}"));
         let (text, mistyped) = (unpaste(text).to_ascii_lowercase(), "mistyped or cut short");
-        let checked = CheckedHrpstring::new::<Bech32m>(&text).ok();
-        let checked = checked.filter(|text| text.hrp() == PREFIX).ok_or(refusal(mistyped))?;
-        match Vec::from_iter(checked.byte_iter()).split_first() {
-            Some((&VERSION, bytes)) => postcard::from_bytes(bytes)
-                .map(|(binding, issue)| Self { binding, issue })
-                .map_err(|_| refusal(mistyped)),
-            _ => Err(refusal("of a newer kind: upgrade Kestrel")),
-        }
+        let letters = text.strip_prefix(MARK).ok_or(refusal(mistyped))?.replace(MARK, "");
+        let unmarked = format!("{MARK}{letters}");
+        let checked = CheckedHrpstring::new::<Bech32m>(&unmarked).map_err(|_| refusal(mistyped))?;
+        let bytes = Vec::from_iter(checked.byte_iter());
+        let Some((&version @ (UNMARKED_VERSION | VERSION), bytes)) = bytes.split_first() else {
+            return Err(refusal("of a newer kind: upgrade Kestrel"));
+        };
+        let (binding, issue) = postcard::from_bytes(bytes).map_err(|_| refusal(mistyped))?;
+        let key = Self { binding, issue, is_unmarked: version == UNMARKED_VERSION };
+        (key.to_string() == text).then_some(key).ok_or(refusal(mistyped))
     }
 }
 
@@ -193,5 +205,21 @@ impl TryFrom<String> for PreviewKey {
 
     fn try_from(text: String) -> Result<Self, Error> {
         text.parse()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::MAX_KEY_BYTES;
+
+    #[test]
+    fn the_longest_key_fits_the_limit_on_keys() {
+        // No block has room for a transaction with more outputs.
+        let coin = OutPoint { vout: 1_000_000, ..OutPoint::null() };
+        let key = PreviewKey::bound(Some(Binding { coin, subject: [1; 8], amended: Some([2; 8]) }));
+        let key = key.issued([3; 8], [4; 8]);
+        assert!(key.to_string().len() <= MAX_KEY_BYTES);
+        assert_eq!(key.to_string().parse(), Ok(key));
     }
 }

@@ -13,9 +13,10 @@ use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
 use crate::activity::Role;
-use crate::draft::output;
+use crate::draft::{Fee, SIGNATURE_VBYTES, output};
 use crate::graph::{Known, Made};
 use crate::keys::Branch;
+use crate::limits::FEE_RATE_KVB;
 use crate::pending::whole_fee;
 use crate::record::Record;
 use crate::tags::is_tag;
@@ -79,13 +80,18 @@ impl Wallet {
         versions.max_by_key(|(preference, ..)| *preference).map(|(_, id, role)| (id, role))
     }
 
-    /// False if `new` pays no more than an order that was placed here did at first. Every later version
-    /// of that has had to outbid it.
+    /// False if `new` could not have replaced the first version of an order that was placed here. By
+    /// BIP125, every later version pays that one's fee, and the least rate for its own size on top.
     fn could_be_bump(&self, id: u64, new: &Known) -> bool {
         let first = self.activities.get(id).ok().and_then(|item| item.txs.first());
         let first = first.map(|(txid, _)| &self.graph.txs[txid]).filter(|it| it.made.is_some());
         let fee = |known| whole_fee(&self.graph, known);
-        first.and_then(fee).zip(fee(new)).is_none_or(|(first, new)| new > first)
+        // Blocks come without signatures. The size is rounded down, so that no bump is missed.
+        let own = new.tx.input.iter().filter(|it| self.own_key(&it.previous_output).is_some());
+        let unsigned = own.filter(|input| input.witness.is_empty()).count() as u64;
+        let vbytes = new.tx.vsize() as u64 + (SIGNATURE_VBYTES - 1) * unsigned;
+        let step = Fee::at(*FEE_RATE_KVB.start()).of(vbytes);
+        first.and_then(fee).zip(fee(new)).is_none_or(|(first, new)| new >= first + step)
     }
 
     /// Whether two transactions with one tag pay the same. The tag alone does not show that, since a

@@ -350,6 +350,30 @@ fn a_pasted_key_is_the_same_key_and_a_damaged_one_is_refused() {
     assert_eq!(PreviewKey::canonical("Rent March"), Ok("Rent March".into()));
 }
 
+/// The same key as release 0.5.0 would have spelt it.
+pub fn of_last_release(key: &str) -> String {
+    use bitcoin::bech32::{self, Bech32m};
+    let (prefix, mut bytes) =
+        bech32::decode(&format!("kstkey1{}", key.replace("kstkey1", ""))).unwrap();
+    bytes[0] = 1;
+    bech32::encode::<Bech32m>(prefix, &bytes).unwrap()
+}
+
+#[test]
+fn a_key_of_the_last_release_keeps_its_spelling_and_its_pieces_are_refused() {
+    let (mut world, mut payer, _) = market();
+    let mut image = payer.copied(&world);
+    let key = of_last_release(&with_key(&world, &mut payer, rent()).key.unwrap());
+    assert_eq!(PreviewKey::canonical(&key.to_uppercase()), Ok(key.clone()));
+    let order = |key: &str| Order { key: Some(key.into()), ..rent().into() };
+    let shown = crate::orders::preview(&mut payer, &world, order(&key)).unwrap();
+    assert_eq!(shown.key.unwrap().to_string(), key);
+    payer.place(&mut world, order(&key));
+    for (copy, lost) in [(&mut payer, 90), (&mut image, 30)] {
+        assert_eq!(copy.order(&mut world, order(&key[lost..])).unwrap_err().code(), "bad_request");
+    }
+}
+
 #[test]
 fn a_key_waits_while_a_fork_has_removed_its_deposit() {
     let (mut world, mut payer, _) = market();

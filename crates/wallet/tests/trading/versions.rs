@@ -5,7 +5,7 @@ use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::{Action, Order};
 
 use crate::cheat::{Cheat, build, payload};
-use crate::preview_keys::with_key;
+use crate::preview_keys::{of_last_release, with_key};
 use crate::replacing::at;
 use crate::steps::{deposit, fork, signed, stranger, tend, wait};
 use crate::trader::{Trader, market, sell, send};
@@ -255,6 +255,7 @@ fn no_part_of_a_previews_key_places_its_order_again() {
     assert_eq!(image.order(&mut world, cut(&order, 30)).unwrap_err().code(), "bad_request");
 
     let order = with_key(&world, &mut payer, send(&stranger(2).0, 9_000));
+    let order = Order { key: order.key.as_deref().map(of_last_release), ..order };
     payer.place(&mut world, cut(&order, 100));
     assert_eq!(payer.order(&mut world, order).unwrap_err().code(), "key_unverifiable");
     let hexadecimal = Some("02acdef9".repeat(8));
@@ -262,36 +263,42 @@ fn no_part_of_a_previews_key_places_its_order_again() {
 }
 
 #[test]
-fn two_pieces_of_one_previews_key_pay_once_in_either_order() {
-    for lengths in [[24, 28], [28, 24]] {
-        let (mut world, mut payer, _) = market();
-        payer.wallet.set_run(*b"restart!");
-        let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
-        let key = order.key.clone().unwrap();
-        let [first, second] = lengths
-            .map(|it| Order { key: Some(key[key.len() - it - 1..][..it].into()), ..order.clone() });
-        payer.place(&mut world, first);
-        assert_eq!(payer.order(&mut world, second).unwrap_err().code(), "bad_request");
-        assert_eq!(payer.order(&mut world, order).unwrap_err().code(), "key_unverifiable");
+fn a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it() {
+    let (mut world, mut payer, mut other) = market();
+    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
+    let key = order.key.clone().unwrap();
+    let ends = (7..key.len()).flat_map(|kept| [&key[..kept], &key[key.len() - kept..]]);
+    for piece in ends.chain((26..=key.len()).map(|end| &key[end - 26..end])) {
+        let refusal = other.order(&mut world, Order { key: Some(piece.into()), ..order.clone() });
+        assert_eq!(refusal.err().map(|it| it.code()), Some("bad_request"), "{piece}");
     }
 }
 
-#[test]
-#[should_panic(expected = "open bug cut-preview-key-pays-twice")]
-fn a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key() {
+/// How often the payee is paid, if a disk image gets only a `piece` of an unmined order's key.
+fn payments_with_piece(piece: fn(&str) -> &str) -> usize {
     let (mut world, mut payer, _) = market();
     let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
     crate::steps::deposit(&mut world, &mut payer, 50_000);
     let mut image = payer.copied(&world);
     payer.place(&mut world, order.clone());
-    let key = order.key.as_ref().map(|key| key[key.len() - 16..].into());
+    let key = order.key.as_deref().map(|key| piece(key).into());
     let _ = image.order(&mut world, Order { key, ..order });
     world.mine(1);
-    assert_eq!(world.payments_to(&stranger(1).1), 1, "open bug cut-preview-key-pays-twice");
+    world.payments_to(&stranger(1).1)
 }
 
 #[test]
-#[should_panic(expected = "open bug numbered-key-reads-as-cut")]
+fn a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key() {
+    assert_eq!(payments_with_piece(|key| &key[key.len() - 16..]), 1);
+}
+
+#[test]
+#[should_panic(expected = "open bug cut-preview-key-pays-twice")]
+fn a_disk_image_pays_nothing_for_a_few_letters_from_the_middle_of_that_key() {
+    assert_eq!(payments_with_piece(|key| &key[27..40]), 1, "open bug cut-preview-key-pays-twice");
+}
+
+#[test]
 fn a_long_numbered_key_is_taken_after_one_that_it_begins_with() {
     let (mut world, mut payer, _) = market();
     let order = |number| Order {
@@ -299,7 +306,7 @@ fn a_long_numbered_key_is_taken_after_one_that_it_begins_with() {
         ..send(&stranger(1).0, 9_000).into()
     };
     payer.place(&mut world, order(2));
-    payer.order(&mut world, order(23)).expect("open bug numbered-key-reads-as-cut");
+    payer.place(&mut world, order(23));
 }
 
 #[test]
@@ -331,7 +338,19 @@ fn after_untagged_twin(rate: f64) -> State {
 
 #[test]
 fn an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump() {
-    assert_eq!([1.0, 2.0].map(after_untagged_twin), [State::Conflicted; 2]);
+    assert_eq!([1.0, 2.0, 2.1, 2.9].map(after_untagged_twin), [State::Conflicted; 4]);
+}
+
+#[test]
+fn the_least_bump_that_full_nodes_take_is_the_same_order_though_it_has_no_tag() {
+    let (mut world, mut payer, _) = market();
+    let item = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000)));
+    let mut bump = signed(&world, &item);
+    let step = bitcoin::Amount::from_sat(bump.vsize() as u64);
+    bump.output[1].value -= step;
+    world.send(untagged(&world, &payer, bump)).unwrap();
+    wait(&mut world, &mut payer, 1);
+    assert_eq!(payer.state(item.id), State::Confirmed);
 }
 
 #[test]
