@@ -1,23 +1,32 @@
 # copy-replaces-acknowledged-payment: a running copy replaces another's acknowledged payment, although it has a free coin
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment`. `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked` is expected to fail
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` and `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked`. `a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail
 - **Found by:** a model that followed leads
 
 One copy paid at rate 5. A restored copy paid someone else at rate 10 from the same coin, 20 s later, and the first payee got nothing.
 
 **Cause.** A copy asked providers for unmined orders only once in a run.
 
-**Fix.** Every wallet asks again before each preview and each order without a key. It waits up to 5 s for the first list, and 1 s more for the others.
-A first fix asked only in a wallet with a sign of another copy, which the original lacks. It also began a new round while a bare key waited for the old one, so previews could put that key off.
+**Fix.** Every wallet asks again before each preview, and before each order with a new bare key or none. Only a list that was asked for after the order came ends its wait.
+It waits up to 5 s for the first list, and 1 s more for the others. A silent provider costs that second once in 5 s.
 
-**Cost.** A wallet that previews visits every provider, at most once in 5 s, and gives each 24 bits of a hash of each key. A silent provider adds 1 s to that preview.
+| Earlier attempt | Why it failed |
+|---|---|
+| Ask only in a wallet with a sign of another copy | The original has none |
+| Begin a new round of the survey for each order | Previews could put off a bare key that waited for the old round |
+| Let an answer serve for 5 or 10 s | It missed the orders of those seconds |
 
-**What remains.** A wallet misses orders that were placed since it last asked: up to 5 s ago, 10 s beside bare keys, or at the preview if the order has the preview's key, which waits for no provider.
-It also misses one that only a slow provider lists. Asking anew for every order would narrow the first gap to a round trip, and no further, since two signers can't talk.
+**Cost.** Each such order waits a round trip, and calls every provider with 24 bits of a hash of each key. A provider used to make a call wait up to 250 ms for a new reading of its mempool.
+It now answers at once from a reading of that age, and from all that it has relayed since. The load on providers has not been measured.
+
+**What remains.** In each case nothing is paid twice, and the replaced payment reads `conflicted`.
+
+| The other copy's payment | Why no fix is possible |
+|---|---|
+| It comes within the last round trip, or no provider lists it in time | The wallet has heard the same as if there were none |
+| It comes between a preview and the order with that preview's key | The key has named its coin, and is promised to wait for no provider. So the wallet has heard nothing since |
+| It has the coin that a cancellation, a bump or a maker's fill adds | This one is a choice. Those race another party, and a wait for lists could lose more than a payment that must be made again |
 
 Choosing other coins when providers refuse a transaction is no cure. A liar can refuse it and mine it later, and the order is then paid twice.
-
-## Second reading
-
-Only the last round trip, and an order that no provider lists in time, are beyond a fix. The gaps of 5 s and 10 s are a choice about load. Tried: giving each copy its own coins, which fails because a disk image does not know that it is a copy.
+Nor is giving each copy its own coins, since a disk image does not know that it is a copy. A maker could ask in the background while it quotes. That was not built, since it would keep every maker calling all providers.

@@ -123,7 +123,7 @@ pub trait Archive {
             Query::StaleTips => Answer::StaleTips(self.stale_tips()),
             Query::Tags(owners) => {
                 let tags = Tagged::select(self.tagged().into_iter(), owners)?;
-                Answer::Tags { tip: self.block_at(self.height())?, tags }
+                Answer::Tags { tip: self.block_at(self.height())?, tags, dropped: Vec::new() }
             }
             Query::Opening(commitment, lookup) => Answer::Opening(commitment.open(
                 lookup,

@@ -127,6 +127,9 @@ pub enum Answer {
     Tags {
         tip: BlockId,
         tags: Vec<Tagged>,
+        /// The tags of transactions that the provider has relayed, and that have left its mempool
+        /// though they can still be mined.
+        dropped: Vec<Tagged>,
     },
     /// None if the provider has given none so far.
     Addendum(Option<Addendum>),

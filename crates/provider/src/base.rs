@@ -127,6 +127,11 @@ impl BaseNode {
         Ok(outpoints.iter().zip(mined).map(|(at, mined)| mined.or_else(|| unmined(at))).collect())
     }
 
+    /// Each of these outputs that a block has made and none has spent.
+    pub fn mined_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<TxOut>>, RpcError> {
+        self.outputs(outpoints, false)
+    }
+
     pub fn outspends(&self, query: &OutspendQuery) -> Result<Outspends, RpcError> {
         // No transaction has so many outputs, and the full node would fail a call for a higher index.
         let bounded = |at: &OutPoint| OutPoint::new(at.txid, at.vout.min(i32::MAX as u32));

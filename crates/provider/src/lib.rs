@@ -14,6 +14,7 @@ mod naming;
 mod offers;
 mod proving;
 mod register;
+mod relayed;
 mod rpc;
 mod saved_offers;
 mod source;

@@ -61,8 +61,11 @@ pub const PARALLEL_LOOKUPS: usize = 4;
 pub const PARALLEL_STEPS: usize = 2;
 /// Answers for other providers that are made at once. They share the rate that such answers may take.
 pub const PARALLEL_STAND_INS: usize = 2;
-/// Between two readings of the mempool, so that no flood of calls keeps the full node busy.
+/// For how long a reading of the mempool serves, so that no flood of calls keeps the full node busy.
 pub const MEMPOOL_PAUSE: Duration = Duration::from_millis(250);
+/// The tags of relayed transactions that are kept while those can be mined, and the most from each one.
+pub const RELAYED_TAGS: usize = 20_000;
+pub const TAGS_PER_TRANSACTION: usize = 4;
 /// Transactions of the mempool in one call. The largest that full nodes relay then fit [`MAX_REPLY_BYTES`].
 pub const MEMPOOL_BATCH: usize = 64;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.

@@ -42,6 +42,7 @@ pub fn attach(
     let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
         market: setup.market(),
+        mempool: Mempool::attach(setup, base.clone()),
         base,
         tries: Tries::attach(setup, index.clone()),
         index,
@@ -52,7 +53,6 @@ pub fn attach(
         blocks: Cache::new(CACHED_BLOCKS),
         filters: Cache::new(CACHED_FILTERS),
         stale_tips: Cache::new(1),
-        mempool: Mempool::default(),
         fee_rate: Default::default(),
         indexing: Turns::new(PARALLEL_INDEXING),
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
@@ -125,7 +125,7 @@ struct Desk {
     filters: Cache<Arc<Filter>>,
     /// By the full node's tip. It reads its whole block index for them, so it is asked once for each.
     stale_tips: Cache<Vec<BlockId>>,
-    mempool: Mempool,
+    mempool: Arc<Mempool>,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     indexing: Turns,
     submitting: Turns,
@@ -221,7 +221,7 @@ impl Caller {
             Query::StaleTips => self.stale_tips().await.map(Answer::StaleTips),
             Query::Tags(owners) => {
                 self.can_judge().then_some(())?;
-                self.desk.mempool.answer(&self.desk.base, owners).await
+                self.desk.mempool.answer(owners).await
             }
         }
     }
@@ -275,7 +275,12 @@ impl Caller {
             return None;
         }
         let last = transactions.last()?.clone();
-        let send = move |desk: &Desk| desk.base.send_transactions(&transactions);
+        let send = move |desk: &Desk| {
+            desk.base.send_transactions(&transactions).inspect(|verdicts| {
+                let taken = transactions.iter().zip(verdicts).filter(|(_, it)| it.is_ok());
+                taken.for_each(|(raw, _)| desk.mempool.note_relayed(raw));
+            })
+        };
         match self.in_turn(&self.desk.submitting, send).await.ok()?.pop()? {
             Ok(_) => {
                 self.desk.market.note_taken(&last).await;

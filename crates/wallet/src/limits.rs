@@ -105,8 +105,8 @@ pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// For how long new keys go by the same lists of providers' mempools, so that a burst of orders
 /// calls each provider once.
 pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
-/// A wallet asks for other copies' unmined orders at most this often. After the first answer, an order
-/// waits this long for the others.
+/// Orders begin a round of the survey at most this often. After the first list, an order waits this long
+/// for the others.
 pub(crate) const COPY_SURVEY_PAUSE: Duration = Duration::from_secs(5);
 pub(crate) const COPY_SURVEY_WAIT: Duration = Duration::from_secs(1);
 /// The blocks above the ledger's that a survey reads whole. A dissent holds a block until two lie on it.

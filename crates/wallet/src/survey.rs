@@ -12,10 +12,11 @@
 //! A dissent may hold the ledger below the providers' tip. The search does not go there, so the survey
 //! reads the tags of those blocks itself.
 //!
-//! New orders take listed coins last. So every wallet also asks before it chooses an order's coins, and
-//! one that knows itself to be a copy asks as soon as it has found its keys.
+//! New orders take listed coins last. So every wallet also asks for new lists before it chooses an order's
+//! coins, and one that knows itself to be a copy asks as soon as it has found its keys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint};
@@ -41,6 +42,8 @@ pub(crate) struct Survey {
     is_done: bool,
     /// When this round got its first list.
     first_list_at: Option<Duration>,
+    /// When the newest order came. Each provider is then asked once more.
+    pub ordered_at: Option<Duration>,
     reports: BTreeMap<ProviderKey, Report>,
     /// The blocks above the ledger's that this round has read, each with its parent and its tags.
     held: BTreeMap<BlockHash, (BlockHash, Vec<Tagged>)>,
@@ -54,6 +57,10 @@ struct Report {
     is_full: bool,
     /// Its newest list.
     listed: Vec<Tagged>,
+    /// When the call for that began and ended.
+    call: Option<Range<Duration>>,
+    /// The tags that it has relayed, and that its mempool has lost.
+    dropped: Vec<Tagged>,
     /// The tags that it listed before, newest first. A miner may still have their orders.
     evicted: Vec<Tagged>,
     first_list: FirstList,
@@ -139,16 +146,19 @@ impl Survey {
 
     pub fn note(
         &mut self,
-        now: Duration,
+        call: Range<Duration>,
         provider: ProviderKey,
         tip: BlockId,
         mut inputs: Vec<Tagged>,
+        mut dropped: Vec<Tagged>,
     ) {
+        let (now, call) = (call.end, Some(call));
         if let Some((_, timer)) = &mut self.round {
             timer.on_heard(now, now);
         }
         self.first_list_at.get_or_insert(now);
         inputs.truncate(MAX_LISTED_TAGS);
+        dropped.truncate(MAX_LISTED_TAGS - inputs.len());
         let tags = inputs.iter().filter(|input| is_tag(input.sequence)).count();
         let Report { listed, evicted, .. } = self.reports.remove(&provider).unwrap_or_default();
         let earlier = listed.into_iter().chain(evicted);
@@ -156,7 +166,8 @@ impl Survey {
         let evicted = evicted.take(MAX_LISTED_TAGS).collect();
         let (is_full, first_list) = (tags >= MAX_LISTED_TAGS, FirstList::Settled);
         let tip = (!is_full).then_some(tip);
-        self.reports.insert(provider, Report { tip, is_full, listed: inputs, evicted, first_list });
+        let report = Report { tip, is_full, listed: inputs, call, dropped, evicted, first_list };
+        self.reports.insert(provider, report);
     }
 }
 
@@ -171,6 +182,7 @@ impl Wallet {
 
     /// Asks anew for other copies' unmined orders. An original has no sign of its copy, so every wallet does.
     pub fn survey_before_order(&mut self, now: Duration) {
+        self.survey.ordered_at = self.survey.ordered_at.max(Some(now));
         let is_current = self.survey.round.is_some_and(|(until, timer)| match until.is_zero() {
             true => now < timer.began() + COPY_SURVEY_PAUSE,
             // A new round would put off the keys that wait for this one.
@@ -181,12 +193,22 @@ impl Wallet {
         }
     }
 
-    /// Until when the choice of an order's coins should wait for providers' lists. A slow line delays
-    /// them all, so the short wait begins with the first.
-    pub fn lists_awaited_until(&self) -> Option<Duration> {
-        let (_, timer) = self.survey.round.filter(|_| !self.survey.is_done)?;
-        let latest = timer.began() + SEARCH_GRACE;
-        Some(self.survey.first_list_at.map_or(latest, |at| latest.min(at + COPY_SURVEY_WAIT)))
+    /// Until when an order that came at `ordered_at` should wait for providers' lists, before its coins
+    /// are chosen. A slow line delays them all, so the short wait begins with the first. A provider that
+    /// has given no list in this round has had its wait, so that its silence does not delay every order.
+    pub fn lists_awaited_until(&self, ordered_at: Duration) -> Option<Duration> {
+        let Survey { round, is_done, first_list_at, reports, .. } = &self.survey;
+        let until = |since: Duration, first: Option<Duration>| {
+            first
+                .map_or(Duration::MAX, |at| at + COPY_SURVEY_WAIT)
+                .min(since.min(ordered_at) + SEARCH_GRACE)
+        };
+        let began = round.as_ref()?.1.began();
+        let calls = reports.values().flat_map(|it| &it.call).filter(|call| call.end >= began);
+        let (new, old): (Vec<_>, Vec<_>) = calls.partition(|call| call.start >= ordered_at);
+        let first_new = new.iter().map(|call| call.end).min();
+        let of_order = (new.is_empty() || !old.is_empty()).then(|| until(ordered_at, first_new));
+        of_order.max((!is_done).then(|| until(began, *first_list_at)))
     }
 
     /// Whether the newest round still waits for providers.
@@ -244,11 +266,12 @@ impl Wallet {
         })
     }
 
-    /// A coin of the order that providers have listed for a key, and list no more. A repeat that
+    /// A coin of the order that providers have had for a key, and have no more. A repeat that
     /// spends this coin is safe, whatever became of that order.
     pub(crate) fn coin_of_evicted_order(&self, key: &str) -> Option<OutPoint> {
         let tagger = self.tagger(key);
-        let mut evicted = self.survey.reports.values().flat_map(|report| &report.evicted);
+        let mut evicted =
+            self.survey.reports.values().flat_map(|it| it.evicted.iter().chain(&it.dropped));
         let input = evicted.find(|input| tagger.matches(input) && self.may_yet_be_mined(input))?;
         Some(input.from)
     }

@@ -205,8 +205,8 @@ impl Purse {
         self.await_search(Wallet::signs_from, ORDER_SEARCH_WAIT).await
     }
 
-    /// Refuses a key that the wallet may not carry out. Only a new bare key waits, for the survey.
-    /// With no key, the order's coins are yet to be chosen, and so the wallet first asks which are taken.
+    /// Refuses a key that the wallet may not carry out. With a new bare key or none, the order's coins are
+    /// yet to be chosen, and so the wallet first asks which are taken.
     pub(crate) async fn admit_key(
         &self,
         key: Option<String>,
@@ -214,7 +214,7 @@ impl Purse {
     ) -> Result<(), ApiError> {
         let Some(key) = key else {
             if !action.as_ref().is_some_and(Action::is_amendment) {
-                self.hear_of_other_copies().await;
+                self.hear_of_other_copies(self.0.handle.clock().elapsed()).await;
             }
             return Ok(());
         };
@@ -236,6 +236,7 @@ impl Purse {
     async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {
         let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
         let (run, handle) = (self.run(), self.0.handle.clone());
+        let ordered_at = handle.clock().elapsed();
         let goal = self.serve(move |wallet, ledger| {
             wallet.require_verifiable_key(&begun, run)?;
             wallet.begin_key_check(ledger, &begun, action.as_ref(), handle.clock().elapsed())
@@ -248,21 +249,25 @@ impl Purse {
             self.0.search.notify_one();
             std::future::pending().await
         };
+        let survey = async {
+            self.hear_of_other_copies(ordered_at).await;
+            self.await_survey(key, height, deadline).await
+        };
         tokio::select! {
-            checked = self.await_survey(key, height, deadline) => checked,
+            checked = survey => checked,
             never = prove_line => never,
         }
     }
 
-    async fn hear_of_other_copies(&self) {
-        let (now, mut turns) = (self.0.handle.clock().elapsed(), self.0.scanned.subscribe());
-        let began = Instant::now();
+    async fn hear_of_other_copies(&self, ordered_at: Duration) {
+        let (began, mut turns) = (Instant::now(), self.0.scanned.subscribe());
         let asked = self.serve(move |wallet, ledger| {
-            Ok(ledger.is_synced().then(|| wallet.survey_before_order(now)))
+            Ok(ledger.is_synced().then(|| wallet.survey_before_order(ordered_at)))
         });
         let Ok(Some(())) = asked.await else { return };
-        while let Ok(Some(until)) = self.with(|wallet, _| Ok(wallet.lists_awaited_until())).await {
-            let deadline = began + until.saturating_sub(now);
+        let awaited = || self.with(move |wallet, _| Ok(wallet.lists_awaited_until(ordered_at)));
+        while let Ok(Some(until)) = awaited().await {
+            let deadline = began + until.saturating_sub(ordered_at);
             if Instant::now() >= deadline {
                 return;
             }

@@ -142,6 +142,62 @@ fn a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order()
 }
 
 #[test]
+fn a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost() {
+    for repeated in [&[0, 1][..], &[1]] {
+        let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+        let (provider, base) = (bench.provider(0), bench.base.client());
+        let payer = Trader::funded(&bench, "payer", &disk, "");
+        let payee = Trader::start(&bench, "payee", &MemoryDisk::new());
+        payee.ok("", json!({ "passphrase": "" }));
+        let (script, to) = (payer.addresses().coin_script, payee.addresses().coin_address);
+        let deposit = |sats| {
+            base.faucet(&[Payment { script: script.clone(), sats, tokens: 0 }]).unwrap();
+            bench.mine(Order::extend(1, LOAD));
+        };
+        let pay = |trader: &Trader, nth: u64| {
+            let order = json!({ "to": to, "amount": (9_000 + nth).to_string() });
+            let txid = eventually(|| {
+                match trader.post("/send", Some(&format!("rent-{nth}")), order.clone()) {
+                    (200, mut item) => Ok(item["txid"].take()),
+                    (_, refusal) => Err(refusal.to_string()),
+                }
+            });
+            let raw = || base.call::<String>("getrawtransaction", json!([txid]));
+            eventually(|| raw().map_err(|error| error.to_string()))
+        };
+        deposit(2 * COIN);
+        payer.expect(|balance| balance.coin.spendable == (3 * COIN).into());
+        let image = disk.fork();
+        let lost = [0, 1].map(|nth| pay(&payer, nth));
+        // A provider that stops within a moment of relaying an order may not have saved its tag.
+        let last: bitcoin::Transaction =
+            bitcoin::consensus::encode::deserialize_hex(&lost[1]).unwrap();
+        let last = last.compute_txid();
+        eventually(|| {
+            let files = std::fs::read_dir(bench.config("p0").folder).unwrap().flatten();
+            let files = files.filter(|it| it.file_name().to_string_lossy().starts_with("relayed-"));
+            let mut saved = files.flat_map(|it| std::fs::read(it.path()));
+            let has_it = saved.any(|bytes| bytes.windows(32).any(|it| *it == last[..]));
+            has_it.then_some(()).ok_or("the tag is not saved".into())
+        });
+        drop(payer);
+        bench.stop(provider);
+        base.call::<Value>("lab_forget", json!([])).unwrap();
+        deposit(COIN / 10);
+
+        let _provider = bench.provider(0);
+        let image = Trader::start(&bench, "image", &image);
+        image.expect(|balance| balance.coin.spendable == (3 * COIN + COIN / 10).into());
+        repeated.iter().for_each(|&nth| _ = pay(&image, nth));
+        bench.mine(Order::extend(1, LOAD));
+        lost.iter().for_each(|raw| _ = base.call::<Value>("sendrawtransaction", json!([raw])));
+        bench.mine(Order::extend(1, LOAD));
+        let paid = payee.expect(|it| it.coin.total.is_some() && it.coin.block == bench.tip());
+        assert_eq!(paid.coin.total, Some(18_001.into()), "{repeated:?}");
+    }
+}
+
+#[test]
 fn a_passphrase_that_would_go_unused_and_a_search_from_the_future_are_refused() {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);

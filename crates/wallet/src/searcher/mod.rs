@@ -42,7 +42,8 @@ enum Purpose {
     /// To compare with one that an orphan descends from.
     Coinbase(Txid, Reward),
     /// Of the mempool.
-    Tags,
+    /// With the time of the call.
+    Tags(Duration),
     /// A block above the ledger's, for its tags.
     HeldBlock(BlockHash),
 }
@@ -99,7 +100,7 @@ impl Searcher {
             }
         }
         let witnesses = situation.witnesses();
-        let reading = calls.iter().filter(|(_, it)| matches!(it, Purpose::Tags)).map(|it| *it.0);
+        let reading = calls.iter().filter(|(_, it)| matches!(it, Purpose::Tags(_))).map(|it| *it.0);
         if let Some(time) = wallet.conclude_survey(ledger, &witnesses, reading, situation) {
             calls.wake_at(time);
         }
@@ -125,8 +126,9 @@ impl Errands {
                     context.wallet.check_reward(context.ledger, (txid, reward), &proof)
                 }
                 (Purpose::StaleTips, Some(Answer::StaleTips(tips))) => self.traces.take_tips(tips),
-                (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {
-                    context.wallet.survey.note(context.situation.now, context.provider, tip, tags)
+                (Purpose::Tags(asked), Some(Answer::Tags { tip, tags, dropped })) => {
+                    let call = asked..context.situation.now;
+                    context.wallet.survey.note(call, context.provider, tip, tags, dropped)
                 }
                 (Purpose::HeldBlock(hash), Some(Answer::Block(raw))) => {
                     context.wallet.survey.note_block(hash, &raw)

@@ -255,8 +255,9 @@ fn a_running_copy_spares_the_coin_of_a_payment_that_was_made_after_its_start() {
 
 /// Waits as a node does before it chooses an order's coins.
 fn await_lists(world: &World, line: &mut Line, trader: &mut Trader) {
-    trader.wallet.survey_before_order(line.now);
-    while trader.wallet.lists_awaited_until().is_some_and(|until| line.now < until) {
+    let ordered_at = line.now;
+    trader.wallet.survey_before_order(ordered_at);
+    while trader.wallet.lists_awaited_until(ordered_at).is_some_and(|until| line.now < until) {
         line.run((world, &world.shown()), &mut trader.wallet, Duration::from_millis(250), |_| {});
     }
 }
@@ -285,10 +286,34 @@ fn a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment() {
 }
 
 #[test]
-#[should_panic(expected = "open bug copy-replaces-acknowledged-payment")]
 fn a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked() {
-    let payments = payments_of_copy(outnumbered(0), true);
-    assert_eq!(payments, 1, "open bug copy-replaces-acknowledged-payment");
+    assert_eq!(payments_of_copy(outnumbered(0), true), 1);
+    let slow = Provider { delay: Duration::from_millis(600), ..Provider::honest() };
+    assert_eq!(payments_of_copy(Line::to([Provider::hiding(), mute(), slow]), true), 1);
+}
+
+#[test]
+fn a_silent_provider_delays_only_the_first_order_of_a_burst() {
+    let (world, mut payer, _) = market();
+    let mut line = Line::to([mute(), Provider::honest()]);
+    await_lists(&world, &mut line, &mut payer);
+    let began = line.now;
+    await_lists(&world, &mut line, &mut payer);
+    assert!(line.now - began <= Duration::from_millis(500), "{:?}", line.now - began);
+}
+
+#[test]
+#[should_panic(expected = "open bug copy-replaces-acknowledged-payment")]
+fn a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 2 * COIN);
+    await_lists(&world, &mut outnumbered(0), &mut payer);
+    let order = at(50.0, send(&stranger(2).0, 9_000));
+    let order = crate::preview_keys::with_key(&world, &mut payer, order);
+    payer.copied(&world).place(&mut world, send(&stranger(1).0, 9_000));
+    let _ = payer.order(&mut world, order);
+    world.mine(1);
+    assert_eq!(world.payments_to(&stranger(1).1), 1, "open bug copy-replaces-acknowledged-payment");
 }
 
 #[test]
@@ -412,6 +437,29 @@ fn a_disk_image_that_repeats_two_unshown_orders_pays_each_once() {
 #[should_panic(expected = "open bug disk-image-pays-bare-key-twice")]
 fn a_disk_image_that_repeats_only_the_later_of_two_unshown_orders_pays_it_once() {
     assert_eq!(payments_after_image(&[2])[1], 1, "open bug disk-image-pays-bare-key-twice");
+}
+
+/// So no choice of coins is safe for such a repeat, short of spending them all.
+#[test]
+fn an_image_sees_the_same_whichever_coin_its_unshown_order_has_spent() {
+    let [before, after] = [true, false].map(|is_before_deposit| {
+        let (mut world, mut payer, _) = market();
+        let script = payer.wallet.receive(false).coin_script;
+        let (mut image, rent) = (payer.copied(&world), keyed("rent", send(&stranger(1).0, 9_000)));
+        world.pay(&script, COIN / 2, 0);
+        world.mine(1);
+        if !is_before_deposit {
+            payer.sync(&mut world);
+        }
+        let shown = world.shown_at(payer.applied.height());
+        payer.wallet.place(&shown, 0, &rent).unwrap();
+        payer.flush(&mut world);
+        world.base.forget_pending();
+        image.sync(&mut world);
+        ((world.shown().block(), image.facts()), world.inputs(payer.items()[0].txid.unwrap()))
+    });
+    assert_eq!(before.0, after.0);
+    assert!(before.1.iter().all(|coin| !after.1.contains(coin)));
 }
 
 #[test]
@@ -967,7 +1015,7 @@ fn strangers_tags_that_fill_every_list_hold_up_no_key() {
             {
                 let (txid, from) = (bitcoin::hashes::Hash::all_zeros(), Default::default());
                 let tags = vec![Tagged { txid, from, sequence: Sequence(1 << 31) }; 1_024];
-                Some(Answer::Tags { tip, tags })
+                Some(Answer::Tags { tip, tags, dropped: Vec::new() })
             }
             (_, answer) => Some(answer),
         })
@@ -985,7 +1033,7 @@ fn a_liars_short_list_admits_no_key_while_most_lists_are_cut_off() {
             Answer::Tags { tip, .. } => {
                 let (txid, from) = (bitcoin::hashes::Hash::all_zeros(), Default::default());
                 let tags = vec![Tagged { txid, from, sequence: Sequence(1 << 31) }; 1_024];
-                Some(Answer::Tags { tip, tags })
+                Some(Answer::Tags { tip, tags, dropped: Vec::new() })
             }
             answer => Some(answer),
         })
@@ -1028,7 +1076,7 @@ fn a_dissenters_list_ends_no_survey_before_the_held_block_is_read() {
     payer.place(&mut world, rent.clone());
     world.mine(1);
     let dissenter = Provider::new(move |world, query| match query {
-        Query::Tags(_) => Some(Answer::Tags { tip, tags: Vec::new() }),
+        Query::Tags(_) => Some(Answer::Tags { tip, tags: Vec::new(), dropped: Vec::new() }),
         _ => world.answer(query),
     });
     let mut line = Line::to([Provider::honest(), Provider::honest(), dissenter]);

@@ -56,6 +56,10 @@ pub(super) fn call(
                 Ok(json!(txid))
             })
         }
+        "forget" => {
+            shared.change(|state| state.node.forget_pending());
+            Ok(Value::Null)
+        }
         "blocks" => {
             let from = params.optional(0)?.unwrap_or(0);
             Ok(json!(shared.lock().node.seen().skip(from).collect::<Vec<_>>()))

@@ -1,0 +1,82 @@
+//! The tags of the transactions that a provider has relayed, for as long as those can be mined.
+//!
+//! A mempool may lose a transaction that some miner still has. A disk image of its wallet would then
+//! take its bare key for unused, and pay again from other coins.
+
+use std::collections::BTreeSet;
+
+use bitcoin::Txid;
+use kestrel_messages::Tagged;
+use kestrel_messages::lookup::Fingerprint;
+use kestrel_messages::tags::is_tag;
+use kestrel_node::Setup;
+
+use crate::limits::{RELAYED_TAGS, TAGS_PER_TRANSACTION};
+use crate::register::Register;
+use crate::{BaseNode, RpcError};
+
+/// An input with its owner.
+pub type Owned = (Fingerprint, Tagged);
+
+pub struct Relayed {
+    /// Oldest first.
+    tags: Vec<Owned>,
+    register: Option<Register>,
+}
+
+impl Relayed {
+    pub fn open(setup: &Setup) -> Self {
+        let opened = Register::open(setup.disk(), "relayed", setup.handle().unix_time());
+        let opened =
+            opened.inspect_err(|error| tracing::error!(%error, "cannot keep relayed tags"));
+        let (register, records) = opened.ok().unzip();
+        let tags = records.iter().flatten().filter_map(|raw| postcard::from_bytes(raw).ok());
+        Self { tags: tags.collect(), register }
+    }
+
+    pub fn tags(&self) -> &[Owned] {
+        &self.tags
+    }
+
+    /// Keeps the tags among the inputs of each of these transactions.
+    pub fn add<'a>(&mut self, transactions: impl Iterator<Item = &'a Vec<Owned>>) {
+        let tags = transactions.flat_map(|inputs| {
+            inputs.iter().filter(|(_, input)| is_tag(input.sequence)).take(TAGS_PER_TRANSACTION)
+        });
+        let new = Vec::from_iter(tags.filter(|tag| !self.tags.contains(tag)).copied());
+        if let Some(register) = &mut self.register {
+            register.append(&Vec::from_iter(new.iter().map(encode)));
+        }
+        self.tags.extend(new);
+        self.trim();
+    }
+
+    /// Forgets the tags whose coins are gone. Those of transactions in the `mempool` need no check.
+    pub fn sweep(&mut self, base: &BaseNode, mempool: &BTreeSet<Txid>) -> Result<(), RpcError> {
+        let absent = self.tags.iter().filter(|(_, tag)| !mempool.contains(&tag.txid));
+        let absent = Vec::from_iter(absent.map(|(_, tag)| *tag));
+        let coins = base.mined_outputs(&Vec::from_iter(absent.iter().map(|tag| tag.from)))?;
+        // A parent was relayed before its children, and so comes first.
+        let mut alive = BTreeSet::new();
+        for (tag, coin) in absent.iter().zip(coins) {
+            if coin.is_some() || mempool.contains(&tag.from.txid) || alive.contains(&tag.from.txid)
+            {
+                alive.insert(tag.txid);
+            }
+        }
+        self.tags.retain(|(_, tag)| mempool.contains(&tag.txid) || alive.contains(&tag.txid));
+        self.trim();
+        Ok(())
+    }
+
+    fn trim(&mut self) {
+        self.tags.drain(..self.tags.len().saturating_sub(RELAYED_TAGS));
+        if let Some(register) = &mut self.register {
+            register.compact(self.tags.iter().map(encode));
+        }
+    }
+}
+
+fn encode(tag: &Owned) -> Vec<u8> {
+    postcard::to_stdvec(tag).expect("plain data encodes")
+}
