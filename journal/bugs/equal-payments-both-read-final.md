@@ -12,7 +12,7 @@ Two copies paid one payee the same amount from one coin, one of them with no key
 By BIP125, every later version of an order pays the first one's fee, and one base unit for each of its own virtual bytes on top. A transaction that pays less is another order.
 That covers two copies which both use the providers' estimate, also if it has moved a little. A first fix took one base unit more for a bump.
 
-**Cost.** Providers list more transactions as tagged. A full node that is set to take a smaller step would relay other software's bump that the wallet then calls another order.
+**Cost.** Providers list more transactions as tagged. Full nodes can be set to take a smaller step. So a transaction with a lock time, which only other software gives a payment, counts as a bump if it pays any more. One with none, and so small a step, is called another order.
 
 **What remains.** One of the two payments has no tag, and the one that is mined pays at least that step more. The copy with the cheaper one still takes it for its own, and nothing can tell it otherwise:
 

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, TxOut, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
@@ -19,7 +20,7 @@ use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
 use crate::pending::whole_fee;
 use crate::record::Record;
-use crate::tags::is_tag;
+use crate::tags::{is_tag, tag_in};
 
 impl Wallet {
     /// Gives a transaction from the chain to the order that it carries out or cancels, if there is one.
@@ -90,7 +91,9 @@ impl Wallet {
         let own = new.tx.input.iter().filter(|it| self.own_key(&it.previous_output).is_some());
         let unsigned = own.filter(|input| input.witness.is_empty()).count() as u64;
         let vbytes = new.tx.vsize() as u64 + (SIGNATURE_VBYTES - 1) * unsigned;
-        let step = Fee::at(*FEE_RATE_KVB.start()).of(vbytes);
+        // Only other software gives a payment a lock time, and its full node may take any step.
+        let is_foreign = new.tx.lock_time != LockTime::ZERO && tag_in(new.tx.lock_time).is_none();
+        let step = if is_foreign { 1 } else { Fee::at(*FEE_RATE_KVB.start()).of(vbytes) };
         first.and_then(fee).zip(fee(new)).is_none_or(|(first, new)| new >= first + step)
     }
 

@@ -41,8 +41,7 @@ enum Purpose {
     StaleTips,
     /// To compare with one that an orphan descends from.
     Coinbase(Txid, Reward),
-    /// Of the mempool.
-    /// With the time of the call.
+    /// Of the mempool, with the time of the call.
     Tags(Duration),
     /// A block above the ledger's, for its tags.
     HeldBlock(BlockHash),

@@ -342,6 +342,18 @@ fn an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump() {
 }
 
 #[test]
+fn a_smaller_bump_by_other_software_is_the_same_order() {
+    let (mut world, mut payer, _) = market();
+    let item = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000)));
+    let mut bump = signed(&world, &item);
+    bump.output[1].value -= bitcoin::Amount::from_sat(15);
+    bump.lock_time = bitcoin::absolute::LockTime::from_consensus(1);
+    world.mine_only(vec![untagged(&world, &payer, bump)]);
+    payer.sync(&mut world);
+    assert_eq!(payer.state(item.id), State::Confirmed);
+}
+
+#[test]
 fn the_least_bump_that_full_nodes_take_is_the_same_order_though_it_has_no_tag() {
     let (mut world, mut payer, _) = market();
     let item = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000)));
