@@ -16,6 +16,9 @@ pub struct Args {
     /// Label the new addresses, for example with the payer's name
     #[arg(long, requires = "fresh", value_name = "TEXT")]
     label: Option<String>,
+    /// Also give addresses that a restored wallet withholds, since no earlier invoice is still open
+    #[arg(long, requires = "fresh")]
+    reclaim: bool,
 }
 
 fn kind_parser() -> impl TypedValueParser<Value = AddressKind> {
@@ -26,8 +29,8 @@ fn kind_parser() -> impl TypedValueParser<Value = AddressKind> {
     })
 }
 
-pub fn run(Args { fresh, only, label }: Args, context: &Context) -> anyhow::Result<()> {
-    let request = Receive { fresh, only, label };
+pub fn run(Args { fresh, only, label, reclaim }: Args, context: &Context) -> anyhow::Result<()> {
+    let request = Receive { fresh, only, label, reclaim };
     let addresses: Addresses = context.client()?.post("/v1/wallet/receive", &request)?;
     context.show(&addresses, |to| {
         let lines = [("KST      ", &to.token_address), ("base coin", &to.coin_address)];

@@ -29,13 +29,11 @@ impl Wallet {
     /// A labelled one is never given again: it is refused, or left out if `only` names the other kind.
     pub fn addresses(
         &mut self,
-        Receive { fresh, only, label }: Receive,
+        Receive { fresh, only, label, reclaim }: Receive,
     ) -> Result<Addresses, Error> {
-        if only.is_some() && !fresh {
-            return Err(Error::BadRequest("`only` goes with `fresh`".into()));
-        }
-        if label.is_some() && !fresh {
-            return Err(Error::BadRequest("`label` goes with `fresh`".into()));
+        let options = [("only", only.is_some()), ("label", label.is_some()), ("reclaim", reclaim)];
+        if let Some((name, _)) = options.into_iter().find(|&(_, is_given)| is_given && !fresh) {
+            return Err(Error::BadRequest(format!("`{name}` goes with `fresh`")));
         }
         let label = read_label(&label.unwrap_or_default()).map_err(Error::BadRequest)?;
         if fresh && self.coverage().is_rescanning {
@@ -44,17 +42,15 @@ impl Wallet {
         }
         let is_fresh = |kind| fresh && only.is_none_or(|only| only == kind);
         let renewed = || KINDS.into_iter().filter(|&kind| is_fresh(kind));
-        let needs_new =
-            |&kind: &_| is_fresh(kind) || only.is_none() && self.is_newest_labelled(kind);
-        if let Some(kind) =
-            KINDS.into_iter().filter(needs_new).find(|&it| self.free_key(it).is_none())
-        {
-            if self.settled_key(kind, true).is_some() {
-                self.require_deposits_known()?;
+        for kind in KINDS {
+            if (fresh || self.is_newest_used(kind)) && self.require_deposits_known().is_ok() {
+                self.take_ring_over(kind.branch());
             }
-            return Err(Error::NoFreshAddress { kind, count: self.network.ring_keys });
+            if is_fresh(kind) || only.is_none() && self.is_newest_labelled(kind) {
+                self.require_free_key(kind, reclaim)?;
+            }
         }
-        let addresses = self.hand_out(is_fresh, only);
+        let addresses = self.hand_out(is_fresh, only, reclaim);
         for kind in renewed().filter(|_| !label.is_empty()) {
             let script = match kind {
                 AddressKind::Token => &addresses.token_script,
@@ -76,24 +72,24 @@ impl Wallet {
 
     /// The same for a caller that can do with a repeated address if no fresh one is left.
     pub fn receive(&mut self, fresh: bool) -> Addresses {
-        self.hand_out(|_| fresh, None)
+        self.hand_out(|_| fresh, None, false)
     }
 
     fn hand_out(
         &mut self,
         is_fresh: impl Fn(AddressKind) -> bool,
         only: Option<AddressKind>,
+        reclaim: bool,
     ) -> Addresses {
         let [token, coin] = KINDS.map(|kind| {
             let branch = kind.branch();
-            let ring = self.keys.ring(branch);
-            let is_used = self.is_newest_labelled(kind) || !ring.awaits_payment();
+            let is_used = self.is_newest_used(kind);
             if is_used && only.is_some_and(|only| only != kind) {
                 // A key that goes to no payer is never paid, and so never comes free.
                 return Default::default();
             }
             if (is_fresh(kind) || is_used)
-                && let Some(index) = self.free_key(kind)
+                && let Some(index) = self.free_key(kind, reclaim)
             {
                 self.record(Record::HandedOut(KeyId { branch, index }));
             }
@@ -126,6 +122,10 @@ impl Wallet {
         Some(())
     }
 
+    fn is_newest_used(&self, kind: AddressKind) -> bool {
+        self.is_newest_labelled(kind) || !self.keys.ring(kind.branch()).awaits_payment()
+    }
+
     fn is_newest_labelled(&self, kind: AddressKind) -> bool {
         let branch = kind.branch();
         self.is_labelled(KeyId { branch, index: self.keys.ring(branch).newest() })
@@ -137,12 +137,22 @@ impl Wallet {
         (self.scanned() >= tip.height).then_some(()).ok_or(Error::Rescanning(self.scanned()))
     }
 
-    fn free_key(&self, kind: AddressKind) -> Option<u32> {
-        self.settled_key(kind, self.require_deposits_known().is_ok())
+    fn require_free_key(&self, kind: AddressKind, reclaim: bool) -> Result<(), Error> {
+        if self.free_key(kind, reclaim).is_some() {
+            return Ok(());
+        }
+        if self.settled_key(kind, true, true).is_none() {
+            return Err(Error::NoFreshAddress { kind, count: self.network.ring_keys });
+        }
+        self.require_deposits_known().and(Err(Error::AddressesWithheld(kind)))
+    }
+
+    fn free_key(&self, kind: AddressKind, reclaim: bool) -> Option<u32> {
+        self.settled_key(kind, self.require_deposits_known().is_ok(), reclaim)
     }
 
     /// A labelled address stays its payer's, or the next payer's deposits would be credited to that one.
-    fn settled_key(&self, kind: AddressKind, may_reuse: bool) -> Option<u32> {
+    fn settled_key(&self, kind: AddressKind, may_reuse: bool, reclaim: bool) -> Option<u32> {
         let is_final = |known: &Known| {
             let ends = known.block.zip(self.search.tip());
             ends.is_some_and(|(block, tip)| block.height + FINAL_DEPTH <= tip.height)
@@ -158,13 +168,13 @@ impl Wallet {
                 && is_final(&self.graph.txs[txid])
                 && !unsettled.contains(&self.keys.script(KeyId { branch, index }))
         };
-        self.keys
-            .ring(branch)
-            .free(is_settled)
+        let ring = self.keys.ring(branch);
+        ring.free(is_settled)
+            .filter(|&index| reclaim || !ring.is_withheld(index))
             .find(|&index| !self.is_labelled(KeyId { branch, index }))
     }
 
-    fn is_labelled(&self, key: KeyId) -> bool {
+    pub(crate) fn is_labelled(&self, key: KeyId) -> bool {
         self.labels.of_script(&self.keys.script(key)).is_some()
     }
 }

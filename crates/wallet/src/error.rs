@@ -96,6 +96,11 @@ pub enum Error {
         .kind.name()
     )]
     NoFreshAddress { kind: AddressKind, count: u32 },
+    #[error(
+        "this wallet was restored or copied, and the earlier copy may have given each of its free {} addresses to a payer who has yet to pay; if you await no such payment, add `--reclaim` to `kestrel receive --fresh`, or `reclaim` to the request",
+        .0.name()
+    )]
+    AddressesWithheld(AddressKind),
     #[error("the history has no item {0}")]
     NotFound(u64),
     #[error("{0}")]
@@ -172,7 +177,7 @@ impl Error {
             Self::Crossed(_) => "crossed",
             Self::Unsafe(_) => "unsafe",
             Self::PartlyPlaced(_) => "partly_placed",
-            Self::NoFreshAddress { .. } => "no_fresh_address",
+            Self::NoFreshAddress { .. } | Self::AddressesWithheld(_) => "no_fresh_address",
             Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",
             Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",
             Self::Stopping => "stopping",

@@ -147,6 +147,10 @@ impl Keychain {
         &self.branches[branch as usize].ring
     }
 
+    pub fn ring_mut(&mut self, branch: Branch) -> &mut Ring {
+        &mut self.branches[branch as usize].ring
+    }
+
     /// How many keys past the highest paid one every copy watches.
     pub fn lookahead(&self) -> u32 {
         LOOKAHEAD.min(self.ring(Branch::Coin).size())

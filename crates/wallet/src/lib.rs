@@ -81,6 +81,7 @@ mod signing;
 mod stalled;
 mod steps;
 mod stock;
+mod succession;
 mod survey;
 mod swap;
 mod tags;

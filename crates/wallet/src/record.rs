@@ -267,6 +267,11 @@ pub(crate) enum Record {
     },
     /// How far the search of the blocks before the genesis has come.
     SearchedOlder(kestrel_search::OlderFindings),
+    /// From here on this copy is the one that hands out a ring's addresses.
+    TookOver {
+        branch: Branch,
+        succession: crate::succession::Succession,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

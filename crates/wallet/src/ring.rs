@@ -1,10 +1,11 @@
 //! The order in which one chain's keys are handed out: from the first to the last, and round again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Txid;
 
 use crate::limits::GAP;
+use crate::succession::Succession;
 
 /// A place is a count of keys since the wallet was made, so place `n` is key `n % size`. No
 /// balance depends on the places, since every copy of a wallet looks up the whole ring.
@@ -17,11 +18,46 @@ pub(crate) struct Ring {
     issued: u64,
     /// The newest payment to each key that has had one since it was last handed out.
     payments: BTreeMap<u32, Txid>,
+    /// Paid keys that an [earlier copy](crate::succession) may have handed out again.
+    withheld: BTreeSet<u32>,
+    as_copied: Option<AsCopied>,
+}
+
+/// What the wallet knew of a ring when its file was restored or copied.
+#[derive(Clone)]
+pub(crate) struct AsCopied {
+    /// How many transactions it had.
+    pub transactions: usize,
+    pub place: u64,
+    pub payments: BTreeMap<u32, Txid>,
 }
 
 impl Ring {
     pub fn new(size: u32) -> Self {
-        Self { size, paid: 0, issued: 0, payments: BTreeMap::new() }
+        let (payments, withheld) = Default::default();
+        Self { size, paid: 0, issued: 0, payments, withheld, as_copied: None }
+    }
+
+    pub fn note_copy(&mut self, transactions: usize) {
+        let (place, payments) = (self.issued.max(self.paid), self.payments.clone());
+        self.as_copied.get_or_insert(AsCopied { transactions, place, payments });
+    }
+
+    /// None unless the file is a copy that has yet to take the ring over.
+    pub fn as_copied(&self) -> Option<&AsCopied> {
+        self.as_copied.as_ref()
+    }
+
+    pub fn take_over(&mut self, Succession { next, withheld }: Succession) {
+        if let Some(next) = next {
+            (self.paid, self.issued) = (next, next);
+        }
+        self.withheld.extend(withheld);
+        self.as_copied = None;
+    }
+
+    pub fn is_withheld(&self, index: u32) -> bool {
+        self.withheld.contains(&index)
     }
 
     pub fn size(&self) -> u32 {
@@ -50,6 +86,9 @@ impl Ring {
         let (first, size) = (self.issued.max(self.paid), u64::from(self.size));
         self.issued = first + (u64::from(index) + size - first % size) % size + 1;
         self.payments.remove(&index);
+        self.withheld.remove(&index);
+        // Release 0.5.0 reused keys with no record of taking the ring over.
+        self.as_copied.take_if(|_| self.issued > size);
     }
 
     /// The key to hand out after `nth` others.
@@ -90,6 +129,7 @@ impl Ring {
     pub fn note_payment(&mut self, index: u32, txid: Txid) {
         if index < self.size {
             self.payments.insert(index, txid);
+            self.withheld.remove(&index);
         }
     }
 
@@ -98,7 +138,10 @@ impl Ring {
         // No second lap begins while the first has keys left.
         let is_lap_over = self.issued.max(self.paid) >= u64::from(self.size);
         if is_lap_over || u64::from(index) >= self.paid {
-            self.paid = self.past(self.paid, index).unwrap_or(self.paid);
+            // An awaited payment is for a place that was handed out, however late it comes.
+            let is_awaited = u64::from(index) < self.issued && !self.payments.contains_key(&index);
+            let place = self.past(self.paid, index).filter(|&it| !is_awaited || it <= self.issued);
+            self.paid = place.unwrap_or(self.paid);
         }
     }
 

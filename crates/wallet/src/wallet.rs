@@ -16,7 +16,7 @@ use crate::ending::Endings;
 use crate::entries::Entries;
 use crate::graph::Graph;
 use crate::idempotency::Requests;
-use crate::keys::{DerivedKeys, KeyId, Keychain};
+use crate::keys::{Branch, DerivedKeys, KeyId, Keychain};
 use crate::labels::Labels;
 use crate::limit_order::{LimitOrders, Tips};
 use crate::outbox::Outbox;
@@ -281,6 +281,9 @@ impl Wallet {
             Record::Renumbered { base } => self.activities.events.renumber(base)?,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
             Record::HandedOut(key) => self.note_handed_out(key)?,
+            Record::TookOver { branch, succession } => {
+                self.keys.ring_mut(branch).take_over(succession)
+            }
             Record::EarlierPayers { script, payers } => self.labels.set_earlier(script, payers),
             Record::Accounts(accounts) => self.keys.accounts = Some(*accounts),
             Record::LookedFurther => self.keys.has_looked_further = true,
@@ -390,6 +393,9 @@ impl Wallet {
             }
             Record::Copied => {
                 self.copies.note_copy();
+                for branch in [Branch::Coin, Branch::Token] {
+                    self.keys.ring_mut(branch).note_copy(self.graph.txs.len());
+                }
                 self.limit_orders.stop_all();
             }
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),

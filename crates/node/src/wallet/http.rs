@@ -29,9 +29,12 @@ impl From<Error> for ApiError {
             | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => {
                 StatusCode::CONFLICT
             }
-            NoFreshAddress { .. } | Crossed(_) | StalePsbt(_) | OtherOrder(_) | PartlyPlaced(_) => {
-                StatusCode::CONFLICT
-            }
+            NoFreshAddress { .. }
+            | AddressesWithheld(_)
+            | Crossed(_)
+            | StalePsbt(_)
+            | OtherOrder(_)
+            | PartlyPlaced(_) => StatusCode::CONFLICT,
             EventsExpired => StatusCode::GONE,
             OfferUnknown
             | InsufficientTokens { .. }

@@ -162,6 +162,9 @@ pub struct Receive {
     /// Labels the fresh addresses. The wallet gives no labelled address out as fresh again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub label: Option<String>,
+    /// Also give addresses that a restored wallet withholds. Set it only if no invoice of the earlier copy is open.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reclaim: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -10,7 +10,8 @@ use crate::trader::Trader;
 use crate::world::World;
 
 fn fresh(shop: &mut Trader, only: Option<AddressKind>) -> Result<Addresses, Error> {
-    let addresses = shop.wallet.addresses(Receive { fresh: true, only, label: None });
+    let addresses =
+        shop.wallet.addresses(Receive { fresh: true, reclaim: false, only, label: None });
     shop.save();
     addresses
 }
@@ -105,10 +106,14 @@ fn a_labelled_address_goes_to_no_second_payer() {
 #[test]
 fn a_labelled_address_is_given_to_nobody_else_when_the_others_have_run_out() {
     let mut shop = Trader::new(&mut World::new(), 1);
-    let labelled =
-        || Receive { fresh: true, only: Some(AddressKind::Coin), label: Some("Ann".into()) };
+    let labelled = || Receive {
+        fresh: true,
+        reclaim: false,
+        only: Some(AddressKind::Coin),
+        label: Some("Ann".into()),
+    };
     while shop.wallet.addresses(labelled()).is_ok() {}
-    let usual = shop.wallet.addresses(Receive { fresh: false, only: None, label: None });
+    let usual = shop.wallet.addresses(Receive::default());
     assert!(matches!(usual, Err(Error::NoFreshAddress { kind: AddressKind::Coin, .. })));
     let for_tokens = fresh(&mut shop, Some(AddressKind::Token)).unwrap();
     assert!(for_tokens.token_address.starts_with("kst1") && for_tokens.coin_address.is_empty());
@@ -215,7 +220,9 @@ fn payers_of_each_kind_in_turn_get_every_address_of_both_rings() {
     let mut shop = Trader::new(&mut world, 1);
     for turn in 0..2 * world.network.ring_keys {
         let only = Some([AddressKind::Token, AddressKind::Coin][turn as usize % 2]);
-        shop.wallet.addresses(Receive { fresh: true, only, label: Some("payer".into()) }).unwrap();
+        shop.wallet
+            .addresses(Receive { fresh: true, reclaim: false, only, label: Some("payer".into()) })
+            .unwrap();
     }
 }
 

@@ -6,7 +6,12 @@ use kestrel_wallet::api::{Addresses, ImportedLabels, Label, Receive, Units};
 use crate::trader::{Trader, market, send};
 
 fn address_for(shop: &mut Trader, payer: &str) -> Addresses {
-    let to = shop.wallet.addresses(Receive { fresh: true, only: None, label: Some(payer.into()) });
+    let to = shop.wallet.addresses(Receive {
+        fresh: true,
+        reclaim: false,
+        only: None,
+        label: Some(payer.into()),
+    });
     shop.save();
     to.unwrap()
 }

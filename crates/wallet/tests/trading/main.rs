@@ -52,6 +52,7 @@ mod revoked;
 mod searching;
 mod standby;
 mod steps;
+mod succession;
 mod telling;
 mod trader;
 mod truth;
