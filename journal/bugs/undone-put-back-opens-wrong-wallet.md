@@ -13,6 +13,10 @@ An empty wallet's folder was copied over a funded one by mistake, and a saved co
 Release 0.5.0 wrote no note, and `rsync` can undo a put-back without changing a file. So the node also names both journals if 0.5.0 was the last to write the folder's own,
 or if a copy with no note brings a wallet that this folder has replaced. `nor_does_one_that_a_copy_from_the_last_release_has_undone` and `a_mirror_from_the_last_release_does_not_bring_back_the_journal_that_was_replaced` test those.
 
-**Cost.** In those two cases an owner who did mean the put-back must move the other journal's files away.
+A marker used to claim a note even if a full disk had refused that. It no longer does, and each write tries the note again. The node also names both journals if the note is damaged, as when the copy's disk was full.
+`nor_does_one_that_is_undone_by_a_folder_which_once_failed_to_write` and `nor_does_one_that_a_copy_with_a_damaged_note_has_undone` test those.
 
-**What remains.** If the saved copy has lost its note, as on a full disk, the folder has the same files as after a put-back that was meant. The wrong journal opens, the other is set aside whole, and another put-back opens it.
+**Cost.** In those four cases an owner who did mean the put-back must move the other journal's files away.
+
+**What remains.** The saved copy has every file but its note. Copying it back then changes no byte, and with `rsync` no time either, so the folder is the same as after a put-back that was meant. That one is promised to open.
+The wrong journal opens, the other is set aside whole, and another put-back opens it.

@@ -62,6 +62,8 @@ struct OpenSegment {
     number: u32,
     copies: Vec<Box<dyn Appender>>,
     acknowledged_bytes: u64,
+    /// The folder's [note](newest) names one of its batches.
+    is_noted: bool,
 }
 
 impl Journal {
@@ -328,9 +330,6 @@ impl Journal {
             copy.sync()
         });
         if written.is_ok() {
-            if open.acknowledged_bytes == 0 {
-                newest::write(&*self.disk, &self.name, id);
-            }
             open.acknowledged_bytes += bytes.len() as u64;
             (self.open, self.last, self.is_in_doubt) = (Some(open), Some(id), false);
         } else if let Err(error) = open.take_back() {
@@ -349,7 +348,12 @@ impl Journal {
         if let Err(error) = self.set_orphans_aside() {
             return tracing::warn!(%error, "could not mark the journal's last write");
         }
-        let marked = Marker::advance(&*self.disk, &self.name, self.marked, last).and_then(|it| {
+        let has_note = self.open.as_mut().is_some_and(|open| {
+            open.is_noted = open.is_noted || newest::write(&*self.disk, &self.name, last).is_ok();
+            open.is_noted
+        });
+        let marked = Marker::advance(&*self.disk, &self.name, self.marked, last, has_note);
+        let marked = marked.and_then(|it| {
             self.marked = Some(it);
             // A power cut must not make it a copy again.
             if was_copy { self.disk.sync_names() } else { Ok(()) }
@@ -370,7 +374,7 @@ impl Journal {
             let copies = names.iter().map(|name| self.disk.create(name));
             let copies = copies.collect::<io::Result<_>>()?;
             self.disk.sync_names()?;
-            Ok(OpenSegment { number, copies, acknowledged_bytes: 0 })
+            Ok(OpenSegment { number, copies, acknowledged_bytes: 0, is_noted: false })
         };
         let remove = |_: &io::Error| names.iter().for_each(|name| discard(&*self.disk, name));
         create().inspect_err(remove).during("create", &self.name)

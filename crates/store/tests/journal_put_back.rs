@@ -214,6 +214,24 @@ fn nor_does_one_that_a_copy_from_the_last_release_has_undone() {
 }
 
 #[test]
+fn nor_does_one_that_a_copy_with_a_damaged_note_has_undone() {
+    after_undone_put_back(|_| {}, |saved| drop(saved.create("wallet-newest")));
+}
+
+#[test]
+fn nor_does_one_that_is_undone_by_a_folder_which_once_failed_to_write() {
+    for call in 0..40 {
+        let write_badly = |disk: &MemoryDisk| {
+            let (mut journal, _) = open(disk).unwrap();
+            disk.fail_calls(call..call + 1, 28);
+            let _ = journal.append(b"last");
+            disk.fail_calls(0..0, 0);
+        };
+        after_undone_put_back(write_badly, |_| {});
+    }
+}
+
+#[test]
 #[should_panic(expected = "the empty wallet has opened")]
 fn nor_does_one_that_a_copy_which_lost_its_note_has_undone() {
     after_undone_put_back(|_| {}, |saved| drop(saved.remove("wallet-newest")));

@@ -49,7 +49,8 @@ pub(super) fn choose(
     // In a folder that was copied as a whole, every marker is a copy and none stands out.
     let was_used_here = markers.iter().any(|it| it.is_original(disk, name));
     let came_in = |marker: &Marker| was_used_here && marker.is_copy(disk, name);
-    let mut candidates = candidates(chains, markers, newest::read(disk, name), came_in, continues);
+    let note = newest::read(disk, name);
+    let mut candidates = candidates(chains, markers, note, came_in, continues);
     // A marker that both folders had stays an original, so only the note shows that its journal came too.
     let note_came_in = markers.iter().any(|it| it.has_note && came_in(it));
     let was_put_back = |candidate: &Candidate| {
@@ -62,9 +63,16 @@ pub(super) fn choose(
     for (index, other) in candidates.iter().enumerate() {
         let Some(chosen) = first.filter(|&first| first != index) else { continue };
         let chosen = &candidates[chosen];
-        // Release 0.5.0 wrote no note, so nothing shows whether a folder's own journal has come back too.
+        // Without a note, nothing shows whether a folder's own journal has come back too.
         let may_have_come_back = match other.markers.iter().find(|it| it.is_original(disk, name)) {
-            Some(own) => !own.has_note || !note_came_in && is_superseded(&chosen.chain.records)?,
+            Some(own) => {
+                !own.has_note
+                    || if note_came_in {
+                        note.is_none()
+                    } else {
+                        is_superseded(&chosen.chain.records)?
+                    }
+            }
             None => false,
         };
         if (is_wanted(other) || may_have_come_back) && !is_superseded(&other.chain.records)? {

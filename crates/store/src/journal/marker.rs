@@ -17,7 +17,8 @@ pub(super) struct Marker {
     birth: Option<u128>,
     /// Only beside a birth. Earlier releases named none, and their markers go by the birth alone.
     id: Option<u64>,
-    /// Its folder also had a [note of its newest segment](super::newest). Release 0.5.0 wrote none.
+    /// Its folder also had a [note of its newest segment](super::newest). Release 0.5.0 wrote none, and a
+    /// full disk may have had no room for one.
     pub has_note: bool,
 }
 
@@ -75,11 +76,12 @@ impl Marker {
         journal: &str,
         earlier: Option<Self>,
         last: BatchId,
+        has_note: bool,
     ) -> io::Result<Self> {
         let rename = |from: Self| {
             let from = from.file_name(journal);
             let FileOrigin { birth, id, .. } = disk.origin(&from);
-            let marker = Self { last, birth, id: birth.and(id), has_note: true };
+            let marker = Self { last, birth, id: birth.and(id), has_note };
             let to = marker.file_name(journal);
             if from == to { Ok(marker) } else { disk.rename(&from, &to).map(|()| marker) }
         };
@@ -88,7 +90,7 @@ impl Marker {
             Some(renamed) => return renamed,
             None => {}
         }
-        let fresh = Self { last, birth: None, id: None, has_note: true };
+        let fresh = Self { last, birth: None, id: None, has_note };
         disk.create(&fresh.file_name(journal))?;
         rename(fresh)
     }
@@ -148,7 +150,7 @@ mod tests {
         original.create("wallet-last-1-0000000000000002-3").unwrap();
         assert!(!is_copy(&original));
 
-        Marker::advance(&original, "wallet", Some(found(&original)), LAST).unwrap();
+        Marker::advance(&original, "wallet", Some(found(&original)), LAST, true).unwrap();
         let (copy, now) = (WithId(original.0.fork(), 11), UNIX_EPOCH.elapsed().unwrap());
         assert_eq!((is_copy(&original), is_copy(&copy)), (false, true));
         assert!(found(&copy).copied_at(&copy, "wallet") >= Some(now.as_nanos()));
@@ -159,8 +161,9 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let [first, moved, copy] = ["first", "moved", "copy"].map(|name| root.path().join(name));
         let folder = |path| Folder::open(path).unwrap();
-        let name =
-            Marker::advance(&folder(&first), "wallet", None, LAST).unwrap().file_name("wallet");
+        let name = Marker::advance(&folder(&first), "wallet", None, LAST, true)
+            .unwrap()
+            .file_name("wallet");
         // File systems read a coarse clock.
         std::thread::sleep(std::time::Duration::from_millis(50));
         let original = first.join(&name).metadata().unwrap();

@@ -1,4 +1,4 @@
-//! A note of the first batch in the segment that a folder's node wrote last.
+//! A note of a batch in the segment that a folder's node wrote last.
 //!
 //! Its name never changes, so a folder that is copied over another brings its own note. That tells which
 //! journal was the source's if it held two, as a mirror does from which nothing is ever deleted.
@@ -19,9 +19,8 @@ pub(super) fn read(disk: &dyn Disk, journal: &str) -> Option<BatchId> {
 }
 
 /// It needs no sync, since an older note names the same journal's past.
-pub(super) fn write(disk: &dyn Disk, journal: &str, first: BatchId) {
-    let (name, text) = (file_name(journal), format!("{}-{:016x}\n", first.number, first.sum));
-    if disk.create(&name).and_then(|mut file| file.append(text.as_bytes())).is_err() {
-        discard(disk, &name);
-    }
+pub(super) fn write(disk: &dyn Disk, journal: &str, batch: BatchId) -> std::io::Result<()> {
+    let (name, text) = (file_name(journal), format!("{}-{:016x}\n", batch.number, batch.sum));
+    let written = disk.create(&name).and_then(|mut file| file.append(text.as_bytes()));
+    written.inspect_err(|_| discard(disk, &name))
 }
