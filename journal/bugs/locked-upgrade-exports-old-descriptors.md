@@ -1,9 +1,13 @@
 # locked-upgrade-exports-old-descriptors: until its first unlock, an upgraded wallet exports descriptors that Sparrow misreads
 
-- **State:** open
-- **Test:** `tests/open-bugs/locked-upgrade-exports-old-descriptors.py`
+- **State:** fixed
+- **Test:** `tests/market/seeds.rs::an_earlier_releases_wallet_is_unlocked_before_its_descriptors_are_printed`
 - **Found by:** a model that tested the operators' tools
 
 This is what is left of [descriptor-gives-sparrow-other-addresses](descriptor-gives-sparrow-other-addresses.md). Earlier releases saved only the chains' keys, and the accounts' keys need the seed.
 
-No fix has been tried. The command and the page could refuse until the wallet has been unlocked. Emptying `descriptors` in `GET /v1/wallet` would break programs that know a wallet by that field, as the page does.
+**Fix.** `kestrel wallet descriptors` asks such a wallet for its passphrase, and the page offers no descriptors until it has been unlocked. Both go by `descriptors_need_unlock` in `GET /v1/wallet`.
+
+That reply keeps the descriptors that the earlier release gave, since programs know a wallet by them. They are right by BIP386, and no other form can be worked out without the seed.
+
+**Cost.** A script that runs the command on such a wallet needs the passphrase once.

@@ -184,6 +184,14 @@ pub fn unlocked<T>(client: &Client, call: impl Fn() -> anyhow::Result<T>) -> any
             result => return result,
         }
     }
+    with_passphrase(client, call)
+}
+
+/// Asks for the passphrase, and unlocks the wallet for just this call.
+pub fn with_passphrase<T>(
+    client: &Client,
+    call: impl Fn() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let (passphrase, holder) = (secret::passphrase("Passphrase: ")?, Some(getrandom::u64()?));
     let unlock = Unlock { passphrase, seconds: Some(UNLOCK_S), holder };
     client.post::<Info>("/v1/wallet/unlock", &unlock)?;

@@ -14,7 +14,7 @@ use kestrel_wallet::{Error, Seed, backup, typed};
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use super::order::{Consent, is_refusal};
+use super::order::{Consent, is_refusal, with_passphrase};
 use super::secret::{self, Protection};
 use super::text;
 use crate::cli::{BLOCKS_BAR, Client, Context, progress_bar};
@@ -128,8 +128,14 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             waiting.search(&client, client.post("/v1/wallet/watch", &Watch { descriptors })?)?
         }
         Command::Descriptors => {
-            let Info { descriptors, .. } = client.get("/v1/wallet", &[])?;
-            return show_descriptors(&descriptors, context);
+            let read = || client.get::<Info>("/v1/wallet", &[]);
+            let mut info = read()?;
+            if info.descriptors_need_unlock {
+                info = with_passphrase(&client, read).context(
+                    "an earlier release's wallet must be unlocked once to give its descriptors",
+                )?;
+            }
+            return show_descriptors(&info.descriptors, context);
         }
         Command::Backup { file: Some(file), .. } => return write_backup(&file, &client, context),
         Command::Backup { file: None, .. } => {

@@ -1,8 +1,9 @@
 //! The seed's words and the lock, from the command line.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use kestrel_store::Disk;
+use kestrel_store::{Disk, Journal};
 use kestrel_wallet::api::{Activity, Addresses, Created, Info, Preview, State};
 use serde_json::json;
 
@@ -218,4 +219,24 @@ fn a_command_does_not_lean_on_an_unlocking_that_is_about_to_end() {
         let sent = trader.command(&send).env("KESTREL_PASSPHRASE", "wrong").output().unwrap();
         assert_eq!(sent.status.success(), leans, "{sent:?}");
     }
+}
+
+#[test]
+fn an_earlier_releases_wallet_is_unlocked_before_its_descriptors_are_printed() {
+    let floor = Floor::new();
+    let mut trader = floor.newcomer("trader");
+    let old = include_str!("../../crates/wallet/tests/fixtures/a42652a4/seller.backup");
+    let mut birth = kestrel_wallet::backup::decode(old).unwrap().swap_remove(0);
+    // The network's id follows the version, the number of records and the first one's kind.
+    birth[3..35].copy_from_slice(&floor.bench.network.id());
+    trader.stop();
+    Journal::open(Arc::new(trader.disk.clone()), "wallet").unwrap().0.append(&birth).unwrap();
+    trader.start();
+
+    let mut command = trader.command("wallet descriptors");
+    refuses(&mut command, "unlocked once");
+    let printed = programs::text(command.env("KESTREL_PASSPHRASE", "secret").output().unwrap());
+    assert_eq!(printed.as_ref().unwrap().matches("/0/*)").count(), 2);
+    assert!(trader.run::<Info>("wallet info").locked);
+    assert_eq!(trader.text("wallet descriptors"), printed);
 }

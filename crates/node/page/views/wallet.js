@@ -140,10 +140,12 @@ function lock({ encrypted, locked, held, locks_at: locksAt }) {
 }
 
 /** @param {WalletInfo} info */
-function descriptorsCard({ descriptors }) {
+function descriptorsCard({ descriptors, descriptors_need_unlock: needsUnlock }) {
   return card(
     "Descriptors",
-    copyButton("descriptors", descriptors.join("\n")),
+    needsUnlock
+      ? h("p", {}, "Unlock this wallet once to copy its descriptors.")
+      : copyButton("descriptors", descriptors.join("\n")),
     h(
       "p",
       {},
