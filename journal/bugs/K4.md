@@ -1,11 +1,19 @@
 # K4: an offer can be taken while the wallet is locked, if its cancellation has lost the coin for its fee
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/upgrading.rs::a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin`, and for what is fixed `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses`
+- **Test:** `crates/wallet/tests/trading/upgrading.rs::a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin`, `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had` and `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses`. `a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_left_it_nothing_else` is expected to fail
 - **Found by:** a model, in the project's own journal
 
 A cancellation took its fee from one of the wallet's coins. If a race or a fork took that coin, a new cancellation needed a signature, which a locked wallet can't give.
 The first fix signed one cancellation ahead for each coin that the wallet might have then. It failed where no coin survived.
 
 An offer's output now holds the fee, so its cancellation needs no other input. [The offer's reserve](../offer-reserve.md) has the design and the ways that were rejected.
-Offers that earlier releases signed have no reserve. They keep the first fix, and so the fault where no coin survives. The fix left to try is a spare that is signed with `SIGHASH_ANYONECANPAY`, to which a provider could add a coin of its own.
+Offers that earlier releases signed have no reserve. They keep the first fix. The wallet also signs one cancellation for each of its 32 oldest free token outputs. That joins the two outputs' tokens, and pays the spare carrier as its fee, which is under 2 units a virtual byte.
+
+**What remains.** The offer has no reserve, and the wallet has no other free output that survives. An unlocked wallet could not cancel then either, until it is paid.
+
+| Option for that | Verdict |
+|---|---|
+| Spend the offer's output as plain coin | [Built and undone](../offer-reserve.md). It detaches the tokens for 200 blocks |
+| Join two offers' outputs | It ends an offer that the owner has not cancelled |
+| A spare with `SIGHASH_ANYONECANPAY`, to which a provider adds a coin | Providers have no wallet. Whoever adds an input also changes the txid, and one without the mark detaches the tokens |

@@ -92,7 +92,8 @@ pub(crate) struct Draft {
     pub inputs: Vec<(TxIn, TxOut)>,
     pub outputs: Vec<TxOut>,
     pub amounts: Vec<(u32, Tokens)>,
-    pub recovery: Option<Payload>,
+    /// In place of the usual payload, which gives any remainder to the change.
+    pub fixed_payload: Option<Payload>,
     /// The first output is this wallet's proceeds of a sale, which pay the fee if its coins can't.
     pub has_proceeds: bool,
 }
@@ -118,7 +119,7 @@ impl Draft {
     fn payload(&self) -> Option<Payload> {
         let remainder = self.outputs.len() as u32 + 1;
         let transfer = || Payload::Transfer { amounts: self.amounts.clone(), remainder };
-        self.recovery.clone().or((!self.amounts.is_empty()).then(transfer))
+        self.fixed_payload.clone().or((!self.amounts.is_empty()).then(transfer))
     }
 
     pub fn payload_bytes(&self) -> usize {

@@ -70,7 +70,7 @@ impl Wallet {
         }
         let draft = Draft {
             outputs: vec![output(self.network.dust, entry.owner.script().into())],
-            recovery: Some(Payload::Recovery { vout: 0, input, proof: proof.clone() }),
+            fixed_payload: Some(Payload::Recovery { vout: 0, input, proof: proof.clone() }),
             ..Draft::default()
         };
         Ok(Plan::new(Kind::Reattach, None, self.fund(draft, self.funds().coin, fee)?, 0, 0))

@@ -156,8 +156,8 @@ impl Wallet {
         }
         draft.outputs = self.payments(known).into_iter().cloned().collect();
         match Payload::from_transaction(&known.tx) {
-            Ok(Payload::Transfer { amounts, .. }) => draft.amounts = amounts,
-            payload => draft.recovery = payload.ok(),
+            Ok(Payload::Transfer { amounts, .. }) if !amounts.is_empty() => draft.amounts = amounts,
+            payload => draft.fixed_payload = payload.ok(),
         }
         Ok(draft)
     }

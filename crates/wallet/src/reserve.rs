@@ -5,13 +5,14 @@
 //! lost with that coin. Mempools may drop either. So the wallet also signs one that pays from the reserve
 //! alone, and keeps it back as a [spare](crate::ending).
 
-use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Psbt, Transaction, TxOut};
+use kestrel_ledger::Payload;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Role};
 use crate::check::Net;
 use crate::coins::Coins;
-use crate::draft::{Draft, Fee, Funded, output};
+use crate::draft::{Draft, Fee, Funded, output, value_of};
 use crate::graph::{Made, Moved, spends};
 use crate::keys::Branch;
 use crate::limits::{
@@ -27,7 +28,7 @@ const CANCELLATION_VBYTES: u64 = 190;
 /// A cancellation that is signed and not sent. It ties up nothing until it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Presigned {
-    /// Its first input is the offer's output. For an offer with no reserve, a coin follows.
+    /// Its first input is the offer's output. For an offer with no reserve, another output follows.
     pub tx: Transaction,
     pub made: Made,
     pub moved: Moved,
@@ -101,7 +102,27 @@ impl Wallet {
         let last = self.last_cancellation(&lot).map(|(tx, _)| tx);
         let is_new =
             |it: &Funded| last.is_none_or(|tx| spends(tx).ne(spends(&it.psbt.unsigned_tx)));
-        cancellations.filter(is_new).collect()
+        cancellations.chain(self.spend_each_carrier(lot)).filter(is_new).collect()
+    }
+
+    /// Cancellations that need no coin. Each joins the offer's tokens with those of another output, and
+    /// pays one of the two carriers as its fee.
+    fn spend_each_carrier(&self, lot: OutPoint) -> impl Iterator<Item = Funded> {
+        let mut others = Coins::of(self).for_payment().tokens;
+        others.sort_by_key(|other| self.graph.txs[&other.outpoint.txid].order);
+        others.into_iter().take(PRESIGNED_COINS).filter_map(move |other| {
+            let mut draft = self.draft_withdrawal(lot);
+            draft.amounts.pop()?;
+            draft.fixed_payload = Some(Payload::Transfer { amounts: Vec::new(), remainder: 0 });
+            draft
+                .inputs
+                .push((self.input(other.outpoint), self.graph.output(&other.outpoint)?.clone()));
+            let (held, fee) = (value_of(draft.inputs.iter().map(|it| &it.1)), self.network.dust);
+            draft.outputs[0].value = Amount::from_sat(held.checked_sub(fee)?);
+            let rate = fee * 1000 / draft.vbytes();
+            let psbt = draft.finish(None, self.network.mark).ok()?;
+            Some(Funded { psbt, fee, rate, change: false })
+        })
     }
 
     /// Whether another copy of the wallet has ended the offer on `lot` with a coin that a fork could take.

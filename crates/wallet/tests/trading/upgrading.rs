@@ -323,25 +323,32 @@ fn offers_with_no_reserve_are_listed_taken_and_cancelled_also_by_what_was_signed
 
 #[test]
 fn a_locked_wallet_ends_an_offer_with_no_reserve_whose_cancellation_has_lost_its_coin() {
-    lose_cancellation_without_reserve(true);
+    lose_cancellation_without_reserve(&[]);
+}
+
+#[test]
+fn a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin() {
+    lose_cancellation_without_reserve(&[crate::steps::stranger(1).0]);
 }
 
 #[test]
 #[should_panic(expected = "the offer is still open")]
-fn a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin() {
-    lose_cancellation_without_reserve(false);
+fn a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_left_it_nothing_else() {
+    let to = Trader::new(&mut World::new(), 9).wallet.receive(false);
+    lose_cancellation_without_reserve(&[to.token_address, to.coin_address]);
 }
 
-fn lose_cancellation_without_reserve(keeps_coin: bool) {
+/// The seller first sends all that it can to each of the `payees`.
+fn lose_cancellation_without_reserve(payees: &[String]) {
     let (mut world, fixture) = replay("a42652a4/seller");
     world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
     let mut seller = Trader::new(&mut world, 3);
     seller.writes = upgraded(&world, "a42652a4/seller").writes;
     seller.restart(&world);
     tend(&mut world, &mut seller);
-    if !keeps_coin {
+    for to in payees {
         seller.unlock();
-        seller.place(&mut world, Action::Send { to: crate::steps::stranger(1).0, amount: None });
+        seller.place(&mut world, Action::Send { to: to.clone(), amount: None });
         wait(&mut world, &mut seller, 8);
     }
     let payer = Cheat::new(&Trader::new(&mut world, 1).restored(&mut world, 0));
@@ -359,6 +366,11 @@ fn lose_cancellation_without_reserve(keeps_coin: bool) {
         "the offer is still open"
     );
     assert_ne!(seller.wallet.activity(5).unwrap().txid, lost);
+    let (tokens, mut found) = (seller.balance(&world).tokens, seller.restored(&mut world, 0));
+    assert_eq!((tokens.detached, &tokens), (Units(0), &found.balance(&world).tokens));
+    let cancelled =
+        |it: &Trader| it.items().iter().filter(|it| it.state == State::Cancelled).count();
+    assert_eq!(cancelled(&found), cancelled(&seller));
 }
 
 #[test]
