@@ -1,7 +1,7 @@
 # sleep-leaves-list-half-paid: a sleep leaves a list half paid
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync`. `crates/wallet/src/batch/placed.rs::a_list_that_the_last_release_cut_short_needs_no_new_order` is expected to fail
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync` and `a_restore_that_finds_only_the_start_of_a_list_says_how_to_pay_the_rest_once`
 - **Found by:** a model that played a desk's week
 
 A node that was paused while it signed a list paid only the first parts, and the key never paid the rest.
@@ -20,8 +20,5 @@ That report is true, and no list can be cut short any more.
 
 The argument against completing such lists holds. The file lacks the other payees, so only a repeat could pay them. A search of the history first would miss a payment from another wallet, and a repeat does not show that the owner still wants them paid.
 
-Two points remain, both by reading:
-
-- The report is true only in a file that has the list. A restore from words replies that another copy "has signed payments to the others, which may yet be mined". None was signed, and the manual then tells the owner not to pay them.
-  That lasts until a spend of the change is final. The reply should say "may have signed", and name that way out.
-- The expected failure demands that `require_whole` pass a list that was cut short. It would pass if the wallet falsely called such a list placed, and it checks no payment.
+That reader found that a restore from words called the other payments signed, which they were not, and so kept the owner from paying them. The reply now says that they may have been signed.
+It names the output whose split shuts them out, after which the key says that they are unpaid.

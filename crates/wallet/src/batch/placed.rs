@@ -222,13 +222,15 @@ impl Wallet {
     /// until the spender is final.
     fn fate_of_parts_after(&self, last: Txid) -> String {
         let change = self.coin_change(last, &self.graph.txs[&last]);
-        let open = "another copy has signed payments to the others, which may yet be mined";
+        let open = "another copy may have signed payments to the others, which may yet be mined";
         match change.and_then(|change| self.graph.mined_spender(&change)) {
             Some((txid, spender)) if self.is_final(spender) => {
                 format!("transaction {txid} has spent the coin for the others")
             }
             Some((txid, _)) => format!("{open} until transaction {txid} is final"),
-            None => open.into(),
+            None => change.map_or(open.into(), |change| {
+                format!("{open}; to rule that out, split output {change}, and repeat the key once that is final")
+            }),
         }
     }
 
@@ -274,10 +276,12 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "the others were not signed, and need a new order")]
-    fn a_list_that_the_last_release_cut_short_needs_no_new_order() {
-        let mut batches = Batches::default();
-        batches.insert(Batch { parts: vec![(1, Vec::new())], cut_short: Some("unsynced".into()) });
-        batches.require_whole(1).expect("open bug sleep-leaves-list-half-paid");
+    fn a_list_that_the_last_release_cut_short_says_who_needs_a_new_order() {
+        let (mut batches, payee) =
+            (Batches::default(), Payee { to: "Ann".into(), amount: 5.into() });
+        batches
+            .insert(Batch { parts: vec![(7, vec![payee; 2])], cut_short: Some("unsynced".into()) });
+        let report = "only the first 2 payees are in item 7; the others were not signed, and need a new order";
+        assert_eq!(batches.require_whole(7), Err(Error::PartlyPlaced(report.into())));
     }
 }

@@ -2,7 +2,7 @@
 
 use bitcoin::bech32::{Hrp, segwit};
 use bitcoin::{Sequence, Transaction};
-use kestrel_wallet::api::{Activity, Outcome, Payee, Placement, Preview, State, Units};
+use kestrel_wallet::api::{Activity, Holding, Outcome, Payee, Placement, Preview, State, Units};
 use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Action, Destination, Error, Ledger, Order};
 
@@ -192,6 +192,30 @@ fn a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid() {
     assert_fate(&mut world, "may yet be mined");
     world.mine(1);
     assert_fate(&mut world, "has spent the coin");
+}
+
+#[test]
+fn a_restore_that_finds_only_the_start_of_a_list_says_how_to_pay_the_rest_once() {
+    let (mut world, mut payer) = exchange();
+    let payees = payees(&mut payer, 30, |_| true);
+    let (order, _) = previewed(&world, &mut payer, &payees);
+    let first = payer.place(&mut world, order.clone());
+    let start = signed(&world, &first);
+    let change = bitcoin::OutPoint::new(start.compute_txid(), start.output.len() as u32 - 1);
+    world.base.forget_pending();
+    world.mine_only(vec![start]);
+
+    let mut found = payer.restored(&mut world, 0);
+    let report = found.order(&mut world, order.clone()).unwrap_err().to_string();
+    assert!(report.contains("may have signed"), "{report}");
+    assert!(report.contains(&format!("split output {change}")), "{report}");
+    found.place(&mut world, Action::Split { asset: Holding::Coin, output: Some(change), parts: 2 });
+    wait(&mut world, &mut found, FINAL_DEPTH + 1);
+    let report = found.order(&mut world, order).unwrap_err().to_string();
+    assert!(report.contains("has spent the coin for the others"), "{report}");
+    found.place(&mut world, Action::SendMany(payees[first.payees.len()..].into()));
+    wait(&mut world, &mut payer, 1);
+    assert_eq!(times_paid(&world, &payees), [1; 30]);
 }
 
 #[test]
