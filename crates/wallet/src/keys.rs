@@ -15,7 +15,7 @@ use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::limits::{LOOKAHEAD, TOKEN_ACCOUNT};
+use crate::limits::{GAP, LOOKAHEAD, TOKEN_ACCOUNT};
 use crate::ring::Ring;
 use crate::{Signer, Table};
 
@@ -39,6 +39,12 @@ impl Branch {
 
     pub fn is_coin(self) -> bool {
         matches!(self, Self::Coin | Self::CoinChange)
+    }
+
+    /// Other BIP86 wallets stop looking after [`GAP`] unpaid keys. Where none looks and no stranger pays,
+    /// a copy only has to tell which keys of a `ring` lie ahead.
+    fn gap(self, ring: u32) -> u32 {
+        if matches!(self, Self::TokenChange | Self::Offer) { GAP.max(ring / 2) } else { GAP }
     }
 
     pub(crate) fn path(self, coin_type: u32) -> DerivationPath {
@@ -116,7 +122,11 @@ pub(crate) struct Keychain {
 
 impl Keychain {
     pub fn new(public: [Xpub; 5], ring: u32, far: u32) -> Self {
-        let keys = |_| Keys { derived: Arc::default(), ring: Ring::new(ring), top: 0 };
+        let keys = |branch: Branch| Keys {
+            derived: Arc::default(),
+            ring: Ring::new(ring, branch.gap(ring)),
+            top: 0,
+        };
         Self {
             public,
             fingerprint: None,

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Txid;
 
-use crate::limits::GAP;
 use crate::succession::Succession;
 
 /// A place is a count of keys since the wallet was made, so place `n` is key `n % size`. No
@@ -12,6 +11,8 @@ use crate::succession::Succession;
 #[derive(Clone)]
 pub(crate) struct Ring {
     size: u32,
+    /// The most keys that its own transactions use past the last paid one.
+    gap: u32,
     /// One past the last place that a block has paid.
     paid: u64,
     /// One past the last place that was handed out.
@@ -33,9 +34,9 @@ pub(crate) struct AsCopied {
 }
 
 impl Ring {
-    pub fn new(size: u32) -> Self {
+    pub fn new(size: u32, gap: u32) -> Self {
         let (payments, withheld) = Default::default();
-        Self { size, paid: 0, issued: 0, payments, withheld, as_copied: None }
+        Self { size, gap, paid: 0, issued: 0, payments, withheld, as_copied: None }
     }
 
     pub fn note_copy(&mut self, transactions: usize) {
@@ -64,8 +65,7 @@ impl Ring {
         self.size
     }
 
-    /// The key to hand out next. Once `GAP` unpaid keys are out, the last is handed out again,
-    /// because other BIP86 wallets stop looking after such a run.
+    /// The key to hand out next. Once `gap` unpaid keys are out, the last is handed out again.
     pub fn next(&self) -> u32 {
         self.upcoming(0)
     }
@@ -93,7 +93,7 @@ impl Ring {
 
     /// The key to hand out after `nth` others.
     pub fn upcoming(&self, nth: u64) -> u32 {
-        self.index((self.issued.max(self.paid) + nth).min(self.paid + u64::from(GAP) - 1))
+        self.index((self.issued.max(self.paid) + nth).min(self.paid + u64::from(self.gap) - 1))
     }
 
     /// The key after `nth` others that one transaction pays. They are mined together, so they leave no gap.
@@ -163,7 +163,7 @@ impl Ring {
             return Some(size.min(index + 1)).filter(|&place| place > from);
         }
         let steps = (index + size - from % size) % size;
-        let reach = self.issued.saturating_sub(from).max(GAP.into());
+        let reach = self.issued.saturating_sub(from).max(self.gap.into());
         (index < size && steps < reach).then_some(from + steps + 1)
     }
 }
@@ -171,10 +171,11 @@ impl Ring {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::GAP;
 
     #[test]
     fn keys_come_round_in_order_whatever_old_ones_are_paid_again() {
-        let mut ring = Ring::new(100);
+        let mut ring = Ring::new(100, GAP);
         for place in 0..350 {
             assert_eq!((ring.next(), ring.is_issued(place % 100)), (place % 100, false));
             ring.mark_issued(place % 100);
@@ -186,7 +187,7 @@ mod tests {
 
     #[test]
     fn no_key_is_handed_out_past_the_gap() {
-        let mut ring = Ring::new(100);
+        let mut ring = Ring::new(100, GAP);
         ring.mark_paid(89);
         (0..3 * GAP).for_each(|_| ring.mark_issued(ring.next()));
         assert_eq!(ring.next(), GAP - 11);
@@ -196,7 +197,7 @@ mod tests {
 
     #[test]
     fn after_a_lap_only_paid_keys_are_free_and_each_only_once() {
-        let (mut ring, txid) = (Ring::new(100), bitcoin::hashes::Hash::all_zeros());
+        let (mut ring, txid) = (Ring::new(100, GAP), bitcoin::hashes::Hash::all_zeros());
         for place in 0..100 {
             assert_eq!(ring.free(|_| true).next(), Some(place));
             ring.hand_out(place);
@@ -217,7 +218,7 @@ mod tests {
 
     #[test]
     fn a_wallet_that_went_past_the_ring_goes_on_from_its_start() {
-        let mut ring = Ring::new(100);
+        let mut ring = Ring::new(100, GAP);
         for index in 0..250 {
             ring.mark_issued(index);
             ring.mark_paid(index);

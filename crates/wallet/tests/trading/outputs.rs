@@ -55,6 +55,21 @@ fn each_part_of_a_split_has_its_own_address() {
 }
 
 #[test]
+fn over_twenty_unmined_transfers_each_have_their_own_address_for_token_change() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false).token_address;
+    for _ in 0..22 {
+        world.pay(&trader.wallet.receive(false).token_script, 546, 50);
+        deposit(&mut world, &mut trader, 9_000);
+    }
+    let change = BTreeSet::from_iter((0..22).map(|_| {
+        let item = trader.place(&mut world, send(&to, 7));
+        signed(&world, &item).output.remove(1).script_pubkey
+    }));
+    assert_eq!(change.len(), 22);
+}
+
+#[test]
 #[should_panic(expected = "open bug split-repeats-change-address")]
 fn over_twenty_unmined_payments_each_have_their_own_change_address() {
     let (mut world, mut trader, _) = market();
