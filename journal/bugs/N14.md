@@ -1,6 +1,6 @@
 # N14: detached tokens can't be recovered without a miner if their proof is too large to relay
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other`
 - **Found by:** a model, in the project's own journal
 
@@ -12,3 +12,5 @@ The wallet used to sign such a recovery, which then held its fee coin and stood 
 No fix can keep to the token rules. They move a detached entry only by a recovery, whose one output holds every byte of the spender and the coinbase, and a txid can't be checked from fewer.
 So each valid recovery is larger than the two together. A node that accepted anything shorter would move an entry that the reference validator leaves, and their ledger hashes would differ from that block on.
 What is left is a miner that takes the transaction by hand, or new rules from an agreed height, with a proof in parts. The latter also needs a new version of the run proofs. A design review by a model checked the argument, and agreed that under today's rules this is a limit.
+
+It is open all the same, since the token rules are the project's own and could be changed. That has not been tried: every node and the reference validator would have to change at one height.

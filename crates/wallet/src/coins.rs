@@ -32,6 +32,8 @@ pub(crate) struct Spendable {
     pub is_promised: bool,
     /// It is promised only by lists that most providers' lists contradict.
     pub is_rumoured: bool,
+    /// The same if any list does.
+    pub is_disputed: bool,
     /// It is older than some blocks that could not be searched.
     pub may_be_spent: bool,
 }
@@ -50,6 +52,7 @@ impl Spendable {
             chain: 1,
             is_promised,
             is_rumoured: false,
+            is_disputed: false,
             may_be_spent,
         }
     }
@@ -173,6 +176,8 @@ impl Coins {
         let is_promised = |at: &OutPoint| is_wanted(at) || listed.contains(at);
         let rumoured = wallet.rumoured_inputs();
         let is_rumoured = |at: &OutPoint| rumoured.contains(at) && !is_wanted(at);
+        let disputed = wallet.disputed_inputs();
+        let is_disputed = |at: &OutPoint| disputed.contains(at) && !is_wanted(at);
 
         let height = wallet.entries.block().map_or(0, |block| block.height);
         for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {
@@ -192,6 +197,7 @@ impl Coins {
                 chain: 0,
                 is_promised: is_promised(&outpoint),
                 is_rumoured: is_rumoured(&outpoint),
+                is_disputed: is_disputed(&outpoint),
                 may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
@@ -252,6 +258,8 @@ impl Coins {
                     is_promised: is_promised(&outpoint)
                         || wallet.on_full_chains.contains(&outpoint),
                     is_rumoured: is_rumoured(&outpoint)
+                        && !wallet.on_full_chains.contains(&outpoint),
+                    is_disputed: is_disputed(&outpoint)
                         && !wallet.on_full_chains.contains(&outpoint),
                     may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
                 };

@@ -237,6 +237,15 @@ impl Wallet {
 
     /// The listed coins that most providers' lists lack. One liar can name any coin so.
     pub(crate) fn rumoured_inputs(&self) -> BTreeSet<OutPoint> {
+        self.inputs_listed_by_at_most(self.survey.reports.len() / 2)
+    }
+
+    /// The listed coins that some provider's list lacks. That may be the only honest one.
+    pub(crate) fn disputed_inputs(&self) -> BTreeSet<OutPoint> {
+        self.inputs_listed_by_at_most(self.survey.reports.len().saturating_sub(1))
+    }
+
+    fn inputs_listed_by_at_most(&self, most: usize) -> BTreeSet<OutPoint> {
         let Survey { reports, held, .. } = &self.survey;
         let mut counts = BTreeMap::<_, usize>::new();
         for report in reports.values() {
@@ -244,7 +253,7 @@ impl Wallet {
             coins.into_iter().for_each(|coin| *counts.entry(coin).or_default() += 1);
         }
         held.values().flat_map(|(_, tags)| tags).for_each(|input| _ = counts.remove(&input.from));
-        counts.into_iter().filter(|(_, count)| 2 * count <= reports.len()).map(|it| it.0).collect()
+        counts.into_iter().filter(|(_, count)| *count <= most).map(|it| it.0).collect()
     }
 
     fn may_yet_be_mined(&self, input: &Tagged) -> bool {

@@ -132,6 +132,7 @@ impl Wallet {
                 chain: 0,
                 is_promised: false,
                 is_rumoured: false,
+                is_disputed: false,
                 may_be_spent: false,
             })
         }));

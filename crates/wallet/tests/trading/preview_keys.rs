@@ -4,10 +4,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bitcoin::{OutPoint, Transaction};
 use kestrel_wallet::api::{Holding, Payee, State, Units};
-use kestrel_wallet::{Action, Error, Intent, Order, PreviewKey, RunId, Ties};
+use kestrel_wallet::query::Answer;
+use kestrel_wallet::{Action, Error, Intent, Order, PreviewKey, RunId, Tagged, Ties};
 
 use crate::cheat::{Cheat, build};
 use crate::orders::preview;
+use crate::providers::{Line, Provider};
+use crate::repeats::await_lists;
 use crate::replacing::at;
 use crate::steps::{assert_all_free, attempt, deposit, fork, quoted, signed, stranger, wait};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
@@ -244,6 +247,33 @@ fn so_does_one_that_is_placed_anew_with_a_bare_key_or_none() {
         let repeat = payer.restored(&mut world, 0).order(&mut world, failed);
         assert_eq!(repeat, Err(Error::KeyExpired));
     }
+}
+
+#[test]
+fn so_does_one_whose_coin_liars_list_as_taken() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).token_address;
+    let failed = conflicted_payment(&mut world, &mut payer, &to);
+    let item = payer.order(&mut world, failed.clone()).unwrap();
+    let lie = Tagged::inputs(bitcoin::hashes::Hash::all_zeros(), &signed(&world, &item))
+        .collect::<Vec<_>>();
+    deposit(&mut world, &mut payer, COIN / 4);
+    let liar = |lie: Vec<Tagged>| {
+        Provider::altering(move |answer| {
+            if let Answer::Tags { tags, .. } = answer {
+                tags.extend(&lie);
+            }
+        })
+    };
+    await_lists(
+        &world,
+        &mut Line::to([liar(lie.clone()), liar(lie), Provider::honest()]),
+        &mut payer,
+    );
+    let anew = with_key(&world, &mut payer, send(&to, 51));
+    payer.place(&mut world, anew);
+    wait(&mut world, &mut payer, 7);
+    assert_eq!(payer.restored(&mut world, 0).order(&mut world, failed), Err(Error::KeyExpired));
 }
 
 #[test]

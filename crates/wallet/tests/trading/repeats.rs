@@ -254,7 +254,7 @@ fn a_running_copy_spares_the_coin_of_a_payment_that_was_made_after_its_start() {
 }
 
 /// Waits as a node does before it chooses an order's coins.
-fn await_lists(world: &World, line: &mut Line, trader: &mut Trader) {
+pub fn await_lists(world: &World, line: &mut Line, trader: &mut Trader) {
     let ordered_at = line.now;
     trader.wallet.survey_before_order(ordered_at);
     while trader.wallet.lists_awaited_until(ordered_at).is_some_and(|until| line.now < until) {
@@ -586,6 +586,31 @@ fn a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks() {
     );
     copy.sync(&mut world);
     assert_used(check(&world, &mut Line::to([Provider::honest()]), &mut copy, &rent));
+}
+
+#[test]
+fn pruning_after_a_preview_bars_only_bare_keys_and_a_restart_changes_nothing() {
+    let (mut world, payer, _) = market();
+    let (mut copy, rent) =
+        (payer.restored(&mut world, 0), keyed("rent", send(&stranger(1).0, 9_000)));
+    copy.wallet.declare_only_copy(&world.shown()).unwrap();
+    await_lists(&world, &mut Line::to([Provider::honest()]), &mut copy);
+    copy.place(&mut world, send(&stranger(2).0, 9_000));
+    world.pay(&copy.wallet.receive(false).coin_script, COIN, 0);
+    world.mine(40);
+    for _ in 0..2 {
+        let mut pruned = Line::to([Provider::pruned(world.base.tip().height() - 5)]);
+        let (checked, _) = check(&world, &mut pruned, &mut copy, &rent);
+        assert!(
+            matches!(&checked, Err(Error::KeyUnverifiable(why)) if why.contains("pruned")),
+            "{checked:?}"
+        );
+        let previewed = crate::preview_keys::with_key(&world, &mut copy, rent.action.clone());
+        copy.place(&mut world, previewed);
+        copy.restart(&world);
+    }
+    copy.sync(&mut world);
+    assert_eq!(check(&world, &mut Line::to([Provider::honest()]), &mut copy, &rent).0, Ok(()));
 }
 
 #[test]

@@ -293,6 +293,18 @@ fn a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key() {
 }
 
 #[test]
+fn a_disk_image_that_has_seen_the_order_mined_refuses_any_piece_of_its_key() {
+    let (mut world, mut payer, _) = market();
+    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
+    let mut image = payer.copied(&world);
+    payer.place(&mut world, order.clone());
+    wait(&mut world, &mut image, 1);
+    let key = order.key.as_ref().map(|key| key[27..40].into());
+    let refusal = image.order(&mut world, Order { key, ..order }).unwrap_err();
+    assert_eq!(refusal.code(), "key_unverifiable");
+}
+
+#[test]
 #[should_panic(expected = "open bug cut-preview-key-pays-twice")]
 fn a_disk_image_pays_nothing_for_a_few_letters_from_the_middle_of_that_key() {
     assert_eq!(payments_with_piece(|key| &key[27..40]), 1, "open bug cut-preview-key-pays-twice");
