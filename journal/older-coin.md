@@ -17,6 +17,7 @@ The older headers need no check of their work, since each is the parent of one t
 It keeps no proof of such a coin as a stake either, because no other node could check it.
 
 When older blocks bring a coin, every provider is searched again for its spend, on both sides of the genesis. Otherwise a liar could show a payment late and hide what became of it.
+For the same reason the wait has [no bound](bugs/silent-provider-holds-older-coin.md) while such a coin seems unspent.
 
 ## What it costs
 

@@ -8,7 +8,7 @@ It strikes words that another BIP86 wallet used before the token existed. [Every
 
 **Fixed in part.** A restore [searches those blocks too](../older-coin.md), and one honest provider that answers for them is enough.
 
-**What remains.** Liars can hide such a payment, or its spend before the genesis, while every honest provider has pruned those blocks, is still indexing them, or takes over 45 s for an answer or four minutes in all.
+**What remains.** Liars can hide such a payment while every honest provider has pruned those blocks, is still indexing them, or takes over 45 s for an answer or four minutes in all.
 The total is then called unsure, and is corrected once one answers.
 
 **Why.** Waiting without end would let one silent provider hold every restored wallet's total. A commitment to those blocks would let others answer for a slow provider, and has not been built.

@@ -19,10 +19,13 @@ Only the whole block tells them apart. The manual promises a total after 45 s in
 |---|---|
 | No total while any provider is unheard | One dead volunteer ends every wallet's total |
 | Whole blocks while any is unheard | One dead volunteer makes every wallet download the chain. Providers can serve a twentieth of the fleet |
-| Either, only while most are unheard | It passes this bug's test, and leaves the bug whenever the liars are most. It takes the total from a node that hears only the one honest provider, which the promise calls enough |
+| No total while most are unheard | It passes this bug's test, and leaves the bug whenever the liars are most. It takes the total from a node that hears only the one honest provider, which the promise calls enough |
 | Ask the monitors | An honest provider that is truly down leaves the liars just as free |
 
 ## Second reading
 
 The argument holds while a total is promised after 45 s. Tried: sampling whole blocks, which misses one hidden payment, and checking filters against headers, which commit to none.
-It does not justify excusing a provider that is heard and signs no index for two minutes. Release 0.5.0 read whole blocks there, and a liar can still force that with a false commitment. So that limit bounds no liar, and adds a way to a wrong total.
+Excusing a provider that is heard and signs no index was not justified, and [is gone](rebuilding-provider-lets-liars-hide.md).
+
+**Left to try.** Another reader upheld the argument only for long searches and metered lines. A short search could read whole blocks while most providers are unheard. That breaks no promise, and closes the case as it was found.
+It would send the whole fleet to the few providers that are left in an outage, and has not been built or measured.

@@ -11,6 +11,8 @@ A provider answered no wallet, and signed a false commitment or none. A restore 
 **Fixed in part.** One block convicts a false commitment that is defended.
 
 **What remains.** One that is missing or not defended still has every block read, and [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
-The argument holds for KST too, with hidden payments that [lead outside the rings](../counted-keys.md#when-kst-waits).
+
+**Left to try.** That argument holds only for base coin, as a second reader showed. Only marked transactions [lead KST outside the rings](../counted-keys.md#when-kst-waits), and a replay has them all.
+The release could pin every owner that a marked transaction has paid, and nodes could add to that as they replay. A restore would then find its last key with no search. That changes the release's format and size.
 
 **What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out.

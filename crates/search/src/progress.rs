@@ -140,6 +140,8 @@ pub struct Search {
     answering: Vec<ProviderKey>,
     /// The witnesses that have not been searched beyond the whole height.
     hindmost: Vec<ProviderKey>,
+    /// The providers that the blocks before the genesis wait for.
+    pub(crate) awaited_for_older: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
     failed: BTreeSet<ProviderKey>,
     /// Providers that are too slow with blocks which most others have pruned. A gap does not wait for them.
@@ -738,9 +740,9 @@ impl Search {
         self.once_whole.saturating_sub(self.cursor(provider))
     }
 
-    /// The providers that the whole height waits for, if it is below the tip.
+    /// The providers that the figures wait for, if they are not for the tip.
     pub fn hindmost(&self) -> &[ProviderKey] {
-        &self.hindmost
+        if self.awaited_for_older.is_empty() { &self.hindmost } else { &self.awaited_for_older }
     }
 
     pub fn matches(&self, block: BlockId, filter: FilterHash) -> Option<&[Fingerprint]> {

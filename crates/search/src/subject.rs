@@ -59,6 +59,8 @@ pub trait Subject {
     /// The blocks before the genesis that may have paid the wallet, if any, and what is known of them.
     fn older(&self) -> Option<(Range<u32>, &OlderFindings)>;
     fn note_older(&mut self, findings: OlderFindings);
+    /// Whether it has coin from those blocks whose spend it has not seen.
+    fn holds_older_coin(&self) -> bool;
     /// All that a lookup of those blocks must ask about.
     fn watched_older(&self) -> Vec<Fingerprint>;
     /// Whether the wallet would take this transaction in.

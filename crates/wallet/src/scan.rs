@@ -280,6 +280,12 @@ impl Subject for Wallet {
         }
     }
 
+    fn holds_older_coin(&self) -> bool {
+        let older = self.graph.mined_between(0, self.network.genesis_height - 1);
+        let mut outputs = older.into_iter().flat_map(|txid| self.graph.txs[&txid].outpoints(txid));
+        outputs.any(|output| self.graph.coins.contains_key(&output))
+    }
+
     fn watched_older(&self) -> Vec<Fingerprint> {
         let genesis = self.network.genesis_height;
         let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height < genesis);

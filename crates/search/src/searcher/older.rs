@@ -2,7 +2,8 @@
 //!
 //! Each provider is asked about all of them in a *pass*, and again about whatever that makes the wallet
 //! watch. Providers sign no commitment to these blocks, so nobody can answer for one that is silent. The
-//! figures wait for it only so long, and it then counts as unheard until it has answered.
+//! figures wait for it only so long, and it then counts as unheard until it has answered. But older coin
+//! that seems unspent waits for every present provider, or a liar could hide its spend.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -32,6 +33,8 @@ use crate::query::{Answer, Query};
 pub struct OlderFindings {
     /// The providers that have been asked about all that the wallet has found in those blocks.
     searched: BTreeSet<ProviderKey>,
+    /// Those that have said that they lack some of the blocks.
+    pruned: BTreeSet<ProviderKey>,
     /// The figures wait for no other.
     is_whole: bool,
 }
@@ -70,7 +73,6 @@ struct Lane {
     waste: Waste,
     /// In this poll.
     has_brought_news: bool,
-    is_pruned: bool,
     has_lied: bool,
 }
 
@@ -161,32 +163,35 @@ impl UnderWay {
     /// Keeps each provider's time, and makes the blocks whole once none is awaited. Says whether later
     /// blocks are to wait.
     fn conclude(&mut self, context: &mut Context) -> bool {
-        let findings = findings(context);
-        let (mut is_any_awaited, mut is_any_prompt) = (false, false);
+        let (findings, holds_coin) = (findings(context), context.wallet.holds_older_coin());
+        let (mut awaited, mut is_any_prompt) = (Vec::new(), false);
         for provider in &context.situation.providers {
             let lane = self.lanes.entry(provider.key).or_default();
             if findings.is_whole || findings.has_searched(&provider.key) {
                 lane.patience = Patience::default();
-            } else if !may_be_asked(provider)
-                || lane.is_pruned
-                || lane.has_lied
-                || lane.patience.has_run_out(OLDER_PATIENCE)
-            {
-                lane.patience.stop();
-            } else {
-                // Any provider can give the headers, so a liar can't make that wait last.
-                match lane.awaits_header {
-                    Some(_) => lane.patience.stop(),
-                    None => lane.patience.run(context.situation, &mut context.shared.calls),
-                }
-                is_any_awaited = true;
+            }
+            let has_more = may_be_asked(provider)
+                && !lane.has_lied
+                && !findings.has_searched(&provider.key)
+                && !findings.pruned.contains(&provider.key);
+            let has_time = !findings.is_whole && !lane.patience.has_run_out(OLDER_PATIENCE)
+                || holds_coin && provider.presence == Presence::Present;
+            // Any provider can give the headers, so a liar can't make that wait last.
+            match has_more && has_time && lane.awaits_header.is_none() {
+                true => lane.patience.run(context.situation, &mut context.shared.calls),
+                false => lane.patience.stop(),
+            }
+            if has_more && has_time {
+                awaited.push(provider.key);
                 is_any_prompt |= lane.failures == 0
                     && (provider.heard_at.is_some() || findings.searched.is_empty());
             }
         }
-        if !is_any_awaited && !findings.is_whole && !findings.searched.is_empty() {
-            context.wallet.note_older(OlderFindings { is_whole: true, ..findings });
+        let is_whole = awaited.is_empty() && !findings.searched.is_empty();
+        if is_whole != findings.is_whole {
+            context.wallet.note_older(OlderFindings { is_whole, ..findings });
         }
+        context.wallet.progress_mut().awaited_for_older = awaited;
         is_any_prompt
             && context.wallet.progress().rescanning_from().is_some()
             && context.waits_until(self.began + SEARCH_GRACE)
@@ -264,7 +269,7 @@ impl Lane {
                 if !lookup.is_met_by(&listing, goal) {
                     return Err(Setback::Lagging);
                 }
-                (pass.next, self.is_pruned) = (listing.last.height + 1, false);
+                pass.next = listing.last.height + 1;
                 for hit in listing.hits {
                     if asked.binary_search(&hit.fingerprint).is_ok() {
                         pass.hits.entry(hit.height).or_default().insert(hit);
@@ -272,7 +277,10 @@ impl Lane {
                 }
             }
             (Purpose::Older(Call::Lookup { .. }), Some(Answer::Pruned { .. }), _) => {
-                self.is_pruned = true;
+                let mut findings = findings(context);
+                if findings.pruned.insert(context.provider) {
+                    context.wallet.note_older(findings);
+                }
                 return Err(Setback::Failed);
             }
             (

@@ -38,12 +38,26 @@ fn restored_after(blocks: u32) -> (World, Trader) {
     (world, found)
 }
 
+fn without_older_coin() -> (World, Trader) {
+    let (mut world, _) = restored_after(3);
+    let found = Trader::new(&mut world, 2).restored_unsynced(&world, 0);
+    (world, found)
+}
+
 fn is_older_lookup(world: &World, query: &Query) -> bool {
     matches!(query, Query::Lookup(it) if it.first < world.network.genesis_height)
 }
 
 fn without_older_index() -> Provider {
     Provider::new(|world, query| world.answer(query).filter(|_| !is_older_lookup(world, query)))
+}
+
+fn showing_only(height: u32) -> Provider {
+    Provider::altering(move |answer| {
+        if let Answer::Listing { listing, .. } = answer {
+            listing.hits.retain(|hit| hit.height == height);
+        }
+    })
 }
 
 fn header_pages(line: &Line) -> usize {
@@ -80,14 +94,7 @@ fn liars_hide_no_spend_of_older_coin_whoever_answers_first() {
             world.mine(1);
         }
         launch(&mut world);
-        let liar = || Provider {
-            delay: lying_delay * SECOND,
-            ..Provider::altering(move |answer| {
-                if let Answer::Listing { listing, .. } = answer {
-                    listing.hits.retain(|hit| hit.height == paid_at);
-                }
-            })
-        };
+        let liar = || Provider { delay: lying_delay * SECOND, ..showing_only(paid_at) };
         let honest = Provider { delay: honest_delay * SECOND, ..Provider::honest() };
         let mut found = lost.restored_unsynced(&world, 0);
         pass(&mut Line::to([liar(), liar(), honest]), &world, &mut found, ALL, 120);
@@ -95,6 +102,55 @@ fn liars_hide_no_spend_of_older_coin_whoever_answers_first() {
         assert_eq!(found.items().len(), 2);
         Truth::of(&world, &found).check_searched(&world, &mut found);
     }
+}
+
+#[test]
+fn liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks() {
+    for is_away_at_first in [false, true] {
+        let (mut world, mut lost) = paid(1);
+        let paid_at = world.height() - 1;
+        let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
+        lost.sync(&mut world);
+        lost.place(&mut world, Action::Send { to, amount: None });
+        world.mine(1);
+        launch(&mut world);
+        let mut line =
+            Line::to([showing_only(paid_at), showing_only(paid_at), without_older_index()]);
+        let mut found = lost.restored_unsynced(&world, 0);
+        for _ in 0..60 * u32::from(is_away_at_first) {
+            (0..2).for_each(|at| line.providers[at].heard_at = Some(line.now));
+            line.run((&world, &world.shown()), &mut found.wallet, SECOND, |_| {});
+        }
+        pass(&mut line, &world, &mut found, ALL, 400);
+        assert_eq!(found.wallet.awaited_providers(), [[3; 32]]);
+        line.providers[2] = Provider::honest();
+        pass(&mut line, &world, &mut found, ALL, 600);
+        assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
+    }
+}
+
+fn with_older_coin_beside_a_silent_provider() -> (World, Trader, Line) {
+    let (world, mut found) = restored_after(3);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), without_older_index()]);
+    pass(&mut line, &world, &mut found, ALL, 600);
+    (world, found, line)
+}
+
+#[test]
+#[should_panic(expected = "open bug silent-provider-holds-older-coin")]
+fn a_silent_provider_holds_no_total_with_older_coin() {
+    let (world, mut found, _) = with_older_coin_beside_a_silent_provider();
+    assert!(is_current(&world, &mut found), "open bug silent-provider-holds-older-coin");
+}
+
+#[test]
+fn moving_older_coin_ends_the_wait_for_a_silent_provider() {
+    let (mut world, mut found, mut line) = with_older_coin_beside_a_silent_provider();
+    let to = found.wallet.receive(true).coin_address;
+    found.place(&mut world, Action::Send { to, amount: None });
+    world.mine(1);
+    pass(&mut line, &world, &mut found, ALL, 5);
+    assert!(is_current(&world, &mut found));
 }
 
 #[test]
@@ -160,8 +216,10 @@ fn only_a_wallet_with_older_coin_fetches_headers_and_each_once() {
 
 #[test]
 fn there_is_no_total_until_a_provider_has_the_older_blocks() {
-    for lacking in [without_older_index, || Provider::pruned(4)] {
-        let (world, mut found) = restored_after(3);
+    for (lacking, (world, mut found)) in [
+        (without_older_index as fn() -> _, without_older_coin()),
+        (|| Provider::pruned(4), restored_after(3)),
+    ] {
         let mut line = Line::to([lacking(), lacking(), lacking()]);
         pass(&mut line, &world, &mut found, ALL, 300);
         assert!(found.balance(&world).coin.unknown.unwrap().contains("before the token's genesis"));
@@ -175,8 +233,10 @@ fn there_is_no_total_until_a_provider_has_the_older_blocks() {
 
 #[test]
 fn a_provider_that_ignores_the_older_blocks_holds_a_total_for_a_minute_at_most() {
-    for (third, heard) in [(without_older_index(), ALL), (failing(), &[0, 1])] {
-        let (world, mut found) = restored_after(3);
+    for (third, heard, (world, mut found)) in [
+        (without_older_index(), ALL, without_older_coin()),
+        (failing(), &[0, 1], restored_after(3)),
+    ] {
         let mut line = Line::to([Provider::honest(), Provider::honest(), third]);
         pass(&mut line, &world, &mut found, heard, 60);
         assert!(is_current(&world, &mut found));
