@@ -15,6 +15,8 @@ use crate::engine::Nanos;
 use crate::load::Carried;
 use crate::world::MS;
 
+/// What each side sends to set up TCP and TLS 1.3 with raw public keys.
+pub const HANDSHAKE_BYTES: u64 = 700;
 /// The most that one TLS record carries, and what it adds: header, content type and tag.
 const TLS_RECORD_BYTES: u64 = 16_384;
 const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;

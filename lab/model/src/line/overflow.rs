@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kestrel_protocol::limits::DIAL_TIMEOUT;
+use kestrel_protocol::limits::{DIAL_TIMEOUT, SWAMPED_FOR};
 use kestrel_protocol::{PeerId, Transport};
+use kestrel_scenario::flow::SEGMENT_OVERHEAD_BYTES;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::HANDSHAKE_BYTES;
 use crate::engine::Nanos;
 use crate::world::{MS, SECOND};
 
@@ -32,10 +34,11 @@ struct Flight {
     copies: u32,
 }
 
-/// The SYN, and the TLS hello with the acknowledgements that a visit needs.
+/// The SYN, and the TLS hello with the acknowledgements that a visit needs. If the line's queue charged more
+/// for those than this does, it would be given more callers than it can carry, and would grow without end.
 const TCP_DIAL: [Flight; 2] = [
     Flight { bytes: 60, timeout: SECOND, copies: 1 },
-    Flight { bytes: 600, timeout: 300 * MS, copies: 1 },
+    Flight { bytes: HANDSHAKE_BYTES + SEGMENT_OVERHEAD_BYTES, timeout: 300 * MS, copies: 1 },
 ];
 /// A caller pads its first two flights.
 const QUIC_DIAL: [Flight; 2] = [const { Flight { bytes: 1_260, timeout: 300 * MS, copies: 2 } }; 2];
@@ -49,18 +52,30 @@ pub struct Overflow {
     first_slot: u64,
     /// Until when each connection waits for a packet that was lost.
     stalled: BTreeMap<PeerId, Nanos>,
+    /// Until when the host's kernel ignores new TCP callers.
+    swamped_until: Nanos,
     rng: SmallRng,
 }
 
 impl Overflow {
     pub fn new(rng: SmallRng) -> Self {
-        Self { offered: VecDeque::new(), first_slot: 0, stalled: BTreeMap::new(), rng }
+        Self {
+            offered: VecDeque::new(),
+            first_slot: 0,
+            stalled: BTreeMap::new(),
+            swamped_until: 0,
+            rng,
+        }
     }
 
-    fn loss(&mut self, now: Nanos, bits_per_s: u64) -> f64 {
+    fn advance(&mut self, now: Nanos) {
         let first = (now / SLOT + 1).saturating_sub(WINDOW_SLOTS);
         self.offered.drain(..self.offered.len().min((first - self.first_slot) as usize));
         self.first_slot = first;
+    }
+
+    fn loss(&mut self, now: Nanos, bits_per_s: u64) -> f64 {
+        self.advance(now);
         let offered: u64 = self.offered.iter().take(WINDOW_SLOTS as usize).sum();
         let carried = bits_per_s / 8 * WINDOW_SLOTS * SLOT / SECOND;
         offered.saturating_sub(carried) as f64 / offered.max(1) as f64
@@ -113,6 +128,23 @@ impl Overflow {
         winner
     }
 
+    pub fn on_swamped(&mut self, now: Nanos) {
+        self.swamped_until = now + SWAMPED_FOR.as_nanos() as Nanos;
+    }
+
+    pub fn is_swamped(&self, now: Nanos) -> bool {
+        now < self.swamped_until
+    }
+
+    /// The delay until a caller that has `waited` so long sends its next SYN. `None` if it gives up first.
+    pub fn ignore_syn(&mut self, now: Nanos, waited: Nanos) -> Option<Nanos> {
+        let [syn, _] = TCP_DIAL;
+        self.advance(now);
+        self.book(now, vec![(0, syn.bytes)], 0);
+        Some(waited + syn.timeout)
+            .filter(|delay| waited + delay <= DIAL_TIMEOUT.as_nanos() as Nanos)
+    }
+
     /// The delay of a message on a connection. `None` if it goes straight on, with none before it.
     pub fn message(
         &mut self,
@@ -157,6 +189,28 @@ mod tests {
             [cost(&[Transport::Quic, Transport::Tcp]), cost(&[Transport::Tcp])],
             [11_580, 240]
         );
+    }
+
+    #[test]
+    fn a_full_line_lets_no_more_callers_through_than_it_can_carry() {
+        const BITS_PER_S: u64 = 1_500_000;
+        const SECONDS: u64 = 120;
+        for per_s in [250, 300, 400, 1_000] {
+            let mut line = Overflow::new(SmallRng::seed_from_u64(1));
+            let dial = |number| line.dial(number * SECOND / per_s, BITS_PER_S, &[Transport::Tcp]);
+            let callers = (0..SECONDS * per_s).filter_map(dial).count() as u64;
+            let bits = 8 * callers * crate::line::on_the_wire(HANDSHAKE_BYTES);
+            assert!(bits <= SECONDS * BITS_PER_S, "{callers} callers at {per_s} a second");
+        }
+    }
+
+    #[test]
+    fn a_caller_that_is_ignored_sends_four_syns() {
+        let (mut line, mut waited) = (Overflow::new(SmallRng::seed_from_u64(1)), 0);
+        while let Some(delay) = line.ignore_syn(waited, waited) {
+            waited += delay;
+        }
+        assert_eq!(waited, (1 + 2 + 4) * SECOND);
     }
 
     #[test]

@@ -107,6 +107,7 @@ impl Process {
                 }
                 self.status = Some(status);
             }
+            Output::Event(Event::Swamped) => host.sockets.wire.on_swamped(context.now),
             Output::Event(event) => {
                 let event = match &mut self.market {
                     Some(market) => {

@@ -141,7 +141,8 @@ impl Sockets {
         {
             let from = self.end(peer, transport, context);
             let is_raced = transport == Transport::Quic && tries(target, Transport::Tcp);
-            self.wire.transmit(to, delay, Packet::Open { from, is_punched, is_raced }, context);
+            let open = Packet::Open { from, is_punched, is_raced, ignored_for: 0 };
+            self.wire.transmit(to, delay, open, context);
         }
     }
 

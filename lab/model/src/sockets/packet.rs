@@ -3,10 +3,9 @@
 use kestrel_protocol::{Message, PeerId, Transport};
 
 use crate::engine::{HostId, Nanos};
+use crate::line::HANDSHAKE_BYTES;
 use crate::world::SECOND;
 
-/// What each side sends to set up TCP and TLS 1.3 with raw public keys.
-const HANDSHAKE_BYTES: u64 = 700;
 /// QUIC pads its first datagrams.
 const QUIC_HANDSHAKE_BYTES: u64 = 1_200;
 
@@ -38,6 +37,8 @@ pub enum Packet {
         is_punched: bool,
         /// Whether it tries QUIC and then TCP.
         is_raced: bool,
+        /// How long the callee has ignored its SYNs.
+        ignored_for: Nanos,
     },
     Opened {
         to: End,

@@ -154,6 +154,14 @@ impl Wire {
         let Some(overflow) = &mut self.overflow else { return Some(packet) };
         let (now, speed) = (context.now, self.downlink.speed());
         let delay = match &mut packet {
+            Packet::Open { from, ignored_for, .. }
+                if from.transport == Transport::Tcp && overflow.is_swamped(now) =>
+            {
+                let delay = overflow.ignore_syn(now, *ignored_for)?;
+                *ignored_for += delay;
+                context.schedule(now + delay, Event::Packet { packet, began: now + delay });
+                return None;
+            }
             Packet::Open { from, is_raced, .. } => {
                 let tried = [from.transport, Transport::Tcp];
                 let (delay, winner) =
@@ -166,6 +174,10 @@ impl Wire {
         let Some(delay) = delay else { return Some(packet) };
         context.schedule(now + delay, Event::Repeated(packet));
         None
+    }
+
+    pub fn on_swamped(&mut self, now: Nanos) {
+        self.overflow.iter_mut().for_each(|overflow| overflow.on_swamped(now));
     }
 
     pub fn on_repeated(&mut self, now: Nanos, packet: &Packet) {
