@@ -8,7 +8,7 @@ Each swap from one output spends the change of the last, whose txid is not known
 that has waited 12 s gives up with "the maker is busy". It has signed and paid nothing.
 
 **What was tried.** A taker went back to a busy maker whose new sheet showed that it was trading. That served four of the test's six, and was dropped. An order is promised to start no swap after 15 s, or 30 s of races.
-Evidence in `Wait` would meet the same bound.
+Evidence in `Wait` would meet the same bound. Six could be served if the first swap split the maker's change, so that the rest went in parallel. That costs bytes and carriers, no promise needs it, and it was not built.
 
 For a large enough crowd no wait is long enough. Full nodes relay only 25 swaps in a block that descend from one output, however the swaps divide their change, so the rest wait for blocks.
 

@@ -13,3 +13,5 @@ In a fee spike the offer then stayed open for longer.
 
 The two bugs' tests play the same case, an offer of 5,000 at a rate of 100. One requires a fee of 23,700, and the other at most twice the lost one, so no wallet passes both.
 Providers supply the rate, so paying it would let liars burn more than the offer is worth. The owner can still raise the fee with `bump`.
+
+The price is a poor measure of the stake if it was mistyped. The fix left to try is to cap by the tokens' worth at the median price, if that is larger. The wallet does not know that price yet.

@@ -8,4 +8,4 @@ Liars refused the openings of four lots, and sent them to miners. The order's ca
 
 **Cause.** The wallet signs those cancellations at once, for just that case, but the preview did not tell of them.
 
-**Fix.** The preview names their sum. Its `fee` stays that of what is sent, since the two are never both paid.
+**Fix.** The preview's `fee`, and so `agreed`, is the larger of the two sums.

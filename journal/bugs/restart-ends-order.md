@@ -1,7 +1,7 @@
 # restart-ends-order: a restart does not resume a market order
 
-- **State:** open
-- **Test:** `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart`
+- **State:** not a bug
+- **Test:** `crates/market/tests/market/trading/losers.rs::a_repeat_after_a_restart_adds_no_swap_to_an_order_that_has_lost`
 - **Found by:** a model that made orders sign again
 
 The wallet saves a market order's swaps, and not its limit. After a restart it sends the last swap, and signs no other if that loses.
@@ -9,7 +9,7 @@ The wallet saves a market order's swaps, and not its limit. After a restart it s
 A [limit order](../limit-orders.md#why-market-orders-still-stop) is saved, and does go on. Saving market orders too would break the released promise that a repeat of the key never adds a swap, even after a crash.
 
 **Does it break a promise?** A market order lets its rest lapse, and starts no swap after 15 s, or 30 s of races. After a restart it is promised to cancel a stalled swap, not to replace it. Its item is true, and its lost race costs nothing.
-So no fix is planned, unless a second reader refutes this.
+Two other readers found no promise broken, and the test now requires what the manual says.
 
 ## Second reading
 

@@ -194,7 +194,8 @@ impl Wallet {
         }
         for threat in unanswered(self) {
             if unanswered(self).contains(&threat) {
-                let _ = self.answer(ledger, id, threat, rate);
+                let plan = self.plan_answer(id, threat, rate);
+                let _ = plan.and_then(|plan| self.commit_cancellation(ledger, plan));
             }
         }
     }
@@ -231,13 +232,8 @@ impl Wallet {
         self.commit(0, plan.item, plan.role, &checked, made)
     }
 
-    fn answer(
-        &mut self,
-        ledger: &dyn Ledger,
-        id: u64,
-        threat: Threat,
-        rate: u64,
-    ) -> Result<u64, Error> {
+    /// An unasked cancellation of one version or lot, which outbids nothing and leaves an opening alone.
+    pub(crate) fn plan_answer(&self, id: u64, threat: Threat, rate: u64) -> Result<Plan, Error> {
         let draft = match threat.lot {
             Some(lot) => self.draft_withdrawal(lot),
             None => self.draft_rival(threat.txid, &[threat])?,
@@ -245,11 +241,10 @@ impl Wallet {
         let plan = |funded| Plan::of(Item::Old(id), Role::Cancel, funded);
         let at = |rate| self.fund_cancellation(draft.clone(), &|_| Ok(Fee::at(rate))).map(plan);
         let from_reserve = threat.lot.and_then(|lot| self.spend_reserve(lot)).map(plan);
-        let plan = match at(rate) {
-            Ok(usual) => self.limit_unasked_fee(id, usual, at, from_reserve)?,
-            Err(refusal) => from_reserve.ok_or(refusal)?,
-        };
-        self.commit_cancellation(ledger, plan)
+        match at(rate) {
+            Ok(usual) => self.limit_unasked_fee(id, usual, at, from_reserve),
+            Err(refusal) => from_reserve.ok_or(refusal),
+        }
     }
 
     /// Moves an offer's tokens. Only a marked spend takes the entry from under the offer's signature.

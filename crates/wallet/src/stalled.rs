@@ -7,12 +7,13 @@ use crate::activity::{Activity, Role};
 use crate::api::State;
 use crate::cancel::Opening;
 use crate::draft::Fee;
+use crate::graph::spends;
 use crate::limits::{BUDGET_SHARE, FEE_RATE_KVB, RENEWAL_FEE_FACTOR};
 use crate::pending::whole_fee;
 use crate::plan::Plan;
 use crate::postings::Part;
 use crate::record::Record;
-use crate::view::Doubt;
+use crate::view::{Doubt, Threat};
 use crate::{Error, Ledger, Wallet};
 
 /// Why the other side of a live swap could still complete it whenever that suits.
@@ -184,7 +185,12 @@ impl Wallet {
                     plan => plan?,
                 }
             }
-            _ => self.plan_renewal(id)?,
+            _ => match (self.plan_renewal(id)?, self.threat_to_cancel(id)?) {
+                (plan, threat) if self.oversteps(id, &plan, threat)? => {
+                    self.plan_answer(id, threat, self.fee_estimate())?
+                }
+                (plan, _) => plan,
+            },
         };
         let quote = activity.quote.filter(|_| activity.negotiation.is_some());
         self.carry_out(ledger, time, plan)?;
@@ -208,6 +214,14 @@ impl Wallet {
         };
         let (usual, from_reserve) = (at(None).unwrap_or(plan), self.plan_cancel_from_reserve(id));
         self.limit_unasked_fee(id, usual, |rate| at(Some(rate)), from_reserve)
+    }
+
+    /// Whether a renewal replaces an offer's opening, and so stops or costs more than its owner has agreed to.
+    fn oversteps(&self, id: u64, plan: &Plan, threat: Threat) -> Result<bool, Error> {
+        let is_left = |lot| spends(&plan.funded.psbt.unsigned_tx).all(|from| from != lot);
+        let is_new = |&other: &u64| self.activities.get(other).is_ok_and(|it| !it.abandoned);
+        Ok(threat.lot.is_some_and(is_left)
+            && (plan.stops.iter().any(is_new) || plan.funded.fee > self.most_for_renewal(id, 0)?))
     }
 
     /// Lowers the rate of a cancellation that nobody has previewed, until its fee is in proportion to those

@@ -133,13 +133,14 @@ impl Wallet {
             let such = signed.filter(|(txid, _)| self.view().is_withdrawn(**txid) == is_kept_back);
             such.filter_map(|(_, known)| Some(known.made.as_ref()?.fee)).sum::<u64>()
         });
-        if kept_back > 0 {
+        if kept_back > fee {
             warnings.push(format!(
-                "This replaces lots that are not yet mined. If they are mined all the same, \
-                 cancelling them costs {}.",
-                coin(kept_back)
+                "That fee is for the case that lots are mined before this replaces them. Otherwise it \
+                 is only {}.",
+                coin(fee)
             ));
         }
+        let fee = fee.max(kept_back);
         let mut preview = Preview::new(ledger.block(), Units(0), Units(0), fee.into());
         (preview.fee_rate, preview.agreed.stops) = (rate as f64 / 1000.0, stops);
         Ok(Preview { advice: Advice::new(None, warnings), ..preview })

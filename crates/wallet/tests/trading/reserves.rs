@@ -187,3 +187,22 @@ fn the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate() {
     let (_, paid) = renew_in_a_spike(5_000);
     assert_eq!(paid, FEE_IN_A_SPIKE, "open bug cheap-offer-is-cancelled-anew-below-usual-rate");
 }
+
+#[test]
+fn a_renewed_cancellation_leaves_a_payment_on_a_refused_opening_alone() {
+    let (mut world, mut seller, mut other) = market();
+    let id = seller.place(&mut world, crate::trader::sell(100, 1_000_000)).id;
+    let opening = world.sent.last().unwrap().compute_txid();
+    let to = other.wallet.receive(false).token_address;
+    let payment = seller.place(&mut world, crate::trader::send(&to, 20));
+    seller.place(&mut world, dear_cancel(id));
+    world.base.forget_pending();
+    for txid in [opening, payment.txid.unwrap()] {
+        seller.wallet.submitted(txid, Some("min relay fee not met"));
+    }
+    assert_eq!(seller.wallet.lost_cancellations(), [id]);
+    seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    assert_eq!(seller.wallet.lost_cancellations(), [0; 0]);
+    wait(&mut world, &mut seller, 3);
+    assert_eq!([id, payment.id].map(|it| seller.state(it)), [State::Cancelled, State::Confirmed]);
+}

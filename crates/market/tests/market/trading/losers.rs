@@ -441,8 +441,7 @@ fn a_stalled_swap_is_cancelled_if_its_replacement_loses_too() {
 }
 
 #[test]
-#[should_panic(expected = "open bug outbid-order-stops")]
-fn an_order_that_is_outbid_after_its_reply_takes_the_next_row() {
+fn an_order_that_is_outbid_after_its_reply_ends_for_free_and_signs_no_more() {
     let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
     let rival = &mut floor.nodes[RIVAL].trader;
     rival.wallet.place(&floor.world.shown(), 0, &Action::Take(offers[0].clone()).into()).unwrap();
@@ -452,12 +451,11 @@ fn an_order_that_is_outbid_after_its_reply_takes_the_next_row() {
     floor.world.mine_only(outbidding);
     floor.settle();
     floor.run(seconds(5.0));
-    assert_eq!(floor.tokens()[1], 1_100, "open bug outbid-order-stops");
+    assert_ended_for_free(floor);
 }
 
 #[test]
-#[should_panic(expected = "open bug restart-ends-order")]
-fn a_loser_takes_the_next_row_after_a_restart() {
+fn a_repeat_after_a_restart_adds_no_swap_to_an_order_that_has_lost() {
     let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
     floor.outrun(hundred_for(10_000), Some("key".into()), &offers[0]);
     let taker = &mut floor.nodes[TAKER];
@@ -466,7 +464,18 @@ fn a_loser_takes_the_next_row_after_a_restart() {
     (taker.trading, taker.is_sending) = (Trading::new([9; 32]), false);
     floor.turn(TAKER);
     floor.buy(seconds(5.0)).unwrap().unwrap();
-    assert_eq!(floor.tokens()[1], 1_100, "open bug restart-ends-order");
+    assert_ended_for_free(floor);
+}
+
+/// A client that then orders again, as the manual says, buys once.
+#[track_caller]
+fn assert_ended_for_free(mut floor: Floor) {
+    assert_eq!(floor.tokens()[1], 1_000);
+    let item = floor.nodes[TAKER].trader.items().remove(0);
+    assert_eq!((item.state, item.fee), (State::Conflicted, Some(Units(0))));
+    floor.nodes[TAKER].trading.order(Side::Buy, hundred_for(10_000), None);
+    floor.run(seconds(5.0));
+    assert_eq!(floor.tokens()[1], 1_100);
 }
 
 #[test]

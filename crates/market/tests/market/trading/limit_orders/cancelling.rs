@@ -337,8 +337,7 @@ fn a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_
     floor.mine();
     assert_eq!(floor.own_order().state, State::Cancelled);
     let [before, after] = [before, floor.own_order()].map(|it| it.order.unwrap().fee.unwrap().0);
-    let paid = format!("costs {}.", Units(after - before).named(kestrel_wallet::Asset::COIN));
-    assert!(preview.advice.warnings.iter().any(|it| it.ends_with(&paid)), "{paid} {preview:?}");
+    assert_eq!([Some(preview.fee), preview.agreed.fee], [Some(Units(after - before)); 2]);
 }
 
 #[test]
