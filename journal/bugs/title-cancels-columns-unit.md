@@ -8,4 +8,4 @@
 
 **Fix.** The column decides, then a title's stated unit, then its other words. Both assets in one place need `or` or `and`. A title is also searched for currency signs, for joined words such as `PayoutsUSD`, and for prefixes of KST.
 
-A title is still free text: `Payouts zloty` passes, where `Payouts in zloty` and `Payouts (zloty)` don't. Refusing every unknown word would refuse `Acme payouts` too.
+A title is still free text: a currency that is on no list passes, unless it follows `in` or stands in brackets. Refusing every unknown word would refuse `Acme payouts` too. A second reader upheld that, once the common currencies' names were listed.

@@ -8,4 +8,4 @@
 
 **Fix.** It refuses while the folder's node is off, and has a running one [ask the providers](synced-node-verifies-withdrawn-release.md).
 
-**What can't be closed.** A node that hears only liars, or nobody, has the same bytes whether or not a withdrawal exists. Refusing whenever it is unsynced would bar the upgrade after a change of the wire, when no old node can sync. Notices that expire would need the maintainer's offline key on a schedule, and would only bound the time.
+**What can't be closed.** A node that hears only liars has the same bytes whether or not a withdrawal exists, and a second reader upheld that. One that hears nobody now refuses, unless providers tell it to upgrade. Notices that expire would need the maintainer's offline key on a schedule, and would only bound the time.

@@ -8,4 +8,4 @@
 
 **Cause.** The list was read before its key was looked up, and the reader has become stricter.
 
-**Fix.** The refusal of a list names the item that its key has placed. With a mended heading, the key gives that item. It can't be given at once, since an unread list may differ from the one that was paid.
+**Fix.** Under a key that has placed an order, a refused list is read without its headings, and compared with that order. A first fix only named the item in the refusal, which a program would still take for a failure.

@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use kestrel_network::{Network, Sums, hash_file, program_version};
-use kestrel_node::api::NewestNotice;
+use kestrel_node::api::{NewestNotice, StatusReply};
 use kestrel_node::folder::{NETWORK_FILE, is_in_use};
 use kestrel_node::{stored_announcement, unsaved_serial};
+use kestrel_protocol::Reason;
 use serde_json::json;
 
 use super::Trusted;
@@ -69,6 +70,13 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
          start your node, so that it hears of that, and check again"
     );
     if !hears_providers {
+        // After a change of the wire no provider can answer, and only an upgrade helps.
+        let status = || context.client()?.get::<StatusReply>("/v1/status", &[]);
+        ensure!(
+            !is_running || status()?.condition.code == Reason::Upgrade,
+            "{shown} was signed as release {version}, but no provider has answered whether it has been \
+             withdrawn since; check again once `kestrel status` says that the node is synced"
+        );
         eprintln!(
             "warning: no provider was heard, so it is unknown whether this release has been withdrawn"
         );

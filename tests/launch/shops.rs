@@ -22,14 +22,17 @@ fn one_order_pays_two_hundred_payees_in_one_block() {
     let others =
         (1..200).map(|nth| segwit::encode_v1(Hrp::parse_unchecked("kst"), &[nth; 32]).unwrap());
     let list = String::from_iter(others.chain([to.clone()]).map(|to| to + ",4000\r\n"));
-    std::fs::write(folder.path().join("payees.csv"), list).unwrap();
+    std::fs::write(folder.path().join("payees.csv"), &list).unwrap();
 
     exchange.tokens();
     exchange.run("wallet only-copy").unwrap();
     let batch = exchange.run("send-many payees.csv --yes --key pay-1").unwrap()["batch"].take();
-    std::fs::write(folder.path().join("payees.csv"), format!("address,zloty\n{to},4000")).unwrap();
-    let refusal = exchange.run("send-many payees.csv --yes --key pay-1").unwrap_err();
-    assert!(refusal.contains(&format!("has placed item {}", batch[0])), "{refusal}");
+    // Release 0.5.0 took this heading.
+    std::fs::write(folder.path().join("payees.csv"), format!("address,withdrawal\n{list}"))
+        .unwrap();
+    assert_eq!(exchange.run("send-many payees.csv --yes --key pay-1").unwrap()["batch"], batch);
+    let refusal = exchange.run("send-many payees.csv --yes --key pay-2").unwrap_err();
+    assert!(refusal.contains("in the heading"), "{refusal}");
     let parts = batch.as_array().unwrap();
     eventually(|| {
         let held = mempool(base).len();

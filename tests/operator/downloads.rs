@@ -175,6 +175,8 @@ fn a_notice_reaches_every_node_outlasts_replays_and_can_be_withdrawn() {
     expect("late", &update);
     let status = site.text("status --data-dir t");
     assert!(status.contains("release 9.10.0 is out") && status.contains(words), "{status}");
+    let newest = "release verify 9.10.0/kestrel-9.10.0-setup.exe --data-dir t";
+    site.json(newest);
 
     // Only the node's own disk can tell it now.
     drop((provider, node, late));
@@ -182,8 +184,7 @@ fn a_notice_reaches_every_node_outlasts_replays_and_can_be_withdrawn() {
     expect("t", &update);
     refuses(&mut site.command("release publish 9.1.0/notice.toml --data-dir t"), "higher serial");
     refuses(&mut site.command(&verify(PACKAGE)), "has since signed release 9.10.0");
-    let newest = "release verify 9.10.0/kestrel-9.10.0-setup.exe --data-dir t";
-    site.json(newest);
+    refuses(&mut site.command(newest), "no provider has answered");
 
     site.sign("0.4.0", "network.toml", "");
     site.json("release publish 0.4.0 --data-dir t");

@@ -410,8 +410,8 @@ fn a_start_closes_secrets_that_a_copy_has_opened_to_everyone() {
         named.flat_map(|it| it.metadata()).fold(0, |all, it| all | it.permissions().mode() & 0o777)
     };
     let secrets = ["api.token", "wallet", "provider.key", "page.html", "replaced", "kestrel.toml"];
-    assert_eq!(secrets.map(modes), [0o750; 6]);
-    assert_eq!(laptop.data("").metadata().unwrap().permissions().mode() & 0o777, 0o775);
+    assert_eq!(secrets.map(modes), [0o700; 6]);
+    assert_eq!(laptop.data("").metadata().unwrap().permissions().mode() & 0o777, 0o755);
     assert_eq!(modes("notes.txt"), 0o755);
 }
 

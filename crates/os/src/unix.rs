@@ -29,7 +29,7 @@ pub fn make_public(path: &Path) -> io::Result<()> {
     fs::set_permissions(path, fs::Permissions::from_mode(mode(Readers::Anyone)))
 }
 
-/// Closes a file to all accounts but those with which its owner shares it, as through its group.
+/// Closes a file that is open to everyone, also to its group, since on macOS that has every account.
 /// A folder only stops them from replacing its files, as a sticky one does already.
 pub fn shut_out_others(path: &Path) -> io::Result<()> {
     const STICKY: u32 = 0o1000;
@@ -39,7 +39,7 @@ pub fn shut_out_others(path: &Path) -> io::Result<()> {
     if mode & others == 0 || metadata.is_dir() && mode & STICKY != 0 {
         return Ok(());
     }
-    fs::set_permissions(path, fs::Permissions::from_mode(mode & !others))
+    fs::set_permissions(path, fs::Permissions::from_mode(mode & !(others * 0o11)))
 }
 
 /// Renames atomically, replacing any file at `to`. [`sync_folder`] makes that durable.

@@ -141,7 +141,7 @@ pub enum Error {
 
 impl Error {
     /// Says in which `place` of a long input a bad value is.
-    pub fn within(mut self, place: &str) -> Self {
+    pub(crate) fn within(mut self, place: &str) -> Self {
         if let Self::BadRequest(cause) | Self::BadAddress(cause) | Self::BadAmount(cause) =
             &mut self
         {

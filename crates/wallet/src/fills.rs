@@ -224,6 +224,19 @@ impl Wallet {
         }
     }
 
+    /// A swap that was under way outlasts its quote, whose cancelled item shows what stayed unsold.
+    pub(crate) fn shrink_if_withdrawn(&mut self, quote: u64, filled: Tokens) -> Option<()> {
+        let posted = self.postings.get(quote)?;
+        let (id, item) = (posted.item, self.activities.get(posted.item).ok()?);
+        let shown =
+            item.negotiation.as_deref().filter(|_| item.abandoned && item.txs.is_empty())?;
+        let left = shown.terms.tokens.checked_sub(filled).unwrap_or_default();
+        let negotiation = Negotiation { terms: posted.settings.quoted.rate.part(left), ..*shown };
+        self.record(Record::Agreed { id, negotiation });
+        self.announce_again(id);
+        Some(())
+    }
+
     /// The transactions that the wallet has learnt of since a quote was posted, and did not sign.
     fn signed_elsewhere_since(&self, posted: &Posted) -> impl Iterator<Item = &Known> {
         self.graph.txs[posted.known_txs..].values().filter(|known| known.made.is_none())

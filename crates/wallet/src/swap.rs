@@ -395,6 +395,7 @@ impl Wallet {
         // The quote shrinks in the same write as the signature, so no crash can fill it twice.
         self.record(Record::Attached { id, quote, part: Part::Fill });
         self.postings.note_filled(quote, ledger.block());
+        self.shrink_if_withdrawn(quote, terms.tokens);
         self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
         self.restate();
         Ok(signed)

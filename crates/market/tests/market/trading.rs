@@ -215,7 +215,11 @@ fn a_withdrawal_is_over_once_the_swap_under_way_is_or_its_firm_has_lapsed() {
         if !finishes {
             floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
         }
-        floor.nodes[MAKER].trader.wallet.withdraw_all();
+        let quote = floor.nodes[MAKER].trader.wallet.withdraw_all()[0];
+        let unsold = |floor: &Floor| {
+            -floor.nodes[MAKER].trader.wallet.activity(quote).unwrap().tokens.unwrap().0
+        };
+        let before = unsold(&floor);
         floor.nodes[MAKER].trading.drain(1);
         floor.run(seconds(30.0));
         let (end, tokens) =
@@ -224,6 +228,7 @@ fn a_withdrawal_is_over_once_the_swap_under_way_is_or_its_firm_has_lapsed() {
             (floor.drained.clone(), floor.tokens()),
             (vec![end], [1_000 - tokens, 1_000 + tokens])
         );
+        assert_eq!(unsold(&floor), before - tokens);
     }
 }
 

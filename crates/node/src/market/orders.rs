@@ -71,19 +71,16 @@ impl Market {
 }
 
 impl Desk {
-    /// An earlier release may have paid a list that this one refuses, so a refusal names the key's item.
+    /// An earlier release may have paid a list whose heading this one refuses. Its key can place nothing new.
     async fn read_payees(&self, list: &str) -> Result<Vec<Payee>, kestrel_wallet::Error> {
         let purse = &self.market.0.purse;
-        let (refusal, key) = match (purse.network().read_payees(list), self.key.clone()) {
-            (Err(refusal), Some(key)) => (refusal, key),
-            (read, _) => return read,
-        };
-        Err(match purse.with(move |wallet, _| Ok(wallet.item_under(&key))).await? {
-            Some(id) => refusal.within(&format!(
-                "that key has placed item {id} already, so look at that before you pay again; this list was not read"
-            )),
-            None => refusal,
-        })
+        let read = purse.network().read_payees(list);
+        if let (Err(_), Some(key)) = (&read, self.key.clone())
+            && purse.with(move |wallet, _| Ok(wallet.has_served(&key))).await?
+        {
+            return purse.network().read_paid_list(list);
+        }
+        read
     }
 
     async fn place(self, action: Action, options: Options) -> Result<Placed, ApiError> {
@@ -228,11 +225,17 @@ pub(super) type Id = Result<Path<u64>, PathRejection>;
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
 async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Result<Placed, ApiError> {
     let market = desk.market.clone();
-    let outcome = desk.place(Action::Cancel(id.map_err(bad_request)?.0), body).await?;
-    if let Placement::Done(done) = &outcome.0
-        && matches!(&**done, Outcome::Placed(item) if item.expires.is_some() || item.order.is_some())
+    let mut outcome = desk.place(Action::Cancel(id.map_err(bad_request)?.0), body).await?;
+    if let Placement::Done(done) = &mut outcome.0
+        && let Outcome::Placed(item) = &mut **done
+        && (item.expires.is_some() || item.order.is_some())
     {
         market.drain().await;
+        // The cancellation stands, so a failure here must not read as its refusal.
+        let id = item.id;
+        if let Ok(later) = market.0.purse.with(move |wallet, _| wallet.activity(id)).await {
+            *item = later;
+        }
     }
     Ok(outcome)
 }

@@ -200,24 +200,16 @@ async fn withdraw(
     _: Body<Option<Nothing>>,
 ) -> Reply<Activity> {
     let id = id.map_err(bad_request)?.0;
-    let item = market
-        .0
-        .purse
-        .reply(move |wallet, _| wallet.withdraw(id).and_then(|()| wallet.activity(id)));
-    let item = item.await?;
+    let Json(()) = market.0.purse.reply(move |wallet, _| wallet.withdraw(id)).await?;
     market.drain().await;
-    Ok(item)
+    market.0.purse.reply(move |wallet, _| wallet.activity(id)).await
 }
 
 /// Ends all live quotes in one step, and waits as `withdraw` does.
 #[utoipa::path(post, path = "/v1/market/quotes/withdraw", tag = "market", security(("token" = [])),
     responses((status = OK, body = Withdrawn), Refusal))]
 async fn withdraw_all(State(market): State<Market>, _: Body<Option<Nothing>>) -> Reply<Withdrawn> {
-    let withdrawn = market
-        .0
-        .purse
-        .reply(|wallet, _| Ok(Withdrawn { items: items(wallet.withdraw_all(), wallet)? }));
-    let withdrawn = withdrawn.await?;
+    let Json(ids) = market.0.purse.reply(|wallet, _| Ok(wallet.withdraw_all())).await?;
     market.drain().await;
-    Ok(withdrawn)
+    market.0.purse.reply(|wallet, _| Ok(Withdrawn { items: items(ids, wallet)? })).await
 }

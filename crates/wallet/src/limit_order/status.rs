@@ -221,7 +221,8 @@ impl Wallet {
         let locked = || self.check_unlocked().err().map(|error| error.to_string());
         let has_work =
             self.unplaced_tokens(order).is_some() || !self.revived_lots(order).is_empty();
-        let own = has_work.then(|| locked().or(saved.obstacle.clone())).flatten();
+        let held = || self.line_coin(order).err().map(|error| error.to_string());
+        let own = has_work.then(|| locked().or(saved.obstacle.clone()).or_else(held)).flatten();
         let mut open = saved.parts.iter().filter(|part| self.activities.unsettled.contains(part));
         let pause =
             |&part| self.why_unlisted(part).or_else(|| Some(self.pause_of(part, stock)?.into()));

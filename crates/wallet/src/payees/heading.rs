@@ -23,7 +23,9 @@ const NOTE_WORDS: &str = "name names label note notes memo comment comments desc
 const NOTE_QUALIFIERS: &str = "no nr number first last full e mail order due payment";
 /// A title is free text, so it is only searched for what other wallets and accounts count in.
 const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lites photons bits milli micro \
-    thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \u{fffd}";
+    thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \
+    dollar pound pounds sterling yen yuan peso pesos franc francs rupee rupees ruble rubles roubles zloty krona kronor \
+    krone kroner lira reais naira baht doge dogecoin ether \u{fffd}";
 const CURRENCY_SIGNS: [char; 4] = ['$', '€', '£', '¥'];
 
 /// Which of the two assets some words name.
@@ -33,6 +35,7 @@ struct Named {
     coin: bool,
     /// `KST or coin` allows both, where `KST coins` and `KST on Litecoin` mean one.
     is_choice: bool,
+    ends_with_asset: bool,
 }
 
 impl Named {
@@ -40,7 +43,8 @@ impl Named {
         let (is_tokens, is_coin) = (lists(TOKEN_UNITS, word), lists(COIN_UNITS, word));
         self.tokens |= is_tokens;
         self.coin |= is_coin;
-        self.is_choice |= matches!(word, "or" | "and");
+        self.is_choice |= self.ends_with_asset && matches!(word, "or" | "and");
+        self.ends_with_asset = is_tokens || is_coin;
         is_tokens || is_coin
     }
 

@@ -40,6 +40,12 @@ impl Network {
         heading.require_only_notes().map(|()| payees)
     }
 
+    /// The same without the headings, only to recognise an order that has been placed.
+    pub fn read_paid_list(&self, list: &str) -> Result<Vec<Payee>, Error> {
+        let top = list.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
+        self.read_payees(&list[top.rfind(['\r', '\n']).unwrap_or(0)..])
+    }
+
     fn read_payee(&self, line: &str, heading: &Heading) -> Result<Payee, Error> {
         let bad = || {
             Error::BadRequest("write an address and an amount, and nothing more but in columns with a heading such as `name` or `note`".into())

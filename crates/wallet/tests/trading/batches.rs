@@ -498,6 +498,8 @@ fn no_part_of_a_heading_hides_the_unit_that_another_names() {
         "Airdrop (Litecoin)\naddress,Amount (KST)",
         "address,amount (KST coins)",
         "Payouts US$",
+        "Payouts pounds",
+        "KST salaries and bonuses on Litecoin",
         "PayoutsUSD",
         "Payouts in whole zloty",
     ];

@@ -65,6 +65,25 @@ fn an_order_says_how_many_providers_hold_the_endings_of_its_lots() {
 }
 
 #[test]
+fn an_order_whose_coin_rests_on_a_refused_payment_says_what_it_waits_for() {
+    let (mut floor, _) = floor_with(&[(100, 8_000)]);
+    let to = floor.nodes[TAKER].trader.wallet.receive(false).coin_address;
+    let paid = floor.nodes[TAKER].trader.place(&mut floor.world, Action::Send { to, amount: None });
+    floor.place_order(TAKER, Side::Buy, limit_order(100, 11_000)).unwrap();
+    let part = floor.own_order().order.unwrap().parts[0];
+    floor.world.base.forget_pending();
+    floor.world.mine_only(Vec::new());
+    let taker = &mut floor.nodes[TAKER].trader;
+    taker.sync(&mut floor.world);
+    for txid in [paid.txid, taker.wallet.activity(part).unwrap().txid] {
+        taker.wallet.submitted(txid.unwrap(), Some("min relay fee not met"));
+    }
+    assert_eq!(floor.progress(), (State::Negotiating, [0, 0, 100]));
+    let why = floor.own_order().paused.unwrap();
+    assert!(why.contains("its coin is in a transaction"), "{why}");
+}
+
+#[test]
 fn lots_that_providers_refuse_do_not_read_as_listed() {
     let mut floor = floor_with_coins(&[1_000_000]);
     floor.rest_sale(lots(4));
