@@ -38,7 +38,16 @@ Every trader would pay that in each ordinary outage of half of the providers. Wi
 
 The gain is small. A liar would need three invalid blocks instead of one. With the work of one it can already mine a valid block that a fork then replaces, and a trader who trusts one confirmation loses the same.
 
-A second reader [built it again](../attempts/other-counts-of-votes.patch), and found only costs against it, so the bug is open. With either one block or two held back, the expected failure passed, and so did 150 runs of `lab faults`.
-A real node beside one live provider of three was never seen `synced` 3 blocks behind, over 16 blocks on a line with no delay.
+A second reader [built it again](../attempts/other-counts-of-votes.patch), and found only costs against it. So it was [built in full](../attempts/hold-back-two-blocks.patch), with restarts mended. That form breaks promise 2 on an ordinary day with half of the roster down:
 
-It has not been put in, for lack of time to test it. About 30 tests of the rules expect the newest block, and the tests on real processes were not run with it. That form also takes a restarted node back below its last verified block, which must be mended first.
+| Beside one honest provider of three | Today | Two blocks held back |
+|---|---|---|
+| A real node reads `synced` 3 blocks behind that provider's full node, when asked just after a block | After 0 of 10 blocks | After 10 of 10 |
+| One new block ends a quiet spell of 13 intervals | Yes | No, the node stays `chain_quiet` |
+| A payment with a bare key | Is signed at once | Takes 3 s, and reads `pending` after its block |
+
+The second row could be mended, and the first can't. The brief's 2 blocks are all that covers the time that news takes. A node that spends them on holding back is 3 behind at every block until the header comes, and for 19 s if its line drops.
+It can't say `unsynced` meanwhile, since it has the same bytes as when no block was mined.
+
+Holding back one block has the same fault whenever two blocks come before the news of the first. It also leaves the bug to a liar with two blocks.
+So every depth either shows an invalid block or gives a stale answer where today's is right. The stale answer needs only an outage, and the invalid block needs a miner who throws work away during one.

@@ -17,3 +17,11 @@ A node could distrust its record after every unclean stop. Each crash in an outa
 
 A fix is possible. The node can't tell the two disks apart, but the cure above gives no wrong answer, and where promises 2 and 3 collide the design has the node refuse. It already pays that price for a record that it can't read.
 Also tried: a second file outside the folder, which helps only if that disk still works.
+
+## Why that cure is no fix
+
+In one world the power failed at some instant, and the node restarts beside one honest provider with a valid block. In the other its disk stopped taking writes at that instant, it heard the noes, and it restarts beside the backer.
+The disk and every later byte are the same. No earlier write can mark the second world, since the first has made it too.
+
+The first world has no conflict, and the node has no sign of one, so promise 2 applies in full. The cure would break it for 102 blocks after every crash while half of the roster is out of reach, as `a_node_that_has_lost_its_record_takes_the_unheard_to_have_said_no` shows.
+An unreadable record differs in being evidence of a loss. Without any, the node knows what one that was off would know, which is [K13](K13.md). It corrects itself on hearing any honest provider.

@@ -70,7 +70,7 @@ pub mod dialling {
 /// What reads a stranger's bytes or a file, for the fuzzer. It is no part of the API.
 #[doc(hidden)]
 pub mod parsers {
-    pub use crate::driver::votes::load as load_votes;
+    pub use crate::driver::votes::{load as load_votes, seal as seal_votes};
     pub use crate::net::{link::Inbox, quic::Quic, tls};
     pub use crate::services::blame::load as load_blame;
     pub use crate::services::recent_block::load as load_recent_block;

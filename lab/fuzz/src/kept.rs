@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_network::{PublicKey, Roster, Signed};
-use kestrel_node::parsers::{Book, Notices, load_blame, load_recent_block, load_votes};
+use kestrel_node::parsers::{Book, Notices, load_blame, load_recent_block, load_votes, seal_votes};
 use kestrel_protocol::{Blame, Evidence, Records};
 use kestrel_store::{MemoryDisk, replace_file};
 use serde_json::json;
@@ -57,9 +57,8 @@ pub const BLAME_FILE: Target = Target {
 
 fn votes_in(file: &[u8]) -> Records {
     let disk = MemoryDisk::new();
-    for name in ["votes.json", "recent-block.json"] {
-        replace_file(&disk, name, file).unwrap();
-    }
+    replace_file(&disk, "votes.json", &seal_votes(file)).unwrap();
+    replace_file(&disk, "recent-block.json", file).unwrap();
     let (votes, recent) = (load_votes(&disk, &network().roster), load_recent_block(&disk));
     Records { votes, recent, ..Records::default() }
 }

@@ -21,6 +21,16 @@ struct Contents {
     record: VoteRecord,
 }
 
+/// The file's bytes: a JSON array of the hash of `contents`, and `contents`.
+pub fn seal(contents: &[u8]) -> Vec<u8> {
+    [format!("[\"{}\",", blake3::hash(contents)).as_bytes(), contents, b"]"].concat()
+}
+
+fn unseal(file: &[u8]) -> Option<&[u8]> {
+    let contents = file.strip_suffix(b"]")?.splitn(2, |byte| *byte == b',').nth(1)?;
+    (seal(contents) == file).then_some(contents)
+}
+
 /// A folder with no record vouches for no block. Where the record is outdated or can't be read, the node may
 /// have heard any provider say no.
 pub fn load(disk: &dyn Disk, roster: &Roster) -> VoteRecord {
@@ -40,9 +50,9 @@ pub fn load(disk: &dyn Disk, roster: &Roster) -> VoteRecord {
 }
 
 fn read(disk: &dyn Disk, name: &str, roster: &Roster) -> io::Result<VoteRecord> {
-    let Contents { version: VERSION, keys, mut record } =
-        serde_json::from_slice(&map_with_retries(disk, name)?)?
-    else {
+    let file = map_with_retries(disk, name)?;
+    let contents = unseal(&file).ok_or_else(|| io::Error::other("its checksum is wrong"))?;
+    let Contents { version: VERSION, keys, mut record } = serde_json::from_slice(contents)? else {
         return Err(io::Error::other("its version is unknown"));
     };
     record.renumber(|provider| roster.id_of(keys.get(usize::from(provider))?));
@@ -81,7 +91,7 @@ impl VoteFile {
         let Some(record) = lock(&self.waiting).take().or(unsaved.take()) else { return };
         let contents = Contents { version: VERSION, keys: self.keys.clone(), record };
         let bytes = serde_json::to_vec(&contents).expect("a record is plain data");
-        match replace_file(&*self.disk, FILE, &bytes) {
+        match replace_file(&*self.disk, FILE, &seal(&bytes)) {
             Ok(()) => drop(self.disk.remove(OUTDATED)),
             Err(error) => {
                 tracing::warn!(%error, "cannot save the record of the votes");
@@ -123,6 +133,24 @@ mod tests {
             VoteRecord::default(),
             "open bug read-only-disk-forgets-noes"
         );
+    }
+
+    #[test]
+    fn no_flipped_bit_passes_for_another_record() {
+        let (disk, roster, file) = folder();
+        let whole = VoteRecord { majority_work: 120, ..VoteRecord::default() };
+        let mut lost = VoteRecord::default();
+        lost.mark_incomplete(roster.providers.len());
+        *lock(&file.waiting) = Some(whole.clone());
+        file.flush();
+        let saved = map_with_retries(&*disk, FILE).unwrap().to_vec();
+        for bit in 0..8 * saved.len() {
+            let mut damaged = saved.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            replace_file(&*disk, FILE, &damaged).unwrap();
+            let loaded = load(&*disk, &roster);
+            assert!(loaded == lost || loaded == whole, "bit {bit}: {loaded:?}");
+        }
     }
 
     #[test]

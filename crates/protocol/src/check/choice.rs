@@ -93,11 +93,6 @@ fn dissenters(dissents: &[Dissent]) -> ProviderSet {
     dissents.iter().map(|dissent| dissent.provider).collect()
 }
 
-/// Whether these dissenters are too many to be outvoted.
-fn are_blocking(dissents: &[Dissent], roster: &Roster) -> bool {
-    !dissents.is_empty() && is_blocking(roster, dissenters(dissents))
-}
-
 /// Counts the blocks that half of the voters hold back, which may cost them their say. Those that
 /// only withhold their votes are counted too, or they could stop a node for good.
 fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
@@ -115,7 +110,7 @@ fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
         watch.is_placed(now)
             || watch.tip.is_some() && (is_new || watch.is_absent() && watch.heard.is_some())
     });
-    if !are_blocking(&dissents, roster) {
+    if dissents.is_empty() || !is_blocking(roster, dissenters(&dissents)) {
         return;
     }
     dissents.retain(|dissent| dissent.lead > MAX_LAG);
@@ -151,10 +146,14 @@ pub(crate) fn choose(
     let mut dissenting = Vec::new();
     for branch in tree.tips() {
         let dissents = dissents_from(branch, roster, |watch| watch.live_dissents(now));
-        let half_dissent = are_blocking(&dissents, roster);
+        let against_branch = dissenters(&dissents);
         let half_may_dissent = !dissents.is_empty() && could_be_half(&dissents, roster, now);
         let mut end = branch.height();
         for Dissent { provider, block, lead, .. } in dissents {
+            // A dissent from a later block says nothing against this one.
+            let is_against = |it: BlockId| it.height <= block.height && branch.contains(it);
+            let others = roster.those(|watch| !watch.live_dissents(now).any(is_against));
+            let half_dissent = is_blocking(roster, against_branch.without(others));
             // A longer lead is settled as for any dissenter, so no evidence spares the node a round.
             let is_discounted = lead <= MAX_LAG && roster[provider].is_discounted_on(branch);
             let is_placed = roster[provider].is_placed(now);
@@ -162,7 +161,7 @@ pub(crate) fn choose(
             let has_say = blamed.is_none() && !record.is_barred() && record.has_say_on(block);
             if !half_dissent && (!has_say || is_discounted) {
                 // It cuts nothing, and still explains why its signer lacks the block.
-                dissenting.extend((lead <= MAX_LAG).then_some((provider, block)));
+                dissenting.extend((lead <= MAX_LAG).then_some((provider, block, branch)));
                 continue;
             }
             let is_conflict = half_dissent && lead > MAX_LAG;
@@ -172,7 +171,7 @@ pub(crate) fn choose(
                 && polled.is_none_or(|polled| !polled.contains(block));
             let holds = is_conflict || lead <= MAX_LAG || awaits_poll;
             if holds || lead < DECISIVE_LEAD {
-                dissenting.push((provider, block));
+                dissenting.push((provider, block, branch));
             }
             if !holds {
                 if is_placed {
@@ -209,12 +208,14 @@ pub(crate) fn choose(
     let target = &choice.target;
     let is_contested = |tip: &&Chain| tip.work() >= target.work() && choice.disputes(tip);
     choice.contested = roster.credible_tips(now).filter(is_contested).cloned().collect();
-    // A dissent from a block above the target is no excuse for lacking the target itself.
-    let is_excused = |&(provider, block): &(ProviderId, BlockId)| {
+    // A dissent from a block above the target is no excuse for lacking the target itself. Nor is one from a
+    // lighter branch, whose lead may stay short for ever.
+    let is_excused = |&(provider, block, branch): &(ProviderId, BlockId, &Chain)| {
         let lags = |tip: &Chain| tip != target && target.contains(tip.id());
-        target.contains(block) || !roster[provider].tip.as_ref().is_some_and(lags)
+        branch.work() >= target.work()
+            && (target.contains(block) || !roster[provider].tip.as_ref().is_some_and(lags))
     };
-    choice.dissenting = dissenting.into_iter().filter(is_excused).map(|(id, _)| id).collect();
+    choice.dissenting = dissenting.into_iter().filter(is_excused).map(|(id, ..)| id).collect();
     for provider in roster.ids() {
         roster[provider].record.restore(target, tree.heaviest());
     }

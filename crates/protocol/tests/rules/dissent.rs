@@ -1,6 +1,6 @@
 //! What a dissent holds back, and when work overrules it.
 
-use kestrel_protocol::Reason;
+use kestrel_protocol::{Reason, Standing};
 
 use crate::bench::Bench;
 
@@ -238,5 +238,33 @@ fn a_dissent_from_a_deep_block_makes_no_ledger_go_back_while_it_is_unsettled() {
             assert_eq!(bench.machine.stats().applied_height, 91, "with {liars} liars");
             bench.wait(1);
         }
+    }
+}
+
+#[test]
+fn an_orphan_above_the_disputed_block_does_not_keep_frozen_providers_current() {
+    for (frozen, tip) in [(1, "b40"), (2, "b300")] {
+        let mut bench = Bench::synced(4);
+        bench.fork("b", "a1", 300);
+        bench.fork("orphan", "b2", 1);
+        bench.change(0..frozen, |script| script.lacks = Some("b2".into()));
+        bench.reach(frozen..4, "orphan3");
+        bench.reach(frozen..4, tip);
+        bench.wait(60);
+        assert_eq!((bench.shows(), bench.standing(0)), (Ok(tip), Standing::Behind));
+    }
+}
+
+#[test]
+fn dissents_from_a_later_block_do_not_revive_an_overruled_one() {
+    let mut bench = Bench::synced(6);
+    bench.change(0..1, |script| script.lacks = Some("a2".into()));
+    bench.reach(1..6, "a10");
+    bench.wait(30);
+    bench.change(1..3, |script| script.dissent = Some("a11".into()));
+    for (tip, shown) in [("a11", Ok("a10")), ("a12", Ok("a10")), ("a13", CONFLICT)] {
+        bench.reach(3..6, tip);
+        bench.wait(30);
+        assert_eq!((bench.shows(), bench.standing(0)), (shown, Standing::Behind), "{tip}");
     }
 }
