@@ -9,15 +9,16 @@ The repeat was signed from the new deposit, and the payee was paid twice.
 
 **Cause.** A bare key names no coin, and the choice of coins changes with each deposit.
 
-**Fix.** A provider keeps the tags of the transactions that it has relayed, on disk, until their coins are gone. It lists those that its mempool has lost beside the others.
+**Fix.** A provider keeps the tags of the transactions that it has relayed, on disk, until 100 blocks after their coins are gone, since a fork may bring those back. It lists those that its mempool has lost beside the others.
 A wallet already made the repeat of an evicted order spend that order's coin, so the two conflict. No other order's coins change.
 
 **Cost.** The answer to `Tags` has a second list. For each order a provider makes up to two calls to its full node for each input, and one write. It also checks the lost orders' coins once in each block.
 If a lost order spends the change of another, its key gets `key_undecided` until that one is repeated or its coin is spent.
 
-**What remains.** No provider shows the order. Each one that relayed it lies, is away, has lost its folder, or has had 20,000 newer unmined tags. Or a block spent the order's coin, and a fork undid that after the mempools lost the order.
+**What remains.** No provider shows the order. Each one that relayed it lies, is away, has lost its folder, or has had 20,000 newer tags. Those of spent coins make room first, so at full load they last about six blocks.
+A larger bound would narrow that last case, at a cost in memory.
 
-No fix is possible for that while bare keys are taken. `an_image_sees_the_same_whichever_coin_its_unshown_order_has_spent` plays two histories: the order comes before a deposit in one, and after it in the other.
+No fix is possible for the others while bare keys are taken. `an_image_sees_the_same_whichever_coin_its_unshown_order_has_spent` plays two histories: the order comes before a deposit in one, and after it in the other.
 The two lost orders share no coin, and the image has the same file and chain in both. It has the same again if no order was placed, and must then pay.
 So only a repeat that spends every coin is safe, and that costs more than its preview and ends every preview's key. After a fork even that fails, since the image may never have seen the coin.
 

@@ -66,6 +66,8 @@ pub const MEMPOOL_PAUSE: Duration = Duration::from_millis(250);
 /// The tags of relayed transactions that are kept while those can be mined, and the most from each one.
 pub const RELAYED_TAGS: usize = 20_000;
 pub const TAGS_PER_TRANSACTION: usize = 4;
+/// While there is room, such a tag is kept for this many blocks after its coin is spent.
+pub const SPENT_TAG_BLOCKS: u32 = 100;
 /// Transactions of the mempool in one call. The largest that full nodes relay then fit [`MAX_REPLY_BYTES`].
 pub const MEMPOOL_BATCH: usize = 64;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.

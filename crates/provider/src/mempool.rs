@@ -125,7 +125,7 @@ impl Contents {
         }
         let tip = self.last.ok_or(Unread::Failed)?.tip?;
         let tags = Tagged::select(self.read.values().flatten().copied(), owners);
-        let dropped = self.relayed.tags().iter().filter(|it| !self.read.contains_key(&it.1.txid));
+        let dropped = self.relayed.tags().filter(|it| !self.read.contains_key(&it.1.txid));
         let (tags, mut dropped) =
             tags.zip(Tagged::select(dropped.copied(), owners)).ok_or(Unread::Failed)?;
         dropped.truncate(MAX_LISTED_TAGS - tags.len());
@@ -164,9 +164,7 @@ impl Contents {
             }
         }
         let tip = base.chain_info()?.tip();
-        if self.last.is_none_or(|last| last.tip.ok() != Some(tip)) {
-            self.relayed.sweep(base, &pending)?;
-        }
+        self.relayed.sweep(base, &pending, tip)?;
         Ok(tip)
     }
 }

@@ -143,7 +143,7 @@ fn a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order()
 
 #[test]
 fn a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost() {
-    for repeated in [&[0, 1][..], &[1]] {
+    for (repeated, was_mined) in [(&[0, 1][..], false), (&[1], false), (&[0, 1], true)] {
         let (bench, disk) = (Bench::new(1), MemoryDisk::new());
         let (provider, base) = (bench.provider(0), bench.base.client());
         let payer = Trader::funded(&bench, "payer", &disk, "");
@@ -180,12 +180,26 @@ fn a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_m
             let has_it = saved.any(|bytes| bytes.windows(32).any(|it| *it == last[..]));
             has_it.then_some(()).ok_or("the tag is not saved".into())
         });
-        drop(payer);
-        bench.stop(provider);
+        let mut provider = Some(provider);
+        if was_mined {
+            bench.mine(Order::extend(1, LOAD));
+            payer.expect(|it| it.coin.total.is_some() && it.coin.block == bench.tip());
+            // A preview has the provider find the coins spent.
+            let preview = json!({ "to": to, "amount": "9000", "dry_run": true });
+            eventually(|| match payer.post("/send", Some("unused"), preview.clone()) {
+                (200, _) => Ok(()),
+                (_, refusal) => Err(refusal.to_string()),
+            });
+            drop(payer);
+            bench.mine(Order { mempool: false, ..Order::reorganise(1, LOAD, 0) });
+        } else {
+            drop(payer);
+            bench.stop(provider.take().unwrap());
+        }
         base.call::<Value>("lab_forget", json!([])).unwrap();
         deposit(COIN / 10);
 
-        let _provider = bench.provider(0);
+        let _provider = provider.unwrap_or_else(|| bench.provider(0));
         let image = Trader::start(&bench, "image", &image);
         image.expect(|balance| balance.coin.spendable == (3 * COIN + COIN / 10).into());
         repeated.iter().for_each(|&nth| _ = pay(&image, nth));
