@@ -27,7 +27,9 @@ It now answers at once from a reading of that age, and from all that it has rela
 | It comes within the last round trip, or no provider lists it in time | The wallet has heard the same as if there were none |
 | It comes between a preview and the order with that preview's key | The key has named its coin, and is promised to wait for no provider. So the wallet has heard nothing since |
 | It has a failed order's coin, and some provider does not list it | [Liars could have made the list up](false-list-frees-failed-orders-coin.md), and sparing the coin could then pay twice |
-| It has the coin that a cancellation, a bump or a maker's fill adds | This one is a choice. Those race another party, and a wait for lists could lose more than a payment that must be made again |
 
 Choosing other coins when providers refuse a transaction is no cure. A liar can refuse it and mine it later, and the order is then paid twice.
-Nor is giving each copy its own coins, since a disk image does not know that it is a copy. A maker could ask in the background while it quotes. That was not built, since it would keep every maker calling all providers.
+Nor is giving each copy its own coins, since a disk image does not know that it is a copy.
+
+One more case has a fix left to try. A cancellation, a bump and a maker's fill race another party, so they add a coin by the last lists that the wallet got.
+The wallet could ask in the background while it has live quotes or open items. That was not built, since it would keep every such wallet calling all providers.

@@ -1,6 +1,6 @@
 # cut-preview-key-pays-twice: a preview's key that has lost eight letters pays again
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it`. `a_disk_image_pays_nothing_for_a_few_letters_from_the_middle_of_that_key` is expected to fail
 - **Found by:** a model that followed up leads
 
@@ -25,3 +25,5 @@ or if 24 spell part of the node's run or of one of the wallet's txids. A preview
 
 No fix is possible for that. The manual promises to take every such text as a bare key. A copy that has never seen the preview has the same file, chain and request
 whether a client made the text up or cut it from a key. In the first case it must pay. More marks would shorten the 26 letters, but the longest key already has 200 bytes.
+
+A second reader upheld that argument.

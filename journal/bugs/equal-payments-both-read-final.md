@@ -1,6 +1,6 @@
 # equal-payments-both-read-final: two copies' equal payments both read `final`
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump`
 - **Found by:** a model that followed up leads
 

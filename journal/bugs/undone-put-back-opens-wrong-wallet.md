@@ -1,6 +1,6 @@
 # undone-put-back-opens-wrong-wallet: a put-back that was undone before a start opened the wrong wallet
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`. `nor_does_one_that_a_copy_which_lost_its_note_has_undone` is expected to fail
 - **Found by:** a model that tried to break a fix
 
@@ -20,3 +20,5 @@ A marker used to claim a note even if a full disk had refused that. It no longer
 
 **What remains.** The saved copy has every file but its note. Copying it back then changes no byte, and with `rsync` no time either, so the folder is the same as after a put-back that was meant. That one is promised to open.
 The wrong journal opens, the other is set aside whole, and another put-back opens it.
+
+A second reader upheld that argument.

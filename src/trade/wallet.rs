@@ -130,7 +130,11 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Descriptors => {
             let read = || client.get::<Info>("/v1/wallet", &[]);
             let mut info = read()?;
-            if info.descriptors_need_unlock {
+            if info.old_descriptors {
+                ensure!(
+                    !info.watch_only,
+                    "this wallet was given descriptors that some wallets misread; take new ones from where its keys are, as with `kestrel signer descriptors`"
+                );
                 info = with_passphrase(&client, read).context(
                     "an earlier release's wallet must be unlocked once to give its descriptors",
                 )?;

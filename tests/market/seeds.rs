@@ -233,6 +233,10 @@ fn an_earlier_releases_wallet_is_unlocked_before_its_descriptors_are_printed() {
     Journal::open(Arc::new(trader.disk.clone()), "wallet").unwrap().0.append(&birth).unwrap();
     trader.start();
 
+    let (watcher, old) = (floor.newcomer("watcher"), trader.run::<Info>("wallet info").descriptors);
+    watcher.post::<Info>("/v1/wallet/watch", json!({ "descriptors": old }));
+    refuses(&mut watcher.command("wallet descriptors"), "some wallets misread");
+
     let mut command = trader.command("wallet descriptors");
     refuses(&mut command, "unlocked once");
     let printed = programs::text(command.env("KESTREL_PASSPHRASE", "secret").output().unwrap());

@@ -79,7 +79,7 @@ interface WalletInfo {
   gaps: string[];
   fee_rate: number;
   descriptors: string[];
-  descriptors_need_unlock: boolean;
+  old_descriptors: boolean;
 }
 
 interface Seed {

@@ -56,7 +56,8 @@ impl Walk {
         // A key that was passed is a late payer's, unless the walk has nearly come round to it again.
         let is_ahead = !self.passed.contains(&index) || steps < GAP.into();
         // With so many payers awaited, a lap may take less time than a payment.
-        let is_place_lost = self.passed.len() as u64 > self.size / 4;
+        let awaited = self.size - (self.paid_at.len() - self.passed.len()) as u64;
+        let is_place_lost = awaited > self.size / 4;
         let free = self.paid_at.iter().filter(|&(_, paid_at)| paid_at + FINAL_DEPTH <= height);
         for (&other, &paid_at) in free {
             let is_passed = is_ahead && self.steps_to(other) < steps;

@@ -140,12 +140,13 @@ function lock({ encrypted, locked, held, locks_at: locksAt }) {
 }
 
 /** @param {WalletInfo} info */
-function descriptorsCard({ descriptors, descriptors_need_unlock: needsUnlock }) {
+function descriptorsCard({ descriptors, old_descriptors: areOld, watch_only: isWatched }) {
+  const advice = isWatched
+    ? "Take this wallet’s descriptors from where its keys are."
+    : "Unlock this wallet once to copy its descriptors.";
   return card(
     "Descriptors",
-    needsUnlock
-      ? h("p", {}, "Unlock this wallet once to copy its descriptors.")
-      : copyButton("descriptors", descriptors.join("\n")),
+    areOld ? h("p", {}, advice) : copyButton("descriptors", descriptors.join("\n")),
     h(
       "p",
       {},

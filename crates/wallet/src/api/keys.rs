@@ -145,9 +145,9 @@ pub struct Info {
     pub fee_rate: f64,
     /// Watch-only descriptors: coin, coin change, tokens, token change and offers.
     pub descriptors: Vec<String>,
-    /// The descriptors have an earlier release's form, which some wallets misread, until the wallet is first unlocked.
+    /// The descriptors have an earlier release's form, which some wallets misread. The first unlock renews them.
     #[serde(default)]
-    pub descriptors_need_unlock: bool,
+    pub old_descriptors: bool,
     /// The first and the last index of each descriptor that the wallet uses. Hand out no others.
     #[serde(default)]
     pub descriptor_range: [u32; 2],

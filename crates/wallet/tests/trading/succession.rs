@@ -116,6 +116,29 @@ fn a_restore_repeats_no_address_of_a_shop_that_hands_each_out_as_soon_as_it_is_f
     assert_eq!(all_invoices(&mut shop.restored(&mut world, 0)), ring[30..31]);
 }
 
+#[test]
+fn nor_of_one_whose_first_lap_is_mostly_unpaid() {
+    let (mut world, mut shop, ring) = after_first_lap(0);
+    for paid in [&[49][..], &[15], &[10, 20], &[10]] {
+        all_invoices(&mut shop);
+        settle(&mut world, &mut shop, &Vec::from_iter(paid.iter().map(|&at| ring[at].clone())));
+    }
+    assert_eq!(all_invoices(&mut shop.restored(&mut world, 0)), ring[10..11]);
+}
+
+#[test]
+#[should_panic(expected = "open bug second-lap-restore-repeats-awaited-address")]
+fn a_restore_repeats_no_address_though_invoices_were_paid_a_lap_late() {
+    let (mut world, mut shop, ring) = after_first_lap(10);
+    settle(&mut world, &mut shop, &[&ring[11..20], &ring[21..]].concat());
+    (0..15).for_each(|_| _ = invoice(&mut shop, false).unwrap());
+    settle(&mut world, &mut shop, &[ring[10].clone(), ring[20].clone()]);
+    assert_eq!(all_invoices(&mut shop), [&ring[16..], &ring[10..11]].concat());
+    settle(&mut world, &mut shop, &ring[10..11]);
+    let is_repeated = all_invoices(&mut shop.restored(&mut world, 0)).contains(&ring[20]);
+    assert!(!is_repeated, "open bug second-lap-restore-repeats-awaited-address");
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
