@@ -8,6 +8,6 @@ A payment of 50 KST failed, and its owner ordered 51 instead. A provider had lis
 
 **Cause.** Only the very same order took that coin against a list, and any one list counted.
 
-**Fix.** The next order spends the coin unless every provider's list has it. So one honest list is enough.
+**Fix.** The next order spends the coin unless every provider's list has it. So one honest list is enough, if it comes in time.
 
 **Cost.** If another copy has really spent that coin and some provider does not show it, the next order may [replace that payment](copy-replaces-acknowledged-payment.md). Nothing is paid twice.

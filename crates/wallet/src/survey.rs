@@ -237,20 +237,26 @@ impl Wallet {
 
     /// The listed coins that most providers' lists lack. One liar can name any coin so.
     pub(crate) fn rumoured_inputs(&self) -> BTreeSet<OutPoint> {
-        self.inputs_listed_by_at_most(self.survey.reports.len() / 2)
+        self.inputs_listed_by_at_most(|lists| lists / 2)
     }
 
     /// The listed coins that some provider's list lacks. That may be the only honest one.
     pub(crate) fn disputed_inputs(&self) -> BTreeSet<OutPoint> {
-        self.inputs_listed_by_at_most(self.survey.reports.len().saturating_sub(1))
+        self.inputs_listed_by_at_most(|lists| lists.saturating_sub(1))
     }
 
-    fn inputs_listed_by_at_most(&self, most: usize) -> BTreeSet<OutPoint> {
-        let Survey { reports, held, .. } = &self.survey;
+    /// Once this round has a list, older ones have no say. Their providers may have stopped long ago.
+    fn inputs_listed_by_at_most(&self, most_of: fn(usize) -> usize) -> BTreeSet<OutPoint> {
+        let Survey { reports, held, first_list_at, .. } = &self.survey;
+        let has_say = |report: &Report| {
+            report.call.as_ref().is_some_and(|call| Some(call.end) >= *first_list_at)
+        };
+        let most = most_of(reports.values().filter(|report| has_say(report)).count());
         let mut counts = BTreeMap::<_, usize>::new();
         for report in reports.values() {
-            let coins = BTreeSet::from_iter(report.listed.iter().map(|input| input.from));
-            coins.into_iter().for_each(|coin| *counts.entry(coin).or_default() += 1);
+            for coin in BTreeSet::from_iter(report.listed.iter().map(|input| input.from)) {
+                *counts.entry(coin).or_default() += usize::from(has_say(report));
+            }
         }
         held.values().flat_map(|(_, tags)| tags).for_each(|input| _ = counts.remove(&input.from));
         counts.into_iter().filter(|(_, count)| *count <= most).map(|it| it.0).collect()

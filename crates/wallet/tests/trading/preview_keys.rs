@@ -277,6 +277,22 @@ fn so_does_one_whose_coin_liars_list_as_taken() {
 }
 
 #[test]
+fn a_stopped_providers_old_list_frees_no_coin_that_a_copy_is_paying_with() {
+    let (mut world, mut payer, mut payee) = market();
+    conflicted_payment(&mut world, &mut payer, &payee.wallet.receive(false).token_address);
+    deposit(&mut world, &mut payer, COIN / 4);
+    let mut line = Line::to([Provider::honest(), Provider::honest()]);
+    await_lists(&world, &mut line, &mut payer);
+    payer.copied(&world).place(&mut world, send(&stranger(1).0, 9_000));
+    let mut rest = Line::to([Provider::honest()]);
+    rest.now = line.now + crate::repeats::NAP;
+    await_lists(&world, &mut rest, &mut payer);
+    payer.place(&mut world, at(50.0, send(&stranger(2).0, 9_000)));
+    world.mine(1);
+    assert_eq!(world.payments_to(&stranger(1).1), 1);
+}
+
+#[test]
 #[should_panic(expected = "the failed order was placed")]
 fn a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free() {
     let (mut world, mut payer, mut payee) = market();
