@@ -414,8 +414,12 @@ impl BaseNode {
 
     pub fn raw_block(&self, hash: BlockHash) -> Result<Vec<u8>, RpcError> {
         const METHOD: &str = "getblock";
-        const_hex::decode(self.rpc.call::<String>(METHOD, json!([hash, 0]))?)
-            .map_err(|cause| RpcError::malformed(METHOD, cause))
+        let raw = const_hex::decode(self.rpc.call::<String>(METHOD, json!([hash, 0]))?)
+            .map_err(|cause| RpcError::malformed(METHOD, cause))?;
+        match bitcoin::consensus::deserialize_partial::<Header>(&raw) {
+            Ok((header, _)) if header.block_hash() == hash => Ok(raw),
+            _ => Err(RpcError::malformed(METHOD, format!("it is not block {hash}"))),
+        }
     }
 
     /// The results are those of BIP 22.

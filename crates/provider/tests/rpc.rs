@@ -123,7 +123,14 @@ fn only_a_block_below_the_first_that_is_kept_counts_as_pruned() {
 #[test]
 fn the_largest_block_of_litecoin_can_be_read() {
     let base = BaseNode::new(full_node(vec![result(json!("00".repeat(25_000_000)))]).0);
-    assert_eq!(base.raw_block(BlockHash::all_zeros()).unwrap().len(), 25_000_000);
+    assert_eq!(base.raw_block(BlockHash::hash(&[0; 80])).unwrap().len(), 25_000_000);
+}
+
+#[test]
+fn another_block_than_was_asked_for_is_refused() {
+    let base = BaseNode::new(full_node(vec![result(json!("00".repeat(81)))]).0);
+    let error = base.raw_block(BlockHash::hash(&[1; 80])).unwrap_err();
+    assert!(error.to_string().contains("is not block"), "{error}");
 }
 
 #[test]

@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_chain::is_marked;
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
@@ -279,7 +278,7 @@ impl<'a> Amounts<'a> {
     fn claims(&mut self, txid: Txid) -> Option<&Claims> {
         if !self.claims.contains_key(&txid) {
             let (known, network) = (self.wallet.graph.txs.get(&txid)?, &self.wallet.network);
-            let marked = is_marked(txid, network.mark);
+            let marked = self.wallet.is_marked(txid);
             let claims = match Payload::from_transaction(&known.tx) {
                 Ok(Payload::Transfer { amounts, remainder }) if marked => Claims {
                     amounts: amounts.into_iter().collect(),

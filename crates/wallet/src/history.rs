@@ -245,7 +245,7 @@ impl Wallet {
             let outpoint = OutPoint::new(txid, at as u32);
             (is_deposit && kind != Kind::Reattach).then(|| Deposit {
                 address: self.address_of(key),
-                label: self.labels.of_deposit(&output.script_pubkey, known.block),
+                label: self.label_of_deposit(&output.script_pubkey, txid),
                 outpoint,
                 // A recovery returns tokens to the address that has already been credited with them.
                 tokens: match is_recovery(&known.tx) {

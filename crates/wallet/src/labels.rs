@@ -70,7 +70,7 @@ impl Labels {
     }
 
     /// The label of whoever had an address at the `block` of a deposit.
-    pub fn of_deposit(&self, script: &Script, block: Option<BlockId>) -> Option<String> {
+    fn of_deposit(&self, script: &Script, block: Option<BlockId>) -> Option<String> {
         let mut payers = self.earlier.get(script).into_iter().flatten();
         let earlier = block.and_then(|block| payers.find(|payer| block.height <= payer.until));
         earlier.map_or_else(|| self.of_script(script), |payer| payer.label.clone())
@@ -129,6 +129,14 @@ impl Wallet {
         let kept = self.describe_label(&subject, &text);
         self.record(Record::Labelled { subject, text });
         Ok(kept)
+    }
+
+    /// No address had been given to a payer before the genesis, though its deposits may be found later.
+    pub(crate) fn label_of_deposit(&self, script: &Script, txid: Txid) -> Option<String> {
+        match self.graph.txs.get(&txid) {
+            Some(known) if self.precedes_genesis(known) => None,
+            known => self.labels.of_deposit(script, known.and_then(|it| it.block)),
+        }
     }
 
     pub(crate) fn label_own_script(&mut self, script: ScriptBuf, label: String) {

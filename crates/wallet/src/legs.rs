@@ -45,10 +45,20 @@ impl Wallet {
         paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
     }
 
+    /// Whether it was mined before the token existed. Any payload that it has is another token's.
+    pub(crate) fn precedes_genesis(&self, known: &Known) -> bool {
+        known.block.is_some_and(|block| block.height < self.network.genesis_height)
+    }
+
+    /// Whether the token's rules apply to it.
+    pub(crate) fn is_marked(&self, txid: Txid) -> bool {
+        is_marked(txid, self.network.mark) && !self.precedes_genesis(&self.graph.txs[&txid])
+    }
+
     /// Whether it has the form of a transfer. Only a replay tells whether it is valid.
     pub(crate) fn is_transfer(&self, txid: Txid) -> bool {
         let payload = || Payload::from_transaction(&self.graph.txs[&txid].tx);
-        is_marked(txid, self.network.mark) && matches!(payload(), Ok(Payload::Transfer { .. }))
+        self.is_marked(txid) && matches!(payload(), Ok(Payload::Transfer { .. }))
     }
 
     /// Whether it is a transfer that puts no tokens on its first output, as in a swap and in no

@@ -20,11 +20,10 @@ impl Wallet {
         self.ready(ledger)?;
         let (coins, (block, incomplete)) = (Coins::of(self), self.last_whole_block(ledger)?);
         let is_mined = |at| self.graph.coins.get(&at).is_some_and(|it| it.height <= block.height);
-        let block_of = |at: OutPoint| self.graph.txs.get(&at.txid)?.block;
         let describe = |&(output, line): &(Spendable, Line)| Output {
             outpoint: output.outpoint,
             address: self.address_of(output.key),
-            label: self.labels.of_deposit(&self.keys.script(output.key), block_of(output.outpoint)),
+            label: self.label_of_deposit(&self.keys.script(output.key), output.outpoint.txid),
             tokens: output.tokens.into(),
             coin: output.value.into(),
             confirmed: is_mined(output.outpoint),

@@ -13,7 +13,6 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_chain::is_marked;
 use kestrel_ledger::Tokens;
 
 use crate::amounts::Amounts;
@@ -124,10 +123,7 @@ impl<'a> Reach<'a> {
 
     /// Whether every node that applies a transaction's block is shown the transaction.
     fn is_replayed(&self, txid: Txid) -> bool {
-        let (known, network) = (&self.wallet.graph.txs[&txid], &self.wallet.network);
-        is_marked(txid, network.mark)
-            && !known.tx.is_coinbase()
-            && known.block.is_some_and(|block| block.height >= network.genesis_height)
+        self.wallet.is_marked(txid) && !self.wallet.graph.txs[&txid].tx.is_coinbase()
     }
 
     fn trace(&self, extends: impl Fn(Txid) -> bool) -> Steps {

@@ -37,7 +37,7 @@ fn ask(data: &[u8]) -> bool {
             assert!(hashes.zip(&headers).all(|(hash, next)| next.prev_blockhash == hash));
             headers.len() == 2
         }
-        2 => base.raw_block(tip.hash).is_ok_and(|raw| {
+        2 => base.raw_block(FIXTURE.below_tip(1).chain.hash()).is_ok_and(|raw| {
             let _ = kestrel_market::WholeBlock::new(&raw, tip.height, MARK);
             Bundle::from_block(&raw, MARK).is_ok()
         }),

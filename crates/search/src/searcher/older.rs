@@ -3,7 +3,7 @@
 //! Each provider is asked about all of them in a *pass*, and again about whatever that makes the wallet
 //! watch. Providers sign no commitment to these blocks, so nobody can answer for one that is silent. The
 //! figures wait for it only so long, and it then counts as unheard until it has answered. But older coin
-//! that seems unspent waits for every present provider, or a liar could hide its spend.
+//! that seems unspent waits for every provider that is heard, or a liar could hide its spend.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -175,7 +175,7 @@ impl UnderWay {
                 && !findings.has_searched(&provider.key)
                 && !findings.pruned.contains(&provider.key);
             let has_time = !findings.is_whole && !lane.patience.has_run_out(OLDER_PATIENCE)
-                || holds_coin && provider.presence == Presence::Present;
+                || holds_coin && (provider.heard_at.is_some() || !findings.is_whole);
             // Any provider can give the headers, so a liar can't make that wait last.
             match has_more && has_time && lane.awaits_header.is_none() {
                 true => lane.patience.run(context.situation, &mut context.shared.calls),

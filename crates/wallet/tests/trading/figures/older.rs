@@ -1,6 +1,6 @@
 //! A restore counts base coin that its words received before the token's genesis.
 
-use kestrel_wallet::api::Units;
+use kestrel_wallet::api::{Kind, Receive, Units};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Archive};
 
@@ -8,7 +8,7 @@ use super::unhelpful::listen;
 use super::{SECOND, failing, is_current, pass};
 use crate::providers::{Line, Provider};
 use crate::reach::{draws, script_at, seed_count};
-use crate::trader::{Trader, send};
+use crate::trader::{Trader, market, send};
 use crate::truth::Truth;
 use crate::world::{RING_KEYS, World};
 
@@ -151,6 +151,35 @@ fn moving_older_coin_ends_the_wait_for_a_silent_provider() {
     world.mine(1);
     pass(&mut line, &world, &mut found, ALL, 5);
     assert!(is_current(&world, &mut found));
+}
+
+#[test]
+fn an_earlier_tokens_transfers_move_no_tokens_and_open_no_offer() {
+    let (mut world, mut lost, mut other) = market();
+    let (_, offer) = lost.list(&mut world, 100, 20_000);
+    other.sync(&mut world);
+    other.place(&mut world, Action::Take(offer));
+    lost.place(&mut world, send(&other.wallet.receive(false).token_address, 900));
+    world.mine(1);
+    launch(&mut world);
+    let items = lost.restored(&mut world, 0).items();
+    assert_eq!(items.len(), 5);
+    for item in items {
+        assert!(matches!(item.kind, Kind::Send | Kind::Receive), "{item:?}");
+        assert_eq!(item.tokens, Some(Units(0)));
+        assert!(item.received.iter().all(|it| it.tokens == Some(Units(0))));
+    }
+}
+
+#[test]
+fn an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since() {
+    let (world, mut found, mut line) = beside_liars_and_no_older_index();
+    let labelled = Receive { fresh: true, label: Some("Alice".into()), ..Receive::default() };
+    let given = found.wallet.addresses(labelled).unwrap();
+    line.providers[2] = Provider::honest();
+    listen(&mut line, &world, &mut found, 100);
+    let deposit = found.items().remove(0).received.remove(0);
+    assert_eq!((deposit.address, deposit.label), (given.coin_address, None));
 }
 
 #[test]
