@@ -35,9 +35,10 @@ pub const CLOCK_SLACK_S: u64 = 60;
 /// with the most gives way. A call counts once for each [`WALLET_CALL_BYTES`] of its length.
 pub const WAITING_WALLET_CALLS: usize = 1_024;
 pub const WALLET_CALL_BYTES: usize = 32 << 10;
-/// Calls to the full node at once, for wallets' transactions and for their filters.
+/// Calls to the full node at once, for wallets' transactions, for their filters, and for the rows of their books.
 pub const PARALLEL_SUBMISSIONS: usize = 4;
 pub const PARALLEL_INDEXING: usize = 2;
+pub const PARALLEL_BOOK_CHECKS: usize = 2;
 /// A query for filters, or a lookup, is answered with the blocks that are ready in this time.
 pub const INDEXING_BUDGET: Duration = Duration::from_secs(2);
 /// Whole blocks kept for proofs, at about 2 MB each, and filters, at about 20 KB.

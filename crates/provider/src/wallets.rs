@@ -25,8 +25,8 @@ use crate::endings::Endings;
 use crate::index::{Chain, Index, OlderIndex, Tries};
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_PATIENCE, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
-    PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS, PARALLEL_SUBMISSIONS,
-    WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
+    PARALLEL_BOOK_CHECKS, PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS,
+    PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
 use crate::mempool::Mempool;
 use crate::{BaseNode, RpcError};
@@ -55,6 +55,7 @@ pub fn attach(
         stale_tips: Cache::new(1),
         fee_rate: Default::default(),
         indexing: Turns::new(PARALLEL_INDEXING),
+        checking: Turns::new(PARALLEL_BOOK_CHECKS),
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
         looking_up: Turns::new(PARALLEL_LOOKUPS),
         standing_in: Turns::new(PARALLEL_STAND_INS),
@@ -63,8 +64,8 @@ pub fn attach(
     });
     setup.spawn(Caller { desk: desk.clone(), origin: Origin::own(0) }.annex_tips());
     // Searches have their own queue, so that no flood of them delays a swap. So have steps, on
-    // which the provider's say depends.
-    let [searches, submissions, steps] = [(); 3].map(|()| Tasks::new(WAITING_WALLET_CALLS));
+    // which the provider's say depends, and the books' checks, which a busy market never stops sending.
+    let [searches, submissions, steps, checks] = [(); 4].map(|()| Tasks::new(WAITING_WALLET_CALLS));
     let stand_ins = Tasks::new(WAITING_STAND_INS);
     setup.spawn(async move {
         while let Some(mail) = mailbox.recv().await {
@@ -73,18 +74,12 @@ pub fn attach(
             let Some(query) = query::decode::<Query>(&std::mem::take(&mut call.body)) else {
                 continue;
             };
-            let queue = if matches!(
-                query,
-                Query::Submit(_)
-                    | Query::Outspends(OutspendQuery { purpose: Purpose::Swap { .. }, .. })
-            ) {
-                &submissions
-            } else if query.is_for_stand_in() {
-                &stand_ins
-            } else if matches!(query, Query::Step { .. }) {
-                &steps
-            } else {
-                &searches
+            let queue = match query {
+                Query::Outspends(OutspendQuery { purpose: Purpose::Book, .. }) => &checks,
+                Query::Submit(_) | Query::Outspends(_) => &submissions,
+                _ if query.is_for_stand_in() => &stand_ins,
+                Query::Step { .. } => &steps,
+                _ => &searches,
             };
             let caller = Caller { desk: desk.clone(), origin: call.origin };
             queue.spawn(call.origin, weight, async move {
@@ -128,6 +123,7 @@ struct Desk {
     mempool: Arc<Mempool>,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     indexing: Turns,
+    checking: Turns,
     submitting: Turns,
     looking_up: Turns,
     standing_in: Turns,
@@ -319,7 +315,7 @@ impl Caller {
         }
         let turns = match query.purpose {
             Purpose::Swap { .. } => &self.desk.submitting,
-            Purpose::Book => &self.desk.indexing,
+            Purpose::Book => &self.desk.checking,
         };
         let look_up = move |desk: &Desk| desk.base.outspends(&query);
         self.in_turn(turns, look_up).await.ok().map(Answer::Outspends)

@@ -7,10 +7,12 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use bitcoin::{OutPoint, TxOut};
 use kestrel_basechain::Order;
 use kestrel_chain::BlockId;
+use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_node::{Config, Hooks, Peer};
-use kestrel_protocol::{Command, Input, Machine, Message, Now, Service, Tap, Target};
+use kestrel_protocol::{Callee, Command, Input, Machine, Message, Now, Service, Tap, Target};
 use kestrel_provider::{BaseNode, Rpc};
 use kestrel_scenario::Lie;
 use kestrel_store::MemoryDisk;
@@ -225,17 +227,22 @@ impl Tap for FirstDigest {
     }
 }
 
-/// The full node by way of a line that breaks at each request for a block unless it `passes`.
-fn rpc_through(bench: &Bench, passes: impl Fn(&str) -> bool + Send + Sync + 'static) -> Rpc {
+/// The full node by way of a line that breaks at each call of this method unless it `passes`.
+fn rpc_through(
+    bench: &Bench,
+    method: &str,
+    passes: impl Fn(&str) -> bool + Send + Sync + 'static,
+) -> Rpc {
     let (listener, full_node) = (TcpListener::bind("127.0.0.1:0").unwrap(), bench.base.address());
     let rpc = rpc_at(listener.local_addr().unwrap());
+    let method = format!("\"{method}\"");
     let forward = move |mut near: TcpStream| -> io::Result<()> {
         let (mut far, mut buffer) = (TcpStream::connect(full_node)?, [0; 4_096]);
         let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
         thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
         while let count @ 1.. = near.read(&mut buffer)? {
             let request = String::from_utf8_lossy(&buffer[..count]);
-            if request.contains("\"getblock\"") && !passes(&request) {
+            if request.contains(&method) && !passes(&request) {
                 break;
             }
             far.write_all(&buffer[..count])?;
@@ -268,7 +275,7 @@ fn first_digests(bench: &Bench, line: Rpc) -> [FilterHash; 2] {
 fn a_provider_with_a_slow_full_node_signs_the_same_digest_as_another() {
     let bench = Bench::with_history(2, 20, LOAD);
     // A digest's 16 blocks take over 3 s.
-    let line = rpc_through(&bench, |_| {
+    let line = rpc_through(&bench, "getblock", |_| {
         thread::sleep(Duration::from_millis(200));
         true
     });
@@ -282,7 +289,7 @@ fn a_failed_read_below_the_genesis_block_does_not_shorten_a_young_networks_diges
     let genesis =
         BaseNode::new(rpc(&bench.base)).raw_block(bench.network.genesis.block.hash).unwrap();
     let older = Indexed::new(&genesis, bench.network.mark).unwrap().parent().to_string();
-    let line = rpc_through(&bench, move |request| !request.contains(&older));
+    let line = rpc_through(&bench, "getblock", move |request| !request.contains(&older));
     let [failed, sound] = first_digests(&bench, line);
     assert_eq!(failed, sound);
 }
@@ -292,9 +299,44 @@ fn a_failed_read_of_the_genesis_block_does_not_shorten_a_young_networks_digest()
     let bench = Bench::with_history(2, 5, LOAD);
     let (genesis, reads) = (bench.network.genesis.block.hash.to_string(), AtomicUsize::new(0));
     // The index reads that block too, and takes some of the failures.
-    let line = rpc_through(&bench, move |request| {
+    let line = rpc_through(&bench, "getblock", move |request| {
         !request.contains(&genesis) || reads.fetch_add(1, Ordering::Relaxed) >= 4
     });
     let [failed, sound] = first_digests(&bench, line);
     assert_eq!(failed, sound);
+}
+
+#[test]
+fn a_backlog_of_checks_for_books_holds_up_no_search() {
+    let (bench, txid) = (Bench::new(1), "5a".repeat(32));
+    let outputs = vec![(OutPoint::new(txid.parse().unwrap(), 0), TxOut::NULL)];
+    let stall = Arc::new((AtomicUsize::new(0), OnceLock::new()));
+    let line = rpc_through(&bench, "gettxout", {
+        let stall = stall.clone();
+        move |request| {
+            let (held, release) = &*stall;
+            if request.contains(&txid) {
+                held.fetch_add(1, Ordering::SeqCst);
+                release.wait();
+            }
+            true
+        }
+    });
+    let _provider = bench.provider_with(0, bench.config("p0"), line, bench.hooks());
+    let nodes = ["trader", "payee"].map(|name| bench.node(name));
+    nodes.iter().for_each(|node| bench.expect_current(node));
+    let ([trader, payee], (held, release)) = (&nodes, &*stall);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ask = |node: &kestrel_node::Node, query: &Query| {
+        let (handle, body) = (node.handle().clone(), query::encode(query).into());
+        runtime.spawn(async move { handle.ask(Callee::Provider(0), Service::Wallet, body).await })
+    };
+
+    let check = Query::Outspends(OutspendQuery { outputs, purpose: Purpose::Book });
+    let _checks = [(); 16].map(|()| ask(trader, &check));
+    eventually(|| (held.load(Ordering::SeqCst) >= 2).then_some(()).ok_or("no backlog".into()));
+    let BlockId { height, hash } = bench.tip();
+    let proofs = Query::Proofs { height, hash: Some(hash), fingerprints: Vec::new(), from: 0 };
+    eventually(|| runtime.block_on(ask(payee, &proofs)).unwrap().ok_or("no proofs".into()));
+    release.set(()).unwrap();
 }
