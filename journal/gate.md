@@ -93,4 +93,14 @@ Each cell has a run from before and one from after [the last change to the door]
 In that last run the rig's lines ran 4 s late, so it gave no verdict. 107 wallets had no total at 113 s, and providers were offered six times their lines. Those wallets had probably [fallen back on lookups](bugs/very-deep-fork-swamps-providers.md).
 A repeat on a calmer machine took 36 s, and a run with no disturbance passed.
 
+These ran at cbb17dc9, one at a time, at loads of 100 to 480.
+
+| The lines drop by | Chance | A packet queue | A policer |
+|---|---|---|---|
+| A stop of 5 s | 17 | 17 | 26 |
+| `roster drop` | 12 | 22 | 9 |
+| A fork of 20 blocks | 34 | **Over 120** | 37 |
+
+In that slow run the rig's lines again ran 4 s late, so it gave no verdict. Two more at e5288766 took 52 and 36 s, with lines that ran 1.8 and 0.8 s late.
+
 In single runs, the totals were back 83 s after a burst of 21 blocks, and 57 s after a provider rejoined the roster. A provider's death unsynced nobody.

@@ -111,6 +111,7 @@ These ran at eddf1f28 with the full ledger and seed 1.
 | Scenario | Nodes | Result | Wall, memory |
 |---|---|---|---|
 | `storm-reorg` | 50,000 | Every promise held. After the reorganisation the tokens' p99 was 1.94 s, and that of both totals **48 s** | 45 min, 14 GB |
+| The same at e5288766, with [a fix](bugs/fork-sends-every-wallet-to-a-dissenter.md) | 50,000 | Every promise held. The p99 of both totals was 5.2 s | 37 min |
 | `storm-release`, its first 71 s | 4,000 | Every promise held. The p99 was **20, 22 and 35 s** on cable, DSL and mobile | 19 min, about 6 GB |
 | `storm-wake` | 200,000 | **Stopped after 223 of its 248 s, so its promises were not judged.** Of the 17,339 nodes that had woken, 1,242 were not yet ready. That queue was about 400 before each block, and grew to over 1,000 after it | Over 80 min, 37 GB |
 

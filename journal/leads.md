@@ -35,7 +35,7 @@ Not tried: false proofs on real nodes, since the unchanged verifier accepts none
 These concern a provider's [overload](overload.md). They come from reading the code, and none is measured:
 
 - When a provider dies, every awake node dials it 15 to 17 s after its last heartbeat, and about five more times in the next half minute. Those dials are sparing, but they come in step.
-- The door knows nothing of the threads that answer lookups. If those are the limit, a provider greets callers whose lookups it then drops.
+- The door knows nothing of the threads that answer lookups. If those are the limit, a provider greets callers whose lookups it then drops. It also goes on with queued calls whose callers have given up.
 - `dialler/outage.rs` adds 1.1 dials a second for a node that has no peer and hears no provider, unless a dial was hung up on or slowly refused. Through a proxy a hang-up reads as `Local`, so such a node keeps that pace.
 
 These concern laptops' networks:
@@ -62,10 +62,9 @@ These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 
 These concern [the storms](large-model-runs.md#the-storms-with-the-gate) and real fleets on one machine:
 
-- **After the reorganisation of `storm-reorg`, base-coin totals come later than in 0.5.0.** That repeats: among 8,000 nodes the p99 is 3.8 s against 1.7, and a provider's busiest second brings 66 Mbit against 24. Among 50,000 it is 48 s, and 0.5.0 was not run.
-  The cause is not traced. Undoing the relays' longer patience for several filters left that p99 at 3.8 s.
+- Twice, a scaled fleet's totals took [over 120 s after a fork of 20 blocks](gate.md#real-nodes), both times while the rig's lines ran 4 s late. A real delay of that length may do the same.
 - **`home-fleet-outage` broke promise 2 in both of two runs** with 300 real nodes, some of which stayed unsynced for over two minutes. No answer was wrong, but most orders were refused, usually with `rescanning`.
-  The load of the 32 cores was mostly 300 to 800, and processes stood still for up to 20 s. It has not been played on an idle machine since the gate. `home-fleet` kept every promise with 400 nodes.
+  The load of the 32 cores was mostly 300 to 800, and processes stood still for up to 20 s. It has not been played on an idle machine since the gate. With 80 nodes it kept every promise in two runs, one with its full node slowed for a time, but [totals stood still](bugs/book-checks-hold-up-searches.md). `home-fleet` kept every promise with 400 nodes.
 
 These come from [the runs on many machines](scale.md#the-run-with-traders-failed):
 
@@ -97,5 +96,3 @@ These come from models that tested the fixes of 0.6.0:
 - Two liars may be able to prolong a hearing by taking turns to agree and to default.
 - `quickest_dial` seems to outlast a wake and a change of network.
 - Nobody has measured providers' load now that every wallet's previews ask them for unmined orders.
-
-`a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` [still fails by chance](bugs/flood-test-fails-under-load.md). In one full run of four, at a load of about 30, "only 215 handshakes ended". The node that started during the flood was synced in 5 s. The cause is unknown.

@@ -10,4 +10,18 @@ The check of promise 2 allows 60 s, which a few nodes miss in each run. They say
 **Cause.** A sleep ends every anchor, so each node must visit each provider. The doors need at least 30 s for that, and the first dials are not sparing.
 In the one slow node that was traced, no provider answered for 22 s, and then none for 26 s more. Such a node can't tell full lines from its own outage, so its round begins again.
 
-**Why it stays.** No fix has been built. Ending such a round sooner would let a stale minority decide it. [A nonce in one datagram](../gate.md#the-budget) would make the visits far cheaper, and is the fix left to try.
+That node had given back its dialable relays, as a `punched` node does, so it could test its line only against the jammed providers.
+
+**What was tried.** These are the seconds until the last node was synced, after sleeps of 5 and 70 s. [The patch](../attempts/waking-fleet.patch) has a switch for each change.
+The upper rows have seeds 1 to 3. The lower have seed 1, and ran before [the model's line was mended](modelled-line-queues-callers.md).
+
+| Change | 300 nodes | 3,000 nodes, after 70 s |
+|---|---|---|
+| None | 60 to 70 | 63 |
+| The line's test may dial the last relay that the node reached | 56 to 65 | |
+| And a provider ignores callers once refusals take a fifth of its downlink | 58 to 74 | |
+| And a slow refusal costs a whole dial, routine dials leave six to rounds, and no question goes beside an open dial | 61 to 77 | 53 |
+| Only: a node keeps its last dialable relay until it knows the tip | 70 and 71 | |
+| Only: the first dials after a wake are sparing | 116 and 156 | |
+
+**Why it stays.** None of those keeps the limit, so none was kept. The first gains about 5 s, but the relay may have left hours ago. Ending such a round sooner would let a stale minority decide it. [A nonce in one datagram](../gate.md#the-budget) would make the visits far cheaper, and is the fix left to try.

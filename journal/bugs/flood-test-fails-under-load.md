@@ -21,6 +21,7 @@ The test now fails once no call has ended for 90 s and nine times the slowest di
 It also sheds whoever has waited a second. So the count of handshakes measured how much processor time the host got in one second. That is [as designed](../overload.md), since a real caller falls back to TCP.
 
 While callers wait, the test now lets the host's machine see at most 5 ms pass in each turn. The flood, the bound of 256 and all other limits are unchanged, and sockets and handshakes keep the real clock.
+With the process stopped for 1.1 s in every 1.3, the old test failed 2 of 3 runs and the new one none of 4.
 Letting the callers try again until enough got through was turned down, since a host that greets only a few of each flood would pass.
 
 Small UDP buffers, a limit of 1,024 files, syncs of up to 20 s and pauses of up to 8 s at other moments did not fail it. Its sibling for TCP passed all 16 runs with a starved core, slow syncs or pauses.
