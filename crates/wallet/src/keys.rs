@@ -297,6 +297,14 @@ impl Keychain {
         }
     }
 
+    /// The same for a block from before the genesis, which may be found after any later one.
+    pub fn mark_paid_before_genesis(&mut self, transaction: &Transaction, txid: Txid) {
+        for key in self.paid_by(transaction).collect::<SmallVec<[_; 4]>>() {
+            self.branches[key.branch as usize].ring.note_older_payment(key.index, txid);
+            self.mark_used(key);
+        }
+    }
+
     /// Has the keys past those that a transaction pays watched, even if no block is known to hold it.
     pub fn reach_past(&mut self, transaction: &Transaction) {
         for key in self.paid_by(transaction).collect::<SmallVec<[_; 4]>>() {

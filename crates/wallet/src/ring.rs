@@ -133,6 +133,13 @@ impl Ring {
         }
     }
 
+    /// Notes a payment from before the genesis. No payer to whom this wallet has given the key made it.
+    pub fn note_older_payment(&mut self, index: u32, txid: Txid) {
+        if (self.issued..self.size.into()).contains(&index.into()) {
+            self.payments.entry(index).or_insert(txid);
+        }
+    }
+
     /// Call it once for each payment, in roughly the order of the chain.
     pub fn mark_paid(&mut self, index: u32) {
         // No second lap begins while the first has keys left.

@@ -303,7 +303,10 @@ impl Wallet {
             Record::Doubted { txid } => self.graph.txs.get_mut(&txid)?.moved = None,
             Record::Mined { block, time, txid, proof } => {
                 let known = self.graph.txs.get(&txid)?;
-                self.keys.mark_paid(&known.tx, (!known.was_mined).then_some(txid));
+                match block.height < self.network.genesis_height {
+                    true => self.keys.mark_paid_before_genesis(&known.tx, txid),
+                    false => self.keys.mark_paid(&known.tx, (!known.was_mined).then_some(txid)),
+                }
                 self.drop_suspect_amounts(txid);
                 self.note_unreplayed(txid);
                 self.graph.note_mined(block, time, txid, proof);

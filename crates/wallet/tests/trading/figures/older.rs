@@ -1,8 +1,8 @@
 //! A restore counts base coin that its words received before the token's genesis.
 
-use kestrel_wallet::api::{Kind, Receive, Units};
+use kestrel_wallet::api::{AddressKind, Kind, Receive, Units};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Archive};
+use kestrel_wallet::{Action, Archive, Error};
 
 use super::unhelpful::listen;
 use super::{SECOND, failing, is_current, pass};
@@ -180,6 +180,20 @@ fn an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since() {
     listen(&mut line, &world, &mut found, 100);
     let deposit = found.items().remove(0).received.remove(0);
     assert_eq!((deposit.address, deposit.label), (given.coin_address, None));
+}
+
+#[test]
+fn an_older_deposit_frees_no_address_that_awaits_its_payer() {
+    let (world, mut found, mut line) = beside_liars_and_no_older_index();
+    let only = Some(AddressKind::Coin);
+    let fresh = || Receive { fresh: true, only, reclaim: true, ..Receive::default() };
+    for _ in 0..RING_KEYS {
+        found.wallet.addresses(fresh()).unwrap();
+    }
+    line.providers[2] = Provider::honest();
+    listen(&mut line, &world, &mut found, 100);
+    assert_eq!(found.items().len(), 1);
+    assert!(matches!(found.wallet.addresses(fresh()), Err(Error::NoFreshAddress { .. })));
 }
 
 #[test]
