@@ -89,7 +89,7 @@ impl Coverage {
             return Some(self.searching());
         }
         if self.lacks_older && self.gap.is_none() {
-            return Some("The wallet is still searching the blocks before the token's genesis, in which other software may have used its words. It waits for providers that have yet to answer for them.".into());
+            return Some("The wallet is still searching the blocks before the token's genesis, in which other software may have used its words. It waits for providers that are slow, are still indexing those blocks, or have all pruned them.".into());
         }
         Some(match self.gap? {
             Gap::Pruned { below } => format!(
