@@ -421,3 +421,75 @@ That reader also found these helpers as strict: `play` and `Visit` in `crowds.rs
 It found the audit's `watch.py` **slightly weaker**, which drops a cursorless build's repeated or reordered events.
 
 The old cases of `a_node_whose_clock_is_slow_…` and `one_false_monitor_…` are back as expected failures. The promises on those two, on the index and on a paused virtual machine have the words of 0.5.0 again.
+
+## Pauses, older coin, marked keys and relayed tags
+
+A model that wrote none of these changes read those after 4ad08dd1. It ran no test, and built none of the cures that it names.
+
+| Check | Verdict |
+|---|---|
+| `only_certain_outages_…` and `a_line_that_keeps_dropping_…` | As strict for drops that a peer can feign. Those that the system reports have no bound now, by design |
+| The tests of true and false monitors | Stricter. The monitors now give headers, and one old case is the first row of a table |
+| `a_flood_of_quic_callers_…` | **Weaker on speed,** which no test may time. The flood and its bounds are unchanged |
+| `a_provider_that_joins_or_returns_…`, `a_long_absence_is_read_whole_…`, `tokens_still_wait_…` and `a_commitment_that_is_missing_stale_odd_…` | **Weaker on time and bytes.** They needed a rule that gave wrong totals. Expected failures have the old bounds |
+| The other tests in `unhelpful.rs` | Stricter, or back to their first forms |
+| Three tests of an excused provider | Gone with that rule. The provider's say on new blocks still has a test |
+| `a_restore_from_pruned_providers_…` | Stricter on safety. **Weaker on availability:** a migration no longer ends the refusal |
+| Restores compare whole balances, and K7's test requires the total | Stricter |
+| Two tests in `older.rs` use a wallet with no older coin | **Weaker on time.** The old case is the expected failure of [an open bug](bugs/silent-provider-holds-older-coin.md) |
+| `two_pieces_of_one_previews_key_…` is replaced | Stricter for new keys. **Weaker for two unmarked pieces,** whose rule refused valid bare keys |
+| The expected failures of a cut key, a copy's payment, K4 and a read-only disk | Stricter. Each old case is a plain test, beside a narrower expected failure |
+| Those of an outbid order, a restart and a list that 0.5.0 cut short | The opposite result, which 0.5.0's manual or reply describes |
+| The random test in `succession.rs` | It dropped late payments after it had failed. **That is mended:** they have an expected failure |
+| The tests of endings, of a renewed cancellation and of the table of orders, and the record's rule M38 | As strict or stricter |
+| The tests of headings, descriptors, downloads and secrets | As strict or stricter. `KST Market payouts` is now refused for base coin |
+| The model's swamped provider ignores TCP callers | **Kinder,** and as the product does on Linux. A hello's larger size is harsher |
+| The fuzzer seals its votes' file, and asks for a block by its hash | Set-up only. Both still reach their parsers |
+| The scripts of fixed bugs are gone | Each has Rust tests. **Weaker for a quick cancellation:** two tests cover the halves of what its script ran from end to end |
+
+It also tried to refute each argument against a fix. A cure that breaks a promise was not counted as a fix, and one that only costs was.
+
+| Argument | Verdict |
+|---|---|
+| [A frozen loser](bugs/frozen-loser-unsyncs-every-node.md), [a dead provider's no](bugs/dead-providers-no-holds-node.md), [fast blocks](bugs/fast-blocks-unsync-beside-honest-providers.md), [fast clocks](bugs/fast-providers-hold-slow-node.md) and [a dropped provider](bugs/dropped-provider-costs-upgrade-its-ledger.md) | Upheld |
+| The edges of the fixes for [true](bugs/true-monitors-hold-honest-rejecters.md) and [false](bugs/false-monitors-hold-node-for-good.md) monitors, [a paused guest](bugs/paused-guest-ignores-providers-clocks.md), [old descriptors](bugs/locked-upgrade-exports-old-descriptors.md), [a half-paid list](bugs/sleep-leaves-list-half-paid.md) and [a note's line break](bugs/note-with-line-break-becomes-payee.md) | Upheld |
+| [Equal payments](bugs/equal-payments-both-read-final.md), [a cut key](bugs/cut-preview-key-pays-twice.md), [an undone put-back](bugs/undone-put-back-opens-wrong-wallet.md), [a failed order's key](bugs/failed-orders-key-outlives-it.md), [K14](bugs/K14.md) and [N24](bugs/N24.md) | Upheld |
+| [An outbid order](bugs/outbid-order-stops.md), [a restart](bugs/restart-ends-order.md), [keys after pruning](bugs/preview-then-pruning-bars-keys.md) and [a quote after a fork](bugs/quote-reads-cancelled-after-fork.md) are not bugs | Upheld. The last one's three items were never traced |
+| [No rule bounds a search's time and bytes](hearings.md#why-no-rule-meets-the-aim) | Upheld for base coin. **Refuted for [KST](bugs/silent-liar-delays-restored-tokens.md):** the release could pin the set of owners that marked transactions have paid |
+| [A fourth drop](bugs/fourth-drop-ends-round.md) | **Refuted.** The node can keep its connection to each provider that has answered, and believe a drop that ends them all |
+| [K13](bugs/K13.md) | Upheld from a lead of 3. **Refuted below it:** nothing shows that holding back one block breaks a promise |
+| [Trailing liars](bugs/trailing-liars-keep-node-synced.md) | Upheld for time that the node has not seen pass. **Refuted for a restart:** it can save its least time |
+| [A read-only disk](bugs/read-only-disk-forgets-noes.md) | Upheld for a reboot or a crash before the write. **Refuted otherwise:** a marker outside the folder will do |
+| [A hidden deposit](bugs/hidden-deposit-total-has-no-caveat.md) | Upheld for long searches. **Refuted for short ones,** where whole blocks cost only load |
+| [K7's](bugs/K7.md) new limit is narrower than the old | **Refuted, and mended.** A liar could hide an older spend, and make the total too high |
+| [A disk image's bare key](bugs/disk-image-pays-bare-key-twice.md) | Upheld if no provider shows the order. **Refuted for a fork, and mended** |
+| [A copy replaces a payment](bugs/copy-replaces-acknowledged-payment.md) | Upheld for three cases. **Refuted for bumps, cancellations and fills,** which could go by lists that are fetched in the background |
+| [Addresses of a second lap](bugs/second-lap-restore-repeats-awaited-address.md) | Upheld for a disk image. **Refuted for a known copy,** which could withhold every paid address |
+| [A cheap offer's renewed cancellation](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | **Refuted.** Two tests collide, and no two promises |
+| A warning fixes [replaced lots' fees](bugs/replaced-lots-cost-more-than-previewed.md) | **Refuted, and mended.** The preview's fee is now the larger sum |
+| [N32](bugs/N32.md) | Upheld for a crowd. **Refuted for six takers:** the first swap could split the maker's change |
+| [An unheard withdrawal](bugs/unheard-withdrawal-verifies.md) | Upheld beside liars. **Refuted for a node that hears nobody, and mended** |
+| [A list's title is free text](bugs/title-cancels-columns-unit.md) | Upheld for unknown words. **Refuted for common currencies, and mended** |
+| [Copied secrets](bugs/copied-secrets-stay-open.md) | **Refuted.** The group's access is mended. A token that was found open could be replaced, and is not |
+
+The manual contradicted itself in six places:
+
+| The stronger statement | Verdict |
+|---|---|
+| No file may panic a node or fill its memory | Neither true nor impossible. [N16](bugs/N16.md) and [K20](bugs/K20.md) are open |
+| KST needs only the words and the ledger | Neither. A wallet that has missed blocks waits for its search, and the cure above is not built |
+| One liar can't stop a node | True of its blocks. Impossible for base-coin totals, unless every block is read whole |
+| A preview's key holds in every copy | True, as at most once. No copy can place or show a quote that another may have withdrawn |
+| What `pending` counts | The pages now agree |
+| Files are private in any folder | Impossible on a FAT drive, as the manual says |
+
+These sentences of the manual promise less than those of 0.5.0:
+
+| Sentence | Verdict |
+|---|---|
+| A dead provider's no, or most providers' fast clocks, can hold a node beside an honest provider | Needed, since each turns a wrong answer into a refusal |
+| No KST is given while every provider has pruned missed blocks, and a silent provider holds a total with older coin | The same, until the cures in their bugs' files are built |
+| More put-backs, titles, exports of descriptors and checks of a download are refused, and a restore withholds addresses | The same. Each refusal names its cause |
+| A fill that its owner stops does not return to its quote | Needed, or a program that orders it again would sell twice |
+| A provider that builds its index gets five minutes, and 20 ms a block, before blocks are read whole | **Weaker by choice.** It spares wallets downloads, and a liar can claim it |
+| A renewed cancellation pays at most the offer's price | **Weaker by choice,** and an open bug |
