@@ -96,3 +96,11 @@ These come from models that tested the fixes of 0.6.0:
 - Two liars may be able to prolong a hearing by taking turns to agree and to default.
 - `quickest_dial` seems to outlast a wake and a change of network.
 - Nobody has measured providers' load now that every wallet's previews ask them for unmined orders.
+
+These come from three recorded loads of 2d56f174, with liars or fee spikes, on a loaded machine:
+
+- A busy maker's quote was off the book for 4 s, and it told a limit purchase that the quote was gone. The order rested, and crossed the quote by 31,000 base units once that returned (seed 9103). [A paused quote is not compared](crossing.md), and a taker can't tell it from a withdrawn one.
+- Twice a book had a maker's sheet without one of its quotes, for under 5 s, between two readings of its history as unpaused. A short pause probably fell between them.
+- In two loads, a lost cancellation was not renewed for over 10 s, because its lot rested on more unmined transactions than full nodes relay.
+- Each of these failed once, and was not traced: `offered` and the reserves against the outputs (9103), `pending` against the items (9102), and a watch-only payment that stayed `cancelling` to the end (9102).
+- By reading: if a limit order's purchase dies with its own parent, the offer stays hidden for two blocks, so the rest may be listed over it.
