@@ -184,9 +184,10 @@ fn a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_m
         if was_mined {
             bench.mine(Order::extend(1, LOAD));
             payer.expect(|it| it.coin.total.is_some() && it.coin.block == bench.tip());
-            // A preview has the provider find the coins spent.
+            // A preview has the provider find the coins spent, once its last reading is too old.
+            std::thread::sleep(std::time::Duration::from_secs(1));
             let preview = json!({ "to": to, "amount": "9000", "dry_run": true });
-            eventually(|| match payer.post("/send", Some("unused"), preview.clone()) {
+            eventually(|| match payer.post("/send", None, preview.clone()) {
                 (200, _) => Ok(()),
                 (_, refusal) => Err(refusal.to_string()),
             });
