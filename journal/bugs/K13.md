@@ -51,3 +51,6 @@ It can't say `unsynced` meanwhile, since it has the same bytes as when no block 
 
 Holding back one block has the same fault whenever two blocks come before the news of the first. It also leaves the bug to a liar with two blocks.
 So every depth either shows an invalid block or gives a stale answer where today's is right. The stale answer needs only an outage, and the invalid block needs a miner who throws work away during one.
+
+A second reader upheld the argument from a lead of 3, and not below it. The manual allows news 20 s, and nothing shows that holding back one block breaks the promise as measured so. That form is left to try, and the bug stays open.
+With two held back, five tests in `crates/provider/tests/together` failed, whose causes were not traced. The whole suite was not run.

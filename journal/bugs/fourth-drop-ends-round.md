@@ -18,3 +18,8 @@ In the other the line is sound, the providers that answered are honest, and the 
 | Believe a drop that ends several connections at once | One liar can run several relays, and liars can act together. The node need have no open connection to an honest host |
 | Test the line at each such error | The node does. A short drop is over by then |
 | A higher count | It only moves the line, and one liar then delays every start for longer |
+
+## Left to try
+
+A second reader refuted that argument, since the node chooses which connections it has. While a round waits, it could keep and ping its connection to every provider that has answered, and count no drop that ends them all.
+If all of those feign one, no honest provider has answered, and the node may stay unsynced. Each visit would then last up to 10 s while any provider is missing, which adds to the providers' load in a storm of starts. That has not been built or measured.

@@ -1,24 +1,20 @@
 # read-only-disk-forgets-noes: a node forgets the noes that it heard while its disk took no writes
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole`
 - **Found by:** a model that tried to break a fix
 
 The data folder went read-only, and the node then heard four of five providers reject a block. A split left it with the backer. It confirmed the block 12 s after a new roster came, or 10 s after a restart on the mended disk.
 
 **Cause.** A new roster made the node read `votes.json` again. The node could neither replace nor rename that file, so the old record passed for a whole one.
 
-**Fixed.** The noes pass to a new roster in memory.
+**Fixed.** The noes pass to a new roster in memory. A node that can't rename the file leaves a marker in the system's temporary folder, and its next start takes the record for incomplete.
 
-**What remains** is the restart, and the second test is its expected failure. The disk is then exactly as after a power cut just before the noes came. A crash between a no and its write leaves the same.
-A node could distrust its record after every unclean stop. Each crash in an outage of half of the roster would then stop it for 100 blocks beside an honest provider, against the second promise. That was not built.
+**What remains** is a reboot that empties that folder, a temporary folder that takes no writes either, or a crash between a no and its write. The last test is its expected failure.
 
-## Second reading
+## Why no fix is possible
 
-A fix is possible. The node can't tell the two disks apart, but the cure above gives no wrong answer, and where promises 2 and 3 collide the design has the node refuse. It already pays that price for a record that it can't read.
-Also tried: a second file outside the folder, which helps only if that disk still works.
-
-## Why that cure is no fix
+A node could distrust its record after every unclean stop. A second reader upheld this argument against that.
 
 In one world the power failed at some instant, and the node restarts beside one honest provider with a valid block. In the other its disk stopped taking writes at that instant, it heard the noes, and it restarts beside the backer.
 The disk and every later byte are the same. No earlier write can mark the second world, since the first has made it too.

@@ -1,6 +1,6 @@
 # trailing-liars-keep-node-synced: most providers' slow clocks keep a node `synced` on a drip of old blocks
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started`
 - **Found by:** a model that tested the core, on real processes; 0.5.0 has it too
 
@@ -8,11 +8,11 @@ With no honest provider in reach, most of the roster set their clocks back and p
 
 **Cause.** At each new block the node took the providers' word afresh for how fast its own clock was.
 
-**Fixed.** The node keeps a least time, which goes on with its elapsed time, and no provider's clock counts as earlier. Liars can no longer fall further behind while it runs.
+**Fixed.** The node keeps a least time, which goes on with its elapsed time, and no provider's clock counts as earlier. Liars can no longer fall further behind while it runs. A second reader found that a restart undid that, so the time is saved too.
 If their clocks were slow from its start, the least time is the median of the last 11 headers, which gives them about 5 more intervals. The newest header would have let one miner stop a node whose clock is fast.
 
-**The cost.** A node whose elapsed time and wall clock both gain 13 intervals in one run is unsynced until its clock is set or it restarts.
+**The cost.** A node whose elapsed time and wall clock both gain 13 intervals is unsynced until its clock is set, as after a sleep that a wrong hardware clock has timed.
 
-**What remains** is liars that trail already when the node starts, and then keep the chain's pace. The second test is its expected failure.
+**What remains** is liars that trail already at the node's first start, or fall behind by the time that it is off, and then keep the chain's pace. The second test is its expected failure.
 In one world the node's clock is right, and the providers trail by a day. In the other its clock is a day fast, and they are honest. Every byte and every reading of a clock is the same.
-The manual promises that the second node recovers at the next block, also if its clock jumped while it was off, so nothing that it saved helps. A monitor with a full node ends the fault by its headers.
+The manual promises that the second node recovers at the next block, also if its clock jumped while it was off. The second reader upheld this part. A monitor with a full node ends the fault by its headers.

@@ -13,7 +13,6 @@ use kestrel_protocol::{
     Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Reach, Records,
     Role, RollbackCause, Rules, Service, Tap,
 };
-use kestrel_store::Disk;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -83,7 +82,7 @@ impl Session {
                 genesis_height: config.network.genesis.block.height,
                 ..config.history
             },
-            records: records(&*driver.disk, &roster, is_provider),
+            records: records(&driver, &roster, is_provider),
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
         let now = clock::now(handle.clock());
@@ -99,7 +98,7 @@ impl Session {
         );
         let readiness = Readiness::new(now.elapsed);
         Ok(Self {
-            votes: VoteFile::new(driver.disk.clone(), &roster),
+            votes: VoteFile::new(driver.disk.clone(), &roster, &driver.handle.config().folder),
             driver,
             ports,
             roster,
@@ -277,10 +276,11 @@ impl Session {
         self.votes.flush();
         handle.board().withdraw();
         handle.0.machines_roster.send_replace(roster.clone());
-        let records = records(&*self.driver.disk, &roster, is_provider);
+        let records = records(&self.driver, &roster, is_provider);
         self.engine.change_roster(rules(config, &roster, is_provider), records);
         self.links.change_roster(roster.clone());
-        (self.votes, self.roster) = (VoteFile::new(self.driver.disk.clone(), &roster), roster);
+        (self.votes, self.roster) =
+            (VoteFile::new(self.driver.disk.clone(), &roster, &config.folder), roster);
         self.finish_turn();
         None
     }
@@ -378,10 +378,11 @@ fn rules(config: &crate::Config, roster: &Roster, is_provider: bool) -> Rules {
     rules
 }
 
-fn records(disk: &dyn Disk, roster: &Roster, is_provider: bool) -> Records {
+fn records(driver: &Driver, roster: &Roster, is_provider: bool) -> Records {
+    let (disk, folder) = (&*driver.disk, &driver.handle.config().folder);
     Records {
         recent: recent_block::load(disk),
-        votes: if is_provider { Default::default() } else { votes::load(disk, roster) },
+        votes: if is_provider { Default::default() } else { votes::recall(disk, roster, folder) },
         ..blame::load(disk, roster)
     }
 }

@@ -1,6 +1,8 @@
 //! Keeps what the votes have settled across restarts: the last verified block, and the noes that stand.
 
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_network::{PublicKey, Roster};
@@ -29,6 +31,22 @@ pub fn seal(contents: &[u8]) -> Vec<u8> {
 fn unseal(file: &[u8]) -> Option<&[u8]> {
     let contents = file.strip_suffix(b"]")?.splitn(2, |byte| *byte == b',').nth(1)?;
     (seal(contents) == file).then_some(contents)
+}
+
+/// An empty file that calls this folder's record outdated, if the folder takes no writes at all.
+fn marker(folder: &Path) -> PathBuf {
+    let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
+    let name = blake3::hash(folder.as_os_str().as_encoded_bytes());
+    std::env::temp_dir().join(format!("kestrel-outdated-votes-{name}"))
+}
+
+/// As [`load`], for the disk of this folder, which may have left a marker.
+pub fn recall(disk: &dyn Disk, roster: &Roster, folder: &Path) -> VoteRecord {
+    let mut record = load(disk, roster);
+    if marker(folder).exists() {
+        record.mark_incomplete(roster.providers.len());
+    }
+    record
 }
 
 /// A folder with no record vouches for no block. Where the record is outdated or can't be read, the node may
@@ -63,6 +81,7 @@ fn read(disk: &dyn Disk, name: &str, roster: &Roster) -> io::Result<VoteRecord> 
 pub struct VoteFile {
     disk: Arc<dyn Disk>,
     keys: Vec<PublicKey>,
+    marker: PathBuf,
     waiting: Mutex<Option<VoteRecord>>,
     /// Held during a write. It keeps a record that could not be written, for the next try.
     unsaved: Mutex<Option<VoteRecord>>,
@@ -73,9 +92,15 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl VoteFile {
-    pub fn new(disk: Arc<dyn Disk>, roster: &Roster) -> Arc<Self> {
+    pub fn new(disk: Arc<dyn Disk>, roster: &Roster, folder: &Path) -> Arc<Self> {
         let keys = roster.providers.iter().map(|provider| provider.key).collect();
-        Arc::new(Self { disk, keys, waiting: Mutex::default(), unsaved: Mutex::default() })
+        Arc::new(Self {
+            disk,
+            keys,
+            marker: marker(folder),
+            waiting: Mutex::default(),
+            unsaved: Mutex::default(),
+        })
     }
 
     pub fn save(self: &Arc<Self>, record: VoteRecord) {
@@ -92,11 +117,15 @@ impl VoteFile {
         let contents = Contents { version: VERSION, keys: self.keys.clone(), record };
         let bytes = serde_json::to_vec(&contents).expect("a record is plain data");
         match replace_file(&*self.disk, FILE, &seal(&bytes)) {
-            Ok(()) => drop(self.disk.remove(OUTDATED)),
+            Ok(()) => drop((self.disk.remove(OUTDATED), fs::remove_file(&self.marker))),
             Err(error) => {
                 tracing::warn!(%error, "cannot save the record of the votes");
+                let renamed =
+                    self.disk.rename(FILE, OUTDATED).and_then(|()| self.disk.sync_names());
                 // The file is gone already if the write before this one failed too.
-                drop(self.disk.rename(FILE, OUTDATED).and_then(|()| self.disk.sync_names()));
+                if renamed.is_err_and(|error| error.kind() != ErrorKind::NotFound) {
+                    drop(File::create_new(&self.marker));
+                }
                 *unsaved = Some(contents.record);
             }
         }
@@ -110,34 +139,47 @@ mod tests {
 
     use super::*;
 
-    fn folder() -> (Arc<MemoryDisk>, Roster, Arc<VoteFile>) {
+    fn folder() -> (Arc<MemoryDisk>, Roster, Arc<VoteFile>, tempfile::TempDir) {
         let key = (&SigningKey::from_bytes(&[1; 32])).into();
         let provider = Provider { name: "one".into(), key, addresses: Vec::new() };
         let (disk, roster) = (Arc::new(MemoryDisk::new()), Roster::new(1, vec![provider]));
-        let file = VoteFile::new(disk.clone(), &roster);
-        (disk, roster, file)
+        let folder = tempfile::tempdir().unwrap();
+        let file = VoteFile::new(disk.clone(), &roster, folder.path());
+        (disk, roster, file, folder)
     }
 
     #[test]
+    fn a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write() {
+        let (disk, roster, file, folder) = folder();
+        let is_whole_after = |failing| {
+            disk.fail_calls(failing, 30);
+            *lock(&file.waiting) = Some(VoteRecord::default());
+            file.flush();
+            disk.fail_calls(0..0, 30);
+            recall(&*disk, &roster, folder.path()) == VoteRecord::default()
+        };
+        assert_eq!([0..0, 0..u64::MAX, 0..0].map(is_whole_after), [true, false, true]);
+    }
+
+    /// A reboot has emptied the temporary folder.
+    #[test]
     #[should_panic(expected = "open bug read-only-disk-forgets-noes")]
     fn a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole() {
-        let (disk, roster, file) = folder();
+        let (disk, roster, file, folder) = folder();
         *lock(&file.waiting) = Some(VoteRecord::default());
         file.flush();
         disk.fail_calls(0..u64::MAX, 30);
         *lock(&file.waiting) = Some(VoteRecord { majority_work: 1, ..VoteRecord::default() });
         file.flush();
         disk.fail_calls(0..0, 30);
-        assert_ne!(
-            load(&*disk, &roster),
-            VoteRecord::default(),
-            "open bug read-only-disk-forgets-noes"
-        );
+        fs::remove_file(&file.marker).unwrap();
+        let recalled = recall(&*disk, &roster, folder.path());
+        assert_ne!(recalled, VoteRecord::default(), "open bug read-only-disk-forgets-noes");
     }
 
     #[test]
     fn no_flipped_bit_passes_for_another_record() {
-        let (disk, roster, file) = folder();
+        let (disk, roster, file, _folder) = folder();
         let whole = VoteRecord { majority_work: 120, ..VoteRecord::default() };
         let mut lost = VoteRecord::default();
         lost.mark_incomplete(roster.providers.len());
@@ -155,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete() {
-        let (disk, roster, file) = folder();
+        let (disk, roster, file, _folder) = folder();
         let record = |majority_work| VoteRecord { majority_work, ..VoteRecord::default() };
         let incomplete = |majority_work| {
             let mut record = record(majority_work);

@@ -89,15 +89,16 @@ fn passed_by_current(now: Duration, roster: &Roster) -> Duration {
 }
 
 impl TipAge {
-    pub fn new(now: Now, quiet: Duration, kept: Option<RecentBlock>) -> Self {
+    pub fn new(now: Now, quiet: Duration, kept: Option<RecentBlock>, least_time_s: u64) -> Self {
         let followed = kept.and_then(|RecentBlock { block, until_unix, ahead_s }| {
             let left = Duration::from_secs(until_unix).saturating_sub(now.unix);
             let ahead = Duration::from_secs(ahead_s);
             // No block is given longer, so the clock has been set back and says nothing of this one.
             (left <= quiet).then(|| Followed { block, until: now.elapsed + left, ahead, at: now })
         });
-        let (newest, shown_at, lead_at_arrival, least_offset, vouched_until, unsaved) =
-            Default::default();
+        let least_offset =
+            Duration::from_secs(least_time_s).min(now.unix).saturating_sub(now.elapsed);
+        let (newest, shown_at, lead_at_arrival, vouched_until, unsaved) = Default::default();
         Self {
             quiet,
             newest,
@@ -125,7 +126,8 @@ impl TipAge {
         Some(clock.max(self.least_time(now)))
     }
 
-    fn least_time(&self, now: Now) -> Duration {
+    /// A time that has passed, whatever the providers' clocks say.
+    pub fn least_time(&self, now: Now) -> Duration {
         (self.least_offset + now.elapsed).min(now.unix)
     }
 

@@ -157,7 +157,7 @@ impl CrossCheck {
         let Resume { tip, ledger, proven, verified, false_proof, .. } = resume;
         let is_confirmed = verified == tip;
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
-        let age = TipAge::new(now, quiet, records.recent);
+        let age = TipAge::new(now, quiet, records.recent, records.votes.least_time_s);
         let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
@@ -617,7 +617,8 @@ impl CrossCheck {
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);
         self.roster.settle_noes(view.tree, &choice, is_agreed);
-        if self.record.update(self.showing.block(), &self.roster) {
+        let least_time_s = self.showing.age.least_time(view.now).as_secs();
+        if self.record.update(self.showing.block(), &self.roster, least_time_s) {
             self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
         }
         let shown = if is_held { Shown::Trailing } else { shown };

@@ -164,6 +164,16 @@ fn slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_ti
     }
 }
 
+#[test]
+fn a_restart_does_not_make_such_a_drip_recent_again() {
+    let mut bench = Bench::synced(3);
+    bench.wait(2 * QUIET_S);
+    drip(&mut bench, "a2");
+    bench.resume();
+    drip(&mut bench, "a3");
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+}
+
 /// `journal/bugs/trailing-liars-keep-node-synced.md` says why no node can do this.
 #[test]
 #[should_panic(expected = "open bug trailing-liars-keep-node-synced")]
