@@ -8,11 +8,9 @@ With no honest provider in reach, most of the roster set their clocks back and p
 
 **Cause.** At each new block the node took the providers' word afresh for how fast its own clock was.
 
-**Fixed.** The node keeps a least time, which goes on with its elapsed time, and no provider's clock counts as earlier. Liars can no longer fall further behind while it runs. A second reader found that a restart undid that, so the time is saved too.
-If their clocks were slow from its start, the least time is the median of the last 11 headers, which gives them about 5 more intervals. The newest header would have let one miner stop a node whose clock is fast.
+**Fixed.** The node keeps a least time, which goes on while it is awake, and no provider's clock counts as earlier. Liars can no longer fall further behind in that time. A second reader found that a restart undid that, so the time is saved too.
+That time starts from the median of the last 11 headers, which gives liars about 5 more intervals. The newest header or [the providers' clocks](fast-clock-never-recovers.md) could stop a node whose clock is fast for good.
 
-**The cost.** A node whose elapsed time and wall clock both gain 13 intervals is unsynced until its clock is set, as after a sleep that a wrong hardware clock has timed.
-
-**What remains** is liars that trail already at the node's first start, or fall behind by the time that it is off, and then keep the chain's pace. The second test is its expected failure.
+**What remains** is liars that trail already at the node's first start, or fall behind by the time that it is off or asleep, and then keep the chain's pace. The second test is its expected failure.
 In one world the node's clock is right, and the providers trail by a day. In the other its clock is a day fast, and they are honest. Every byte and every reading of a clock is the same.
 The manual promises that the second node recovers at the next block, also if its clock jumped while it was off. The second reader upheld this part. A monitor with a full node ends the fault by its headers.

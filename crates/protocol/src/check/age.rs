@@ -56,8 +56,9 @@ pub(super) struct TipAge {
     shown_at: Duration,
     /// If it came while the node was following the chain: how far the current providers' clocks then seemed fast.
     lead_at_arrival: Option<Duration>,
-    /// The time is at least this plus the elapsed time. Clocks that say less have been set back.
-    least_offset: Duration,
+    /// A time that had passed at the elapsed time `counted_to`. Clocks that say less have been set back.
+    least_time: Duration,
+    counted_to: Duration,
     /// Until when the providers' clocks make that block recent.
     vouched_until: Option<Duration>,
     followed: Option<Followed>,
@@ -96,15 +97,14 @@ impl TipAge {
             // No block is given longer, so the clock has been set back and says nothing of this one.
             (left <= quiet).then(|| Followed { block, until: now.elapsed + left, ahead, at: now })
         });
-        let least_offset =
-            Duration::from_secs(least_time_s).min(now.unix).saturating_sub(now.elapsed);
         let (newest, shown_at, lead_at_arrival, vouched_until, unsaved) = Default::default();
         Self {
             quiet,
             newest,
             shown_at,
             lead_at_arrival,
-            least_offset,
+            least_time: Duration::from_secs(least_time_s),
+            counted_to: now.elapsed,
             vouched_until,
             followed,
             unsaved,
@@ -116,26 +116,24 @@ impl TipAge {
     }
 
     /// Elapsed time stands still while a virtual machine is paused, so the providers' clocks must speak again.
-    pub fn on_wake(&mut self) {
-        self.vouched_until = None;
+    /// A wrong hardware clock can overcount a sleep, so that adds nothing to the least time.
+    pub fn on_wake(&mut self, now: Duration) {
+        (self.vouched_until, self.counted_to) = (None, now);
     }
 
     /// The time that most of the roster's clocks have not passed. None unless most are credible.
     fn providers_clock(&self, now: Now, roster: &Roster) -> Option<Duration> {
         let clock = credible_clocks(now.elapsed, roster).into_iter().nth(roster.ids().len() / 2)?;
-        Some(clock.max(self.least_time(now)))
+        Some(clock.max(self.least_time))
     }
 
-    /// A time that has passed, whatever the providers' clocks say.
-    pub fn least_time(&self, now: Now) -> Duration {
-        (self.least_offset + now.elapsed).min(now.unix)
-    }
-
-    /// A time has passed if the node's clock says so, and most of the roster or of the last miners agree.
-    fn note_passed(&mut self, now: Now, block: &Chain, roster: &Roster) {
-        let by_miners = Duration::from_secs(block.median_time().into());
-        let passed = by_miners.max(passed_by_most(now.elapsed, roster)).max(self.least_time(now));
-        self.least_offset = passed.min(now.unix).saturating_sub(now.elapsed);
+    /// Returns the least time, brought up to date. A time has passed if the node's clock says so, and most of
+    /// the miners up to the shown block agree.
+    pub fn keep_time(&mut self, now: Now, shown: &Chain) -> Duration {
+        let awake = now.elapsed - std::mem::replace(&mut self.counted_to, now.elapsed);
+        let by_miners = Duration::from_secs(shown.median_time().into());
+        self.least_time = self.least_time.saturating_add(awake).max(by_miners).min(now.unix);
+        self.least_time
     }
 
     /// How much longer a block is recent by a clock that reads `clock` now.
@@ -153,7 +151,7 @@ impl TipAge {
         let is_slow = time.unix + MINER_CLOCK_SLACK < mined_at(block);
         let lead = passed_by_current(now, roster).saturating_sub(time.unix);
         self.lead_at_arrival = is_next.then_some(if is_slow { Duration::ZERO } else { lead });
-        self.note_passed(time, block, roster);
+        self.keep_time(time, block);
         if let Some(clock) = self.providers_clock(time, roster).filter(|_| is_next) {
             let left = self.time_left(block, clock).min(self.quiet);
             self.vouched_until = Some(now + left);
@@ -212,7 +210,8 @@ impl TipAge {
             Some(lead) => by_current.saturating_sub(lead),
             None => by_current.max(passed_by_most(now.elapsed, roster)),
         };
-        let by_header = now.elapsed + self.time_left(block, now.unix.max(by_providers));
-        by_header.max(self.vouched_until.unwrap_or_default()).min(self.shown_at + self.quiet)
+        let until = |clock| now.elapsed + self.time_left(block, clock);
+        let by_own = until(now.unix).max(self.vouched_until.unwrap_or_default());
+        by_own.min(until(by_providers)).min(self.shown_at + self.quiet)
     }
 }

@@ -63,7 +63,7 @@ use self::round::Round;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
 use self::vote::{Outcome, Vote};
-use crate::limits::{MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS};
+use crate::limits::{CLOCK_SLACK, MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
@@ -303,6 +303,14 @@ impl CrossCheck {
     ) {
         let provider = answer.claim.provider;
         self.rounds.open_mut().for_each(|round| round.on_answer(provider, dialled_at, asked_at));
+        // A provider that returns with no anchor can show a pause only against the others' clocks.
+        if self.rounds.knows_tip()
+            && self.roster[provider].clock(now).is_none()
+            && Duration::from_millis(answer.claim.time_ms)
+                > self.roster.median_clock(now).saturating_add(CLOCK_SLACK)
+        {
+            self.roster[provider].on_leap(now);
+        }
         if self.roster[provider].anchor(now, asked_at, &answer.claim) {
             // The answers to visits that began together are of one instant, in whatever order they come.
             self.accept(now, dialled_at, Arc::new(answer));
@@ -509,7 +517,7 @@ impl CrossCheck {
     pub fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
         self.roster.on_wake(now, keeps_anchors);
         self.quickest_dial = Duration::MAX;
-        self.showing.age.on_wake();
+        self.showing.age.on_wake(now.elapsed);
         self.proofs.on_absence();
         self.rounds = Rounds::starting(now.elapsed, &self.roster);
         self.alarm.ring();
@@ -617,7 +625,7 @@ impl CrossCheck {
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);
         self.roster.settle_noes(view.tree, &choice, is_agreed);
-        let least_time_s = self.showing.age.least_time(view.now).as_secs();
+        let least_time_s = self.showing.keep_time(view.now).as_secs();
         if self.record.update(self.showing.block(), &self.roster, least_time_s) {
             self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
         }

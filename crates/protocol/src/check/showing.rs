@@ -9,6 +9,7 @@ use super::audit::Audit;
 use super::choice::Choice;
 use super::roster::Roster;
 use super::{CheckEvent, View};
+use crate::Now;
 use crate::limits::{MAX_LAG, ROUND_DEADLINE, SHOWN_DEPTH};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
@@ -47,6 +48,11 @@ impl Showing {
     /// The block, unless it is only where the ledger stood at the start, or has been disputed since.
     pub fn confirmed(&self) -> Option<&Chain> {
         Some(&self.block).filter(|_| self.confirmed)
+    }
+
+    /// As [`TipAge::keep_time`].
+    pub fn keep_time(&mut self, now: Now) -> Duration {
+        self.age.keep_time(now, &self.block)
     }
 
     pub fn is_following(&self) -> bool {

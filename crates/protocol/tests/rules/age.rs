@@ -174,6 +174,27 @@ fn a_restart_does_not_make_such_a_drip_recent_again() {
     assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
 }
 
+#[test]
+fn a_fast_clock_recovers_although_most_providers_once_agreed_with_it() {
+    let mut bench = fast_node();
+    for (error_s, tip) in [(DAY_S, "a3"), (0, "a4")] {
+        bench.change(0..2, |it| (it.clock_error_s, it.restarts) = (error_s, it.restarts + 1));
+        bench.wait(30);
+        bench.reach(0..3, tip);
+    }
+    assert_eq!(bench.shows(), Ok("a4"));
+}
+
+#[test]
+fn a_node_that_has_overcounted_a_sleep_recovers_at_the_next_block() {
+    let mut bench = Bench::synced(3);
+    set_providers_clocks(&mut bench, -DAY_S);
+    bench.sleep(DAY_S as u64);
+    bench.wait(5);
+    bench.reach(0..3, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
 /// `journal/bugs/trailing-liars-keep-node-synced.md` says why no node can do this.
 #[test]
 #[should_panic(expected = "open bug trailing-liars-keep-node-synced")]

@@ -61,6 +61,22 @@ fn a_frozen_provider_does_not_spare_a_paused_guest_the_wait_for_a_slow_one() {
 }
 
 #[test]
+fn a_provider_that_was_down_before_a_pause_does_not_hide_it() {
+    for (seconds, tip) in [(DAY_S, "a2"), (300, "a11")] {
+        let mut bench = Bench::new(3);
+        bench.providers[2].mute = true;
+        bench.wait(11);
+        bench.reach(0..2, "a2");
+        assert_eq!(bench.shows(), Ok("a2"));
+        bench.providers.iter_mut().for_each(|it| (it.clock_error_s, it.mute) = (seconds, false));
+        for script in &mut bench.providers[..2] {
+            (script.tip, script.dial_takes) = (tip.into(), Duration::from_secs(7));
+        }
+        assert_leaves_a2(&mut bench, 19);
+    }
+}
+
+#[test]
 fn dead_providers_clocks_keep_no_paused_guest_off_the_chain() {
     for dead in [1, 2] {
         let mut bench = paused(5, DAY_S);
