@@ -120,9 +120,9 @@ impl Showing {
             .is_some_and(|since| !self.is_following || alarm.reached(now, since + ROUND_DEADLINE));
         // The target may be a branch that nobody signs, beside the one that the providers follow.
         let tips = roster.current().filter_map(|watch| watch.tip.as_ref());
-        let is_outrun = tips.chain(roster.early_tips(now)).any(|tip| {
-            tip.work() > shown.work() && !choice.disputes(tip) && distance(tip, shown) > MAX_LAG
-        });
+        // The choice weighs disputed tips itself, but knows nothing of the early ones.
+        let mut tips = tips.filter(|tip| !choice.disputes(tip)).chain(roster.early_tips(now));
+        let is_outrun = tips.any(|tip| tip.work() > shown.work() && distance(tip, shown) > MAX_LAG);
         // A withdrawn dissent does not bring the block back. It must win the vote again.
         self.confirmed &= !choice.disputes(shown);
         if wanted.is_none()

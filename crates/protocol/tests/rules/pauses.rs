@@ -112,6 +112,16 @@ fn headers_that_most_clocks_put_off_are_not_followed_and_end_the_sync_at_a_lead_
 }
 
 #[test]
+fn a_dissent_from_an_earlier_block_does_not_hide_such_headers() {
+    let mut bench = Bench::synced(3);
+    bench.blocks.fork_at("b", "a2", 3, Duration::from_secs(DAY_S as u64));
+    bench.change(1..3, |script| script.lacks = Some("a2".into()));
+    bench.reach(0..1, "b5");
+    bench.wait(30);
+    assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+}
+
+#[test]
 fn clocks_that_keep_leaping_stop_no_node_beside_one_steady_provider() {
     let mut bench = Bench::new(5);
     bench.providers[4].dial_takes = Duration::from_secs(2);
