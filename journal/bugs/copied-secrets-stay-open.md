@@ -8,4 +8,4 @@ A folder that comes back from a FAT stick or a zip file has files that anyone ca
 
 **Cause.** Access was set only when a file was made.
 
-**Fix.** A start closes the wallet's files, keys and the token to others. It keeps the access of a file that only its group shares, and on Windows a list that inherits nothing, since an owner may share the token with a bot that way. It can't know whether someone has read them meanwhile.
+**Fix.** A start closes the wallet's files, keys and the token to others. It keeps the access of a file that only its group shares, and on Windows a list that inherits nothing, since an owner may share the token with a bot that way. It can't know whether someone has read them meanwhile, so it also replaces the token.

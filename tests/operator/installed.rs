@@ -404,13 +404,16 @@ fn a_start_closes_secrets_that_a_copy_has_opened_to_everyone() {
     for file in files() {
         fs::set_permissions(file.path(), fs::Permissions::from_mode(0o755)).unwrap();
     }
+    let token = || fs::read(laptop.data("api.token")).unwrap();
+    let exposed = token();
     laptop.json("start");
+    assert_ne!(token(), exposed);
     let modes = |start: &str| {
         let named = files().filter(|it| it.file_name().to_string_lossy().starts_with(start));
         named.flat_map(|it| it.metadata()).fold(0, |all, it| all | it.permissions().mode() & 0o777)
     };
     let secrets = ["api.token", "wallet", "provider.key", "page.html", "replaced", "kestrel.toml"];
-    assert_eq!(secrets.map(modes), [0o700; 6]);
+    assert_eq!(secrets.map(modes), [0o600, 0o700, 0o700, 0o700, 0o700, 0o700]);
     assert_eq!(laptop.data("").metadata().unwrap().permissions().mode() & 0o777, 0o755);
     assert_eq!(modes("notes.txt"), 0o755);
 }

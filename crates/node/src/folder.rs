@@ -86,8 +86,19 @@ impl LockedFolder {
         let files = self.folder.list().unwrap_or_default().into_iter().map(|file| file.name);
         let secrets = files.filter(|name| may_hold_secret(name)).map(|name| folder.join(name));
         for path in secrets.chain([folder.to_owned()]) {
-            if let Err(error) = kestrel_os::file::shut_out_others(&path) {
-                tracing::warn!(?path, %error, "cannot close this to other accounts");
+            let close = || kestrel_os::file::shut_out_others(&path);
+            match close() {
+                // Anyone may have read it. A drive that keeps no owners would show the next one too.
+                Ok(true) if path.ends_with(TOKEN_FILE) && matches!(close(), Ok(false)) => {
+                    tracing::warn!(
+                        "{TOKEN_FILE} was open to everyone, so the node makes a new one"
+                    );
+                    self.folder
+                        .remove(TOKEN_FILE)
+                        .unwrap_or_else(|error| report(TOKEN_FILE, error));
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(?path, %error, "cannot close this to other accounts"),
             }
         }
     }

@@ -31,15 +31,16 @@ pub fn make_public(path: &Path) -> io::Result<()> {
 
 /// Closes a file that is open to everyone, also to its group, since on macOS that has every account.
 /// A folder only stops them from replacing its files, as a sticky one does already.
-pub fn shut_out_others(path: &Path) -> io::Result<()> {
+/// Says whether it was open.
+pub fn shut_out_others(path: &Path) -> io::Result<bool> {
     const STICKY: u32 = 0o1000;
     let metadata = fs::metadata(path)?;
     let mode = metadata.permissions().mode();
     let others = if metadata.is_dir() { 0o002 } else { 0o007 };
     if mode & others == 0 || metadata.is_dir() && mode & STICKY != 0 {
-        return Ok(());
+        return Ok(false);
     }
-    fs::set_permissions(path, fs::Permissions::from_mode(mode & !(others * 0o11)))
+    fs::set_permissions(path, fs::Permissions::from_mode(mode & !(others * 0o11))).map(|()| true)
 }
 
 /// Renames atomically, replacing any file at `to`. [`sync_folder`] makes that durable.

@@ -50,15 +50,16 @@ pub fn make_public(path: &Path) -> io::Result<()> {
 }
 
 /// A list that inherits nothing is this program's, or the owner's choice. A folder's list stays, since its other files inherit it.
-pub fn shut_out_others(path: &Path) -> io::Result<()> {
+/// Says whether it was open.
+pub fn shut_out_others(path: &Path) -> io::Result<bool> {
     if path.is_dir() {
-        return Ok(());
+        return Ok(false);
     }
     let path = wide_path(path)?;
     if win32::access_list(&path)?.starts_with("D:P") {
-        return Ok(());
+        return Ok(false);
     }
-    Security::parse(&private_access_list()?)?.set_access_list(&path)
+    Security::parse(&private_access_list()?)?.set_access_list(&path).map(|()| true)
 }
 
 /// It writes through, since not every file system can sync a folder.

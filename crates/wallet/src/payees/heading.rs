@@ -120,7 +120,10 @@ impl Heading {
     /// What stands before the amounts' cell is read as a title, since `Payouts in mLTC, net` is one.
     fn read_columns(&mut self, cells: &[String]) -> Result<(), String> {
         self.further = cells[2..].to_vec();
+        // `Address (Litecoin)` states no unit.
+        let stated = std::mem::take(&mut self.stated);
         self.read_title(&cells[0])?;
+        self.stated = stated;
         self.column.read_unit(&cells[1])
     }
 
@@ -203,7 +206,8 @@ fn words(cell: &str) -> Vec<String> {
 }
 
 fn parts_words(c: char) -> bool {
-    c.is_whitespace() || c.is_ascii_punctuation() && !matches!(c, '$' | '%')
+    let is_wide_mark = matches!(c, '«' | '»' | '·' | '‐'..='‧' | '‹' | '›' | '、'..='〟' | '（'..='／' | '：' | '［' | '］');
+    is_wide_mark || c.is_whitespace() || c.is_ascii_punctuation() && !matches!(c, '$' | '%')
 }
 
 fn lists(list: &str, word: &str) -> bool {
