@@ -103,4 +103,3 @@ These come from three recorded loads of 2d56f174, with liars or fee spikes, on a
 - Twice a book had a maker's sheet without one of its quotes, for under 5 s, between two readings of its history as unpaused. A short pause probably fell between them.
 - In two loads, a lost cancellation was not renewed for over 10 s, because its lot rested on more unmined transactions than full nodes relay.
 - Each of these failed once, and was not traced: `offered` and the reserves against the outputs (9103), `pending` against the items (9102), and a watch-only payment that stayed `cancelling` to the end (9102).
-- By reading: if a limit order's purchase dies with its own parent, the offer stays hidden for two blocks, so the rest may be listed over it.

@@ -13,6 +13,7 @@ use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CLUSTER};
 use crate::lineage::Lineage;
 use crate::pending::{ancestry, progeny, txid_of};
 use crate::query::Query;
+use crate::record::Record;
 use crate::view::View;
 
 /// A transaction, after its unconfirmed ancestors and whatever clears its way. A provider may have
@@ -130,9 +131,14 @@ impl Wallet {
     /// Saves refusals, so that no item changes at a start, and the verdicts on what is no longer sent,
     /// which no start would learn again.
     pub(crate) fn save_verdicts(&mut self) {
-        let open = self.view().iter();
-        let kept = open.filter(|(txid, it)| it.is_withdrawn || self.verdicts.was_refused(*txid));
-        let records = Vec::from_iter(kept.filter_map(|(txid, _)| self.verdicts.unsaved(txid)));
+        let records = Vec::from_iter(self.view().iter().filter_map(|(txid, open)| {
+            match open.is_withdrawn || self.verdicts.is_refused(txid) {
+                true => self.verdicts.unsaved(txid),
+                false => {
+                    self.verdicts.has_saved_refusal(txid).then_some(Record::RefusalEnded { txid })
+                }
+            }
+        }));
         records.into_iter().for_each(|record| self.record(record));
     }
 

@@ -272,6 +272,10 @@ pub(crate) enum Record {
         branch: Branch,
         succession: crate::succession::Succession,
     },
+    /// Providers have accepted what they had refused. Unlike `Answered`, it tells the next run nothing more.
+    RefusalEnded {
+        txid: Txid,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -34,9 +34,17 @@ impl Verdicts {
         self.refusal(txid).is_some()
     }
 
-    /// Whether the last verdict or the saved one is a refusal.
-    pub fn was_refused(&self, txid: Txid) -> bool {
-        self.is_refused(txid) || self.saved.get(&txid).is_some_and(Option::is_some)
+    pub fn end_refusal(&mut self, txid: Txid) {
+        if self.is_refused(txid) {
+            self.last.remove(&txid);
+        }
+        if self.has_saved_refusal(txid) {
+            self.saved.remove(&txid);
+        }
+    }
+
+    pub fn has_saved_refusal(&self, txid: Txid) -> bool {
+        self.saved.get(&txid).is_some_and(Option::is_some)
     }
 
     pub fn is_accepted(&self, txid: Txid) -> bool {

@@ -309,6 +309,7 @@ impl Wallet {
                 }
                 self.drop_suspect_amounts(txid);
                 self.note_unreplayed(txid);
+                self.verdicts.end_refusal(txid);
                 self.graph.note_mined(block, time, txid, proof);
             }
             Record::Placed { block, on_chain } => self.graph.place(block, on_chain),
@@ -384,6 +385,7 @@ impl Wallet {
                 }
             }
             Record::Answered { txid, refusal } => self.verdicts.load(txid, refusal),
+            Record::RefusalEnded { txid } => self.verdicts.end_refusal(txid),
             Record::SignedAhead { id, cancellation } => {
                 self.endings.note_spare(&cancellation);
                 self.activities.edit(id)?.presigned.push(*cancellation)

@@ -516,7 +516,10 @@ impl Filling {
         made: Result<Made, Failure>,
     ) -> Result<bool, Error> {
         let has_stalled = matches!(made, Ok(Made::Stall(..) | Made::Doubt(_)));
-        let is_taken = made.is_ok() && fill.row.quote.is_none() && !ticket.order.dry_run;
+        let is_taken = made.is_ok()
+            && !matches!(made, Ok(Made::Halt))
+            && fill.row.quote.is_none()
+            && !ticket.order.dry_run;
         // A node that was paused meanwhile has let its own time-outs pass.
         let can_judge = !turn.was_paused_since(self.began);
         let has_failed = has_stalled || matches!(made, Ok(Made::Loss(_)) | Err(Failure::Row(_)));

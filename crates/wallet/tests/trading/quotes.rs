@@ -228,3 +228,28 @@ fn a_restart_keeps_the_item_of_a_quote_that_a_refused_fill_has_brought_back() {
         assert_eq!(maker.wallet.quote_items(), open);
     }
 }
+
+#[test]
+fn a_fork_brings_back_no_refusal_of_a_fill_that_was_mined_since() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = post(&mut maker, &world, terms(Side::Sell));
+    let fill = swap(&mut world, &mut maker, &mut taker, quote, 300).compute_txid();
+    maker.wallet.submitted(fill, Some("mempool min fee not met"));
+    world.mine(1);
+    maker.sync(&mut world);
+    world.reorganise(1, Vec::new());
+    maker.sync(&mut world);
+    assert_eq!(maker.items()[0].id, quote);
+}
+
+#[test]
+fn an_acceptance_that_has_ended_a_refusal_counts_in_no_later_run() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = post(&mut maker, &world, terms(Side::Sell));
+    let fill = swap(&mut world, &mut maker, &mut taker, quote, 300).compute_txid();
+    maker.wallet.submitted(fill, Some("mempool min fee not met"));
+    maker.wallet.submitted(fill, None);
+    maker.save();
+    maker.restart(&world);
+    assert!(maker.wallet.unanswered_items().contains(&quote));
+}

@@ -404,3 +404,37 @@ fn no_rest_is_listed_over_a_row_whose_swap_a_fee_spike_has_dropped() {
         assert!(floor.own_order().paused.unwrap().contains("over an ask"));
     }
 }
+
+/// Orders 100 tokens anew after the purchase of the only offer was cancelled, and gives what then rests.
+fn rest_after_cancelled_purchase(refusal: Option<&str>) -> i128 {
+    let (mut floor, _) = floor_with(&[(100, 8_000)]);
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.settle();
+    floor.nodes[TAKER].is_sending = true;
+    floor.nodes[TAKER].trading.order(
+        Side::Buy,
+        Order { rest: None, ..limit_order(100, 20_000) },
+        None,
+    );
+    floor.run(Duration::ZERO);
+    let purchase = floor.unsent_swap().compute_txid();
+    floor.nodes[TAKER].trader.wallet.submitted(purchase, refusal);
+    floor.turn(TAKER);
+    floor.run(seconds(20.0));
+    floor.nodes[TAKER].is_sending = false;
+    floor.cancel(floor.nodes[TAKER].trader.items()[0].id, None);
+    floor.mine();
+    let placed = floor.place_order(TAKER, Side::Buy, limit_order(100, 20_000)).unwrap();
+    placed.order.unwrap().order.unwrap().resting.0
+}
+
+#[test]
+fn a_new_order_takes_the_offer_whose_purchase_providers_had_refused() {
+    assert_eq!(rest_after_cancelled_purchase(Some("min relay fee not met")), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug new-order-crosses-hidden-offer")]
+fn a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled() {
+    assert_eq!(rest_after_cancelled_purchase(None), 0, "open bug new-order-crosses-hidden-offer");
+}
