@@ -458,8 +458,8 @@ It also tried to refute each argument against a fix. A cure that breaks a promis
 | [No rule bounds a search's time and bytes](hearings.md#why-no-rule-meets-the-aim) | Upheld for base coin. **Refuted for [KST](bugs/silent-liar-delays-restored-tokens.md):** the release could pin the set of owners that marked transactions have paid |
 | [A fourth drop](bugs/fourth-drop-ends-round.md) | **Refuted.** The node can keep its connection to each provider that has answered, and believe a drop that ends them all |
 | [K13](bugs/K13.md) | Upheld from a lead of 3. **Refuted below it:** nothing shows that holding back one block breaks a promise |
-| [Trailing liars](bugs/trailing-liars-keep-node-synced.md) | Upheld for time that the node has not seen pass. **Refuted for a restart:** it can save its least time |
-| [A read-only disk](bugs/read-only-disk-forgets-noes.md) | Upheld for a reboot or a crash before the write. **Refuted otherwise:** a marker outside the folder will do |
+| [Trailing liars](bugs/trailing-liars-keep-node-synced.md) | Upheld for time that the node has not seen pass. **Refuted for a restart, and mended:** it saves its least time |
+| [A read-only disk](bugs/read-only-disk-forgets-noes.md) | Upheld for a reboot or a crash before the write. **Refuted otherwise, and mended** by a marker outside the folder |
 | [A hidden deposit](bugs/hidden-deposit-total-has-no-caveat.md) | Upheld for long searches. **Refuted for short ones,** where whole blocks cost only load |
 | [K7's](bugs/K7.md) new limit is narrower than the old | **Refuted, and mended.** A liar could hide an older spend, and make the total too high |
 | [A disk image's bare key](bugs/disk-image-pays-bare-key-twice.md) | Upheld if no provider shows the order. **Refuted for a fork, and mended** |
@@ -470,7 +470,7 @@ It also tried to refute each argument against a fix. A cure that breaks a promis
 | [N32](bugs/N32.md) | Upheld for a crowd. **Refuted for six takers:** the first swap could split the maker's change |
 | [An unheard withdrawal](bugs/unheard-withdrawal-verifies.md) | Upheld beside liars. **Refuted for a node that hears nobody, and mended** |
 | [A list's title is free text](bugs/title-cancels-columns-unit.md) | Upheld for unknown words. **Refuted for common currencies, and mended** |
-| [Copied secrets](bugs/copied-secrets-stay-open.md) | **Refuted.** The group's access is mended. A token that was found open could be replaced, and is not |
+| [Copied secrets](bugs/copied-secrets-stay-open.md) | **Refuted, and mended.** The group loses its access too, and an open token is replaced |
 
 The manual contradicted itself in six places:
 
@@ -488,6 +488,7 @@ These sentences of the manual promise less than those of 0.5.0:
 | Sentence | Verdict |
 |---|---|
 | A dead provider's no, or most providers' fast clocks, can hold a node beside an honest provider | Needed, since each turns a wrong answer into a refusal |
+| Most of the roster can trail the chain unnoticed from a node's start, and a node can forget a no that it could not save | Newly stated as limits. Their arguments are upheld above |
 | No KST is given while every provider has pruned missed blocks, and a silent provider holds a total with older coin | The same, until the cures in their bugs' files are built |
 | More put-backs, titles, exports of descriptors and checks of a download are refused, and a restore withholds addresses | The same. Each refusal names its cause |
 | A fill that its owner stops does not return to its quote | Needed, or a program that orders it again would sell twice |
