@@ -1,11 +1,15 @@
-# lapsing-provider-holds-coin-total: A provider that keeps lapsing holds the base-coin total without end
+# lapsing-provider-holds-coin-total: A provider that keeps lapsing holds the base-coin total for minutes
 
-- **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_keeps_lapsing_and_returning_holds_no_total`
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most`
 - **Found by:** a model that followed up leads
 
 A provider lacked its index, paused until it had just lapsed, and ran again for 8 s. The total stayed 118 blocks old for nearly all of 285 s.
 
 **Cause.** A lapse cleared the provider's timers, and its return took the total back.
 
-**Fix.** A stopwatch counts the time for which a provider has held the figures. It stands during a lapse, and starts again only once the provider has been searched up to the tip. [Hearings](../hearings.md) has the rule and its cost.
+**Fixed in part.** A stopwatch counts the time for which a provider has held the figures. It stands during a lapse, and starts again only once the provider has been searched up to the tip. [Hearings](../hearings.md) has the rule and its cost.
+`a_provider_that_keeps_lapsing_and_returning_holds_no_total` shows that the wait ends.
+
+**What remains.** The case as found still misses its limit of 240 s: the total was old for 277 of 285 s. A provider that is building its index now gets six to seven minutes, so that [an honest rebuild costs no whole blocks](index-rebuild-sends-wallets-for-blocks.md).
+That bug's case allows no whole block within 241 s, so no one patience passes both.

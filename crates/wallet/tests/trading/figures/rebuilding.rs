@@ -83,6 +83,14 @@ fn a_provider_that_returns_without_its_index_holds_no_total() {
 }
 
 #[test]
+#[should_panic(expected = "open bug lapsing-provider-holds-coin-total")]
+fn a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most() {
+    let (world, mut trader) = missed(false, 500);
+    pass(&mut beside_a_builder(&world, Provider::honest, 1), &world, &mut trader, ALL, 285);
+    assert!(is_current(&world, &mut trader), "open bug lapsing-provider-holds-coin-total");
+}
+
+#[test]
 fn a_provider_without_its_index_keeps_its_say_on_new_blocks() {
     let (mut world, mut trader) = missed(false, 1_100);
     let mut line = beside_a_builder(&world, hider, 0);
