@@ -8,6 +8,6 @@ A fee spike held up a purchase. Its owner cancelled it and ordered anew. The new
 
 **Cause.** A node hides an offer that it has signed for, and the check for crossing leaves that out. Each new try hid it for longer.
 
-**What is fixed.** A purchase that providers refuse for its fee hides nothing (`a_new_order_takes_the_offer_whose_purchase_providers_had_refused`).
+**What is fixed.** A purchase that providers refuse for its fee hides nothing (`a_new_order_takes_the_offer_whose_purchase_providers_had_refused`). Nor does a further try (`an_order_that_waits_for_its_dropped_purchase_does_not_hide_the_offer_anew`).
 
-**What remains.** The first case still fails on real nodes, since a waiting order hides the offer anew. A purchase that providers accept also hides the offer for two blocks, even if it is cancelled or dies with its parent meanwhile. The fix left to try is to hide an offer only while the wallet's purchase of it is expected to be mined.
+**What remains.** A purchase that providers accept hides the offer for two blocks, even if it is cancelled or dies with its parent meanwhile. The fix left to try is to hide an offer only while the wallet's purchase of it is expected to be mined.

@@ -140,6 +140,8 @@ pub enum Error {
 }
 
 impl Error {
+    pub const TAKEN_ALREADY: Self = Self::BadOffer("this wallet has taken it already");
+
     /// Says in which `place` of a long input a bad value is.
     pub(crate) fn within(mut self, place: &str) -> Self {
         if let Self::BadRequest(cause) | Self::BadAddress(cause) | Self::BadAmount(cause) =

@@ -124,7 +124,7 @@ impl Wallet {
         let mut token_change = 0;
         let mut draft = match intent {
             Intent::Take(offer) if self.purchase_of(offer).is_some() => {
-                return Err(Error::BadOffer("this wallet has taken it already"));
+                return Err(Error::TAKEN_ALREADY);
             }
             Intent::Take(offer) => self.draft_take(ledger, offer)?,
             Intent::Live(terms) => {

@@ -93,7 +93,7 @@ impl Wallet {
     ) -> Result<u64, Error> {
         self.ready_to_sign(ledger)?;
         if self.purchase_of(offer).is_some() {
-            return Err(Error::BadOffer("this wallet has taken it already"));
+            return Err(Error::TAKEN_ALREADY);
         }
         let (fee, mut draft) = (self.tied_fee(ties, fees)?, self.draft_take(ledger, offer)?);
         if let Some(id) = ties.replaces {

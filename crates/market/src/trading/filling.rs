@@ -35,6 +35,9 @@ pub(super) enum Failure {
     Gone,
     #[error("the maker now quotes {}", priced(.0.rate.part(.0.most)))]
     Changed(Quote),
+    /// The wallet's own purchase of the offer is still open, and may yet fail.
+    #[error("{}", Error::TAKEN_ALREADY)]
+    Bought,
     /// It has not answered a ping, which hides it from this order alone.
     #[error("the maker can't be reached")]
     Absent,
@@ -54,6 +57,7 @@ impl Failure {
     /// No maker has had a say, so any fault but that of an offer itself, or of its fee, ends the order.
     fn before_any_maker(error: Error) -> Self {
         match error {
+            _ if error == Error::TAKEN_ALREADY => Self::Bought,
             Error::BadOffer(_) | Error::OfferUnknown | Error::Changed(_) | Error::Unsafe(_) => {
                 error.into()
             }
@@ -584,7 +588,7 @@ impl Filling {
                 match failure {
                     Failure::Short(error) => _ = self.done.shortfall.get_or_insert(error),
                     Failure::Absent => self.wish.pass_over(fill),
-                    Failure::Unchecked | Failure::FeeRate(_) => {}
+                    Failure::Bought | Failure::Unchecked | Failure::FeeRate(_) => {}
                     Failure::Changed(quote) => {
                         turn.gossip.book_mut().amend(fill, Some(quote), turn.situation.now.elapsed)
                     }

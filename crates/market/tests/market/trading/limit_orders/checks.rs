@@ -438,3 +438,23 @@ fn a_new_order_takes_the_offer_whose_purchase_providers_had_refused() {
 fn a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled() {
     assert_eq!(rest_after_cancelled_purchase(None), 0, "open bug new-order-crosses-hidden-offer");
 }
+
+#[test]
+fn an_order_that_waits_for_its_dropped_purchase_does_not_hide_the_offer_anew() {
+    let (mut floor, _) = floor_with(&[(100, 8_000)]);
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.settle();
+    floor.place_order(TAKER, Side::Buy, limit_order(100, 20_000)).unwrap();
+    let swap = floor.world.sent.last().unwrap().compute_txid();
+    (0..2).for_each(|_| floor.world.mine_only(Vec::new()));
+    floor.settle();
+    floor.world.base.forget_pending();
+    floor.nodes[TAKER].is_sending = true;
+    floor.nodes[TAKER].trader.wallet.submitted(swap, Some("min relay fee not met"));
+    floor.turn(TAKER);
+    floor.run(seconds(20.0));
+    assert_eq!(
+        (floor.progress().1, floor.nodes[TAKER].gossip.book().rows(Side::Sell, floor.now).len()),
+        ([0, 0, 100], 1)
+    );
+}
