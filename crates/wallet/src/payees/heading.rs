@@ -36,6 +36,7 @@ struct Named {
     /// `KST or coin` allows both, where `KST coins` and `KST on Litecoin` mean one.
     is_choice: bool,
     ends_with_asset: bool,
+    awaits_other_asset: bool,
 }
 
 impl Named {
@@ -43,7 +44,9 @@ impl Named {
         let (is_tokens, is_coin) = (lists(TOKEN_UNITS, word), lists(COIN_UNITS, word));
         self.tokens |= is_tokens;
         self.coin |= is_coin;
-        self.is_choice |= self.ends_with_asset && matches!(word, "or" | "and");
+        self.is_choice |= self.awaits_other_asset && (is_tokens || is_coin);
+        self.awaits_other_asset = self.ends_with_asset && matches!(word, "or" | "and")
+            || self.awaits_other_asset && matches!(word, "base" | "whole");
         self.ends_with_asset = is_tokens || is_coin;
         is_tokens || is_coin
     }

@@ -498,6 +498,7 @@ fn no_part_of_a_heading_hides_the_unit_that_another_names() {
         "Airdrop (Litecoin)\naddress,Amount (KST)",
         "address,amount (KST coins)",
         "Payouts US$",
+        "KST and bonus on Litecoin",
         "KST payouts\nAddress (Litecoin),Amount",
         "Payouts—sats",
         "Payouts «mLTC»",
