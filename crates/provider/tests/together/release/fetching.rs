@@ -7,7 +7,7 @@ use kestrel_node::{Config, Hooks, Node};
 use kestrel_protocol::{Command, Input, Machine, Now, Tap};
 use kestrel_store::Folder;
 
-use super::{Pruned, expect_whole, pin, pin_release, provider_from};
+use super::{Pruned, RELEASE_HEIGHT, expect_whole, pin, pin_release, provider_from};
 use crate::bench::{Bench, eventually, rpc};
 
 #[test]
@@ -63,7 +63,9 @@ fn a_node_whose_only_provider_lies_about_pieces_gets_the_snapshot_from_a_relay()
     let config = Config { snapshot: Some(shipped.clone()), ..bench.config("p0") };
     let hooks = Hooks { tap: Box::new(WrongPieces(lies.clone())), ..bench.hooks() };
     let _provider = bench.provider_with(0, config, rpc(&bench.base), hooks);
-    let node = bench.node("bare");
+    // Otherwise it could sync by replay, without any snapshot.
+    let hooks = Hooks { tap: Box::new(Pruned(RELEASE_HEIGHT)), ..bench.hooks() };
+    let node = Node::start(Config { run_proofs: false, ..bench.config("bare") }, hooks).unwrap();
     eventually(|| (lies.load(Ordering::SeqCst) > 0).then_some(()).ok_or("no lie yet".into()));
     assert!(!node.handle().view().is_synced());
 
