@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 30 open, 27 no fix possible, 15 not a bug, 933 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 31 open, 27 no fix possible, 15 not a bug, 936 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -22,6 +22,7 @@ The index of every known bug: 30 open, 27 no fix possible, 15 not a bug, 933 fix
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | image-repeats-in-order-and-pays-twice | open | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_that_repeats_two_unshown_orders_pays_each_once` is expected to fail |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
+| new-order-crosses-hidden-offer | open | [new-order-crosses-hidden-offer.md](bugs/new-order-crosses-hidden-offer.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | restore-believes-lookalike-transfer | open | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
 | returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
@@ -527,6 +528,7 @@ The index of every known bug: 30 open, 27 no fix possible, 15 not a bug, 933 fix
 | low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults/orders.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
 | lower-price-ends-remainder | fixed | [lower-price-ends-remainder.md](bugs/lower-price-ends-remainder.md) | `crates/wallet/tests/trading/changes.rs::a_price_at_which_the_rest_could_not_be_paid_for_is_refused` |
 | lying-maker-blocks-every-order | fixed | [lying-maker-blocks-every-order.md](bugs/lying-maker-blocks-every-order.md) | `crates/market/tests/market/trading/faults/liars.rs::whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden` |
+| lying-pieces-test-fails-by-chance | fixed | [lying-pieces-test-fails-by-chance.md](bugs/lying-pieces-test-fails-by-chance.md) | `crates/provider/tests/together/release/fetching.rs::a_node_whose_only_provider_lies_about_pieces_gets_the_snapshot_from_a_relay` |
 | macos-backup-to-share-fails | fixed | [macos-backup-to-share-fails.md](bugs/macos-backup-to-share-fails.md) | `crates/os/src/unix.rs::a_sync_that_is_not_supported_is_tried_plainly_and_one_that_failed_is_not` |
 | macos-cannot-punch | fixed | [macos-cannot-punch.md](bugs/macos-cannot-punch.md) | `crates/node/src/net/udp.rs::a_punch_needs_only_one_of_the_hop_limits` |
 | made-up-coin-passes-unspent-check | fixed | [made-up-coin-passes-unspent-check.md](bugs/made-up-coin-passes-unspent-check.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
@@ -579,6 +581,7 @@ The index of every known bug: 30 open, 27 no fix possible, 15 not a bug, 933 fix
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
 | old-quote-refuses-a-second-withdrawal | fixed | [old-quote-refuses-a-second-withdrawal.md](bugs/old-quote-refuses-a-second-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended` |
 | old-refusal-hides-pending-payment | fixed | [old-refusal-hides-pending-payment.md](bugs/old-refusal-hides-pending-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refused` |
+| old-refusal-returns-with-fork | fixed | [old-refusal-returns-with-fork.md](bugs/old-refusal-returns-with-fork.md) | `crates/wallet/tests/trading/quotes.rs::a_fork_brings_back_no_refusal_of_a_fill_that_was_mined_since` |
 | old-revocation-ends-limit-orders | fixed | [old-revocation-ends-limit-orders.md](bugs/old-revocation-ends-limit-orders.md) | `crates/wallet/tests/trading/revoked.rs::a_limit_order_keeps_its_rest_and_its_bound_when_its_amounts_go` |
 | old-roster-believes-dropped-provider | fixed | [old-roster-believes-dropped-provider.md](bugs/old-roster-believes-dropped-provider.md) | `crates/protocol/tests/rules/stale_minority.rs::a_dropped_provider_is_not_believed_beside_those_that_answer_under_a_newer_roster` |
 | old-stamps-end-restored-quotes | fixed | [old-stamps-end-restored-quotes.md](bugs/old-stamps-end-restored-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
@@ -809,6 +812,7 @@ The index of every known bug: 30 open, 27 no fix possible, 15 not a bug, 933 fix
 | running-copy-repeats-pooled-key | fixed | [running-copy-repeats-pooled-key.md](bugs/running-copy-repeats-pooled-key.md) | `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_the_key_of_an_order_that_another_copy_has_sent_since_its_last`, `crates/provider/tests/together/keys.rs::a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order` |
 | sale-before-its-opening-has-two-items | fixed | [sale-before-its-opening-has-two-items.md](bugs/sale-before-its-opening-has-two-items.md) | `crates/wallet/tests/trading/random.rs::a_sale_has_one_item_if_it_is_found_before_another_copys_version_of_its_opening` |
 | same-txid-offer-has-two-prices | fixed | [same-txid-offer-has-two-prices.md](bugs/same-txid-offer-has-two-prices.md) | `crates/wallet/tests/trading/versions.rs::offers_of_one_lot_at_two_prices_are_two_orders_though_neither_has_a_key` |
+| saved-acceptance-silences-stop | fixed | [saved-acceptance-silences-stop.md](bugs/saved-acceptance-silences-stop.md) | `crates/wallet/tests/trading/quotes.rs::an_acceptance_that_has_ended_a_refusal_counts_in_no_later_run` |
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
 | second-autostart-drops-the-proxy | fixed | [second-autostart-drops-the-proxy.md](bugs/second-autostart-drops-the-proxy.md) | `tests/operator/installed.rs::a_second_autostart_keeps_the_settings_file_of_the_first` |
