@@ -1,3 +1,0 @@
-import os
-import sys
-from rig_record import *
