@@ -444,6 +444,7 @@ A model that wrote none of these changes read those after 4ad08dd1. It ran no te
 | The tests of endings, of a renewed cancellation and of the table of orders, and the record's rule M38 | As strict or stricter |
 | The tests of headings, descriptors, downloads and secrets | As strict or stricter. `KST Market payouts` is now refused for base coin |
 | The model's swamped provider ignores TCP callers | **Kinder,** and as the product does on Linux. A hello's larger size is harsher |
+| `a_node_whose_only_provider_lies_about_pieces_…` | As strict. The assertions are the same, and only the snapshot can now sync its node |
 | The fuzzer seals its votes' file, and asks for a block by its hash | Set-up only. Both still reach their parsers |
 | The scripts of fixed bugs are gone | Each has Rust tests. **Weaker for a quick cancellation:** two tests cover the halves of what its script ran from end to end |
 
@@ -458,7 +459,7 @@ It also tried to refute each argument against a fix. A cure that breaks a promis
 | [No rule bounds a search's time and bytes](hearings.md#why-no-rule-meets-the-aim) | Upheld for base coin. **Refuted for [KST](bugs/silent-liar-delays-restored-tokens.md):** the release could pin the set of owners that marked transactions have paid |
 | [A fourth drop](bugs/fourth-drop-ends-round.md) | **Refuted.** The node can keep its connection to each provider that has answered, and believe a drop that ends them all |
 | [K13](bugs/K13.md) | Upheld from a lead of 3. **Refuted below it:** nothing shows that holding back one block breaks a promise |
-| [Trailing liars](bugs/trailing-liars-keep-node-synced.md) | Upheld for time that the node has not seen pass. **Refuted for a restart, and mended:** it saves its least time |
+| [Trailing liars](bugs/trailing-liars-keep-node-synced.md) | Upheld for a first start, and for time off or asleep. **Refuted for a restart, and mended:** it saves its least time |
 | [A read-only disk](bugs/read-only-disk-forgets-noes.md) | Upheld for a reboot or a crash before the write. **Refuted otherwise, and mended** by a marker outside the folder |
 | [A hidden deposit](bugs/hidden-deposit-total-has-no-caveat.md) | Upheld for long searches. **Refuted for short ones,** where whole blocks cost only load |
 | [K7's](bugs/K7.md) new limit is narrower than the old | **Refuted, and mended.** A liar could hide an older spend, and make the total too high |
