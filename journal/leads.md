@@ -93,8 +93,6 @@ These come from models that tested the fixes of 0.6.0:
 
 - A list's bump once paid 118,000 base units more, perhaps to outbid a refused cancellation.
 - After a disk image, a quote read `cancelled` and stayed in another node's book. It could not be taken.
-- Two liars may be able to prolong a hearing by taking turns to agree and to default.
-- `quickest_dial` seems to outlast a wake and a change of network.
 - Nobody has measured providers' load now that every wallet's previews ask them for unmined orders.
 
 These come from three recorded loads of 2d56f174, with liars or fee spikes, on a loaded machine:
@@ -103,3 +101,12 @@ These come from three recorded loads of 2d56f174, with liars or fee spikes, on a
 - Twice a book had a maker's sheet without one of its quotes, for under 5 s, between two readings of its history as unpaused. A short pause probably fell between them.
 - In two loads, a lost cancellation was not renewed for over 10 s, because its lot rested on more unmined transactions than full nodes relay.
 - Each of these failed once, and was not traced: `offered` and the reserves against the outputs (9103), `pending` against the items (9102), and a watch-only payment that stayed `cancelling` to the end (9102).
+
+These come from later tests of those fixes:
+
+- Some `cancelling` items named a transaction that was in no mempool, with no refusal shown. A refused child that raises a fee stays `pending` for long.
+- In a restored copy, a cancelled merge's key gives the cancellation as `final`. Once a copy signed a stopped merge anew.
+- By reading: the example bot labels only a quote's first item, `cancel` on a quote's failed last fill leaves its successor live, and `offer ladder` does not pass back its previewed fee budget.
+- By reading, `snapshot gather` forgets a provider's objection between runs. `release version` ignores a known revocation if an old network file is named.
+- Base-coin totals trailed for over 65 s after deep forks in four loaded runs. With one hung provider, the eighth quick nap took 12.8 s.
+- If the monitors go out of reach before they prove a report, a trailing provider should be believed after its next block.

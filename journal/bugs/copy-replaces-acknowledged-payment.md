@@ -33,3 +33,5 @@ Nor is giving each copy its own coins, since a disk image does not know that it 
 
 One more case has a fix left to try. A cancellation, a bump and a maker's fill race another party, so they add a coin by the last lists that the wallet got.
 The wallet could ask in the background while it has live quotes or open items. That was not built, since it would keep every such wallet calling all providers.
+
+It also happens after a failed order, if a provider stops within the 5 s of one round, since its list from before the payment then [disputes the others'](dead-provider-lets-copy-replace-payment.md). Counting only lists that were asked for since the order is untried.

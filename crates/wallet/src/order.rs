@@ -463,6 +463,7 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let Action::SendMany(payees) = action.tidied() else {
             let (stops, later) = (plan.stops.clone(), (plan.later.clone(), plan.funded.rate));
+            let ended = self.orders_ended_by(&plan.funded.psbt.unsigned_tx);
             let has_later = later.0.items().next().is_some();
             let sign = |wallet: &mut Self| {
                 let id = wallet.sign_plan(ledger, time, plan, checked)?;
@@ -470,6 +471,7 @@ impl Wallet {
             };
             let id = if has_later { self.atomically(sign) } else { sign(self) }?;
             self.leave_to_owner(&stops);
+            ended.into_iter().for_each(|order| self.end_order(order));
             return Ok(id);
         };
         let later = (plan.later.clone(), plan.funded.rate);

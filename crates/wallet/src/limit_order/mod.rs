@@ -175,6 +175,16 @@ impl Wallet {
         }
     }
 
+    /// Also ends its quotes, which would return with the order's coin.
+    pub(crate) fn end_order(&mut self, order: u64) {
+        let running = self.postings.running();
+        let own = running.filter(|(_, it)| self.limit_orders.order_of(it.item) == Some(order));
+        for quote in Vec::from_iter(own.map(|(quote, _)| quote)) {
+            self.end_quote(quote);
+        }
+        self.stop_order(order);
+    }
+
     /// Stops the orders of the items that their owner has ended. They would otherwise make up for those.
     pub(crate) fn stop_orders_of(&mut self, items: &[u64]) {
         for &item in items {

@@ -612,3 +612,24 @@ fn a_copy_calls_an_offer_open_that_the_ledger_holds() {
     ];
     trade_beside_a_copy(&[HONEST, [3; 32]], steps);
 }
+
+/// Open bug: journal/bugs/late-copy-calls-cancelled-offer-sold.md
+#[test]
+#[should_panic(expected = "the tokens of item 1 in")]
+fn a_copy_whose_search_began_late_calls_no_cancelled_offer_sold() {
+    use Move::*;
+    let replay = (Fate::Replay, 0);
+    let moves = [
+        ((Mine, 1, 166), replay),
+        ((Sell, 0, 83), replay),
+        ((Mine, 2, 237), (Fate::Late, 1_267_987_694)),
+        ((Cancel, 2, 174), replay),
+        ((Mine, 1, 237), replay),
+        ((Swap(Side::Sell), 2, 233), replay),
+        ((MissBlocks, 0, 182), (Fate::Outrun, 3_927_492_035)),
+        ((Reorganise, 2, 16), replay),
+        ((Bump, 0, 55), replay),
+        ((Sell, 2, 160), replay),
+    ];
+    trade_beside_a_copy(&[HONEST], moves.into_iter());
+}

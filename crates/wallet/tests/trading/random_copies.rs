@@ -263,3 +263,22 @@ proptest! {
         run(&moves);
     }
 }
+
+/// Open bug: journal/bugs/fork-beside-copy-makes-order-unsafe.md
+#[test]
+#[should_panic(expected = "it would spend a token output as plain coin")]
+fn a_fork_beside_a_restored_copy_gets_no_payment_refused_as_unsafe() {
+    use Move::*;
+    run(&[
+        (Sell, 0, 1),
+        (Deposit, 0, 1),
+        (Cancel, 0, 1),
+        (Mine, 0, 1),
+        (FromWords, 0, 1),
+        (Pay, 1, 5),
+        (Pay, 0, 5),
+        (Reorganise, 0, 65),
+        (Pay, 0, 1),
+        (Pay, 0, 1),
+    ]);
+}

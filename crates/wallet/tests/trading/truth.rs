@@ -111,7 +111,11 @@ impl Truth {
         for item in history.items.iter().filter(|item| has_moved(item)) {
             let effect = &replaced.as_ref().unwrap_or(self).0[&item.txid.unwrap()];
             assert_eq!(item.block.unwrap().height, effect.height, "{context}");
-            assert!(item.tokens.is_none_or(|it| it.0 == effect.tokens), "{} in {context}", item.id);
+            assert!(
+                item.tokens.is_none_or(|it| it.0 == effect.tokens),
+                "the tokens of item {} in {context}",
+                item.id
+            );
             // An offer's fee was paid by the transaction that opened it.
             let fee = item.fee.filter(|_| item.offer.is_none()).map_or(0, |fee| fee.0);
             assert!(

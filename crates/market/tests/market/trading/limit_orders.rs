@@ -298,6 +298,19 @@ fn an_order_whose_coin_is_paid_away_whole_stays_ended_if_that_payment_fails() {
 }
 
 #[test]
+fn an_order_that_a_cancellation_ends_stays_ended_if_that_loses() {
+    let (mut floor, _) = floor_with(&[]);
+    let to = floor.nodes[TAKER].trader.wallet.receive(false).coin_address;
+    let paid = floor.nodes[TAKER].trader.place(&mut floor.world, Action::Send { to, amount: None });
+    let payment = floor.world.sent.last().unwrap().clone();
+    floor.place_order(TAKER, Side::Buy, limit_order(120, 11_400)).unwrap();
+    assert!(floor.cancel(paid.id, None).advice.warning.unwrap().contains("Order again"));
+    floor.world.mine_only(vec![payment]);
+    floor.mine();
+    assert_eq!(floor.progress(), (State::Cancelled, [0, 0, 0]));
+}
+
+#[test]
 fn an_order_that_has_made_up_for_a_swap_lists_only_its_rest_if_that_is_mined_after_all() {
     let (mut floor, _) = floor_with(&[(100, 8_000)]);
     let traded = floor.place_order(TAKER, Side::Buy, limit_order(120, 11_400)).unwrap();
