@@ -19,6 +19,7 @@ pub struct VoteRecord {
     /// The work that most of the roster were last known to have reached.
     pub majority_work: u128,
     /// A Unix time that the node has seen pass.
+    #[serde(default)]
     pub least_time_s: u64,
     pub noes: Vec<(ProviderId, Noes)>,
     /// These are kept with the blame too, so that no bar is lost with one file.

@@ -65,6 +65,8 @@ pub(super) struct Heading {
     stated: Named,
     /// Anywhere in a title.
     mentioned: Named,
+    /// Stated before the amounts' cell. Unless that cell gives the unit, this must agree with the titles.
+    first_cell: Named,
     /// The number of the line that names the columns, and what parts them.
     line: usize,
     separator: char,
@@ -94,8 +96,12 @@ impl Heading {
     }
 
     pub fn require_unit(&self, asset: Asset) -> Result<(), Error> {
-        let places = [&self.column, &self.stated, &self.mentioned];
-        let Some(named) = places.into_iter().find(|it| it.tokens || it.coin) else { return Ok(()) };
+        Self::require_first_named(&[&self.column, &self.stated, &self.mentioned], asset)?;
+        Self::require_first_named(&[&self.column, &self.first_cell], asset)
+    }
+
+    fn require_first_named(places: &[&Named], asset: Asset) -> Result<(), Error> {
+        let Some(named) = places.iter().find(|it| it.tokens || it.coin) else { return Ok(()) };
         let unit = if named.tokens { Asset::TOKEN } else { Asset::COIN };
         let cause = match named.tokens && named.coin {
             true if named.is_choice => return Ok(()),
@@ -123,10 +129,10 @@ impl Heading {
     /// What stands before the amounts' cell is read as a title, since `Payouts in mLTC, net` is one.
     fn read_columns(&mut self, cells: &[String]) -> Result<(), String> {
         self.further = cells[2..].to_vec();
-        // `Address (Litecoin)` states no unit.
+        // `Address (Litecoin)` must not outrank a title.
         let stated = std::mem::take(&mut self.stated);
         self.read_title(&cells[0])?;
-        self.stated = stated;
+        self.first_cell = std::mem::replace(&mut self.stated, stated);
         self.column.read_unit(&cells[1])
     }
 
@@ -209,7 +215,7 @@ fn words(cell: &str) -> Vec<String> {
 }
 
 fn parts_words(c: char) -> bool {
-    let is_wide_mark = matches!(c, '«' | '»' | '·' | '‐'..='‧' | '‹' | '›' | '、'..='〟' | '（'..='／' | '：' | '［' | '］');
+    let is_wide_mark = matches!(c, '«' | '»' | '‒'..='‧' | '‹' | '›' | '、'..='〟' | '（'..='／' | '：' | '［' | '］');
     is_wide_mark || c.is_whitespace() || c.is_ascii_punctuation() && !matches!(c, '$' | '%')
 }
 

@@ -631,5 +631,5 @@ fn a_copy_whose_search_began_late_calls_no_cancelled_offer_sold() {
         ((Bump, 0, 55), replay),
         ((Sell, 2, 160), replay),
     ];
-    trade_beside_a_copy(&[HONEST], moves.into_iter());
+    trade_beside_a_copy(&[HONEST], moves);
 }
