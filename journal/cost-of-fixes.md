@@ -87,3 +87,20 @@ Each is the median of the three seeds, with the range. Waits are p99, in seconds
 | day-dissent | availability, % | 99.591 (99.577 to 99.598) | 99.594 (99.573 to 99.607) | 2, 3 |
 | day-dissent | copies | 13.07 (12.76 to 14.00) | 13.65 (12.97 to 14.48) | 1, 3 |
 | day-dissent | bytes ratio | 1.49 (1.48 to 1.49) | 1.51 (1.48 to 1.52) | 1, 3 |
+
+## A later comparison
+
+We repeated the same method with 8d6cad1c. Every promise held in all 24 runs, and availability was 99.536% to 99.605%. These medians rose by over 5%:
+
+| Scenario | Figure | 9d3468a4 | 8d6cad1c |
+| --- | --- | --- | --- |
+| day-mix | wake-10 | 3.22 (2.83 to 3.32) | 4.11 (2.74 to 4.60) |
+| day-mix | buy | 0.65 (0.60 to 0.82) | 0.69 (0.62 to 0.71) |
+| day-stopped | block | 0.73 (0.72 to 0.86) | 0.81 (0.71 to 0.82) |
+| day-stopped | wake-10 | 1.93 (1.90 to 2.34) | 2.47 (1.92 to 2.53) |
+| day-stopped | wake-10-buy | 2.39 (2.34 to 2.81) | 2.75 (2.39 to 2.99) |
+| day-dissent | reorg | 1.38 (1.29 to 1.42) | 1.70 (1.66 to 1.81) |
+| day-dissent | wake-10 | 2.01 (1.88 to 2.33) | 2.38 (1.98 to 2.83) |
+| day-dissent | wake-10-buy | 2.35 (2.33 to 2.80) | 2.70 (2.30 to 3.32) |
+
+The 4.60 s of day-mix, with seed 1, misses its limit of 4.5 s. Only the reorganisation's ranges do not overlap.

@@ -24,7 +24,11 @@ pub async fn open_all(stage: &Stage) -> Result<JoinSet<()>> {
     for node in stage.layout.my_nodes() {
         let Some(entrance) = stage.layout.tunnel_address(node) else { break };
         let host = Host::Node(node);
-        std::fs::write(stage.folder(host).join(TOKEN_FILE), product::api_token(stage.seed, node))?;
+        kestrel_network::write_private(
+            &stage.folder(host).join(TOKEN_FILE),
+            &product::api_token(stage.seed, node),
+            true,
+        )?;
         let listener = TcpListener::bind(Layout::listen_address(entrance)).await;
         let listener = listener.with_context(|| format!("cannot listen on {entrance}"))?;
         let api = stage.layout.api_address(host);
