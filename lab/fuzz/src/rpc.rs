@@ -13,7 +13,7 @@ use ureq::{Body, SendBody, http};
 
 use crate::Target;
 use crate::files::{key, network};
-use crate::fixture::{FIXTURE, MARK};
+use crate::fixture::{FIXTURE, Known, MARK};
 
 /// A byte that picks what the provider wants, and then the replies to its calls, one to a line.
 pub const RPC: Target = Target { name: "rpc", run: |data| _ = ask(data), seeds };
@@ -76,7 +76,7 @@ fn seeds() -> Vec<Vec<u8>> {
         "chain": "main", "blocks": tip.height(), "headers": tip.height(),
         "bestblockhash": tip.hash(), "initialblockdownload": false, "pruneheight": 2,
     }));
-    let block = one(json!(FIXTURE.below_tip(1).raw.to_lower_hex_string()));
+    let block = |known: &Known| one(json!(known.raw.to_lower_hex_string()));
     let output = json!({ "value": 0.000_005_46, "scriptPubKey": { "hex": "51" } });
     let unknown = json!({ "result": null, "error": { "code": -5, "message": "no" }, "id": 0 });
     let errands: [Vec<Value>; 9] = [
@@ -85,10 +85,10 @@ fn seeds() -> Vec<Vec<u8>> {
             chain.clone(),
             chain.clone(),
             batch(&[json!(FIXTURE.genesis.block.hash)]),
-            block.clone(),
+            block(FIXTURE.below_tip(0)),
             one(json!({})),
             chain.clone(),
-            block.clone(),
+            block(&FIXTURE.main[0]),
             one(json!([{ "reject-reason": "missing-inputs" }])),
             one(json!([{ "reject-reason": "scriptpubkey" }])),
             one(json!({ "mempoolminfee": 0.000_01 })),
@@ -99,7 +99,7 @@ fn seeds() -> Vec<Vec<u8>> {
             batch(&[parent, tip].map(|it| json!(it.hash()))),
             batch(&[parent, tip].map(|it| json!(serialize_hex(it.header())))),
         ],
-        vec![block],
+        vec![block(FIXTURE.below_tip(1))],
         vec![batch(&[output, Value::Null])],
         vec![one(json!({ "height": 9, "confirmations": 1 })), chain],
         vec![unknown],
