@@ -10,4 +10,4 @@ For 3 s the only provider's full node gave a new block's parent in its place. Th
 
 **Fix.** The one call that reads a block compares the hashes, for all its users.
 
-A fuzz seed's mock gave one block for every hash, and so failed once this was checked. It now gives the blocks that are asked for. That change has had no second reader.
+A fuzz seed's mock gave one block for every hash, and so failed once this was checked. It now gives the blocks that are asked for. A second reader found it as strict.
