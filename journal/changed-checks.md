@@ -495,3 +495,5 @@ These sentences of the manual promise less than those of 0.5.0:
 | A fill that its owner stops does not return to its quote | Needed, or a program that orders it again would sell twice |
 | A provider that builds its index gets five minutes, and 20 ms a block, before blocks are read whole | **Weaker by choice.** It spares wallets downloads, and a liar can claim it |
 | A renewed cancellation pays at most the offer's price | **Weaker by choice,** and an open bug |
+
+One later change has had no second reader. The page's test of a restore waited for the hint on coin from before the genesis, which [is now counted](bugs/restore-misses-coin-before-genesis.md). It now requires the page to show a made-up `not_counted`.
