@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 38 open, 27 no fix possible, 15 not a bug, 939 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -14,12 +14,15 @@ The index of every known bug: 38 open, 27 no fix possible, 15 not a bug, 939 fix
 | batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
 | cheap-offer-is-cancelled-anew-below-usual-rate | open | [cheap-offer-is-cancelled-anew-below-usual-rate.md](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate` |
 | copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` and `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked`. `a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail |
+| dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
 | disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice` is expected to fail |
 | evicted-opening-is-never-listed | open | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/open-bugs/evicted-opening-is-never-listed.py` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
+| fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
 | fleet-that-wakes-together-takes-over-a-minute | open | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
 | fork-beside-copy-makes-order-unsafe | open | [fork-beside-copy-makes-order-unsafe.md](bugs/fork-beside-copy-makes-order-unsafe.md) | `crates/wallet/tests/trading/random_copies.rs::a_fork_beside_a_restored_copy_gets_no_payment_refused_as_unsafe` |
 | fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say` |
+| frozen-loser-unsyncs-every-node | open | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | image-repeats-in-order-and-pays-twice | open | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_that_repeats_two_unshown_orders_pays_each_once` is expected to fail |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
@@ -27,6 +30,7 @@ The index of every known bug: 38 open, 27 no fix possible, 15 not a bug, 939 fix
 | late-copy-calls-cancelled-offer-sold | open | [late-copy-calls-cancelled-offer-sold.md](bugs/late-copy-calls-cancelled-offer-sold.md) | `crates/wallet/tests/trading/random.rs::a_copy_whose_search_began_late_calls_no_cancelled_offer_sold` |
 | lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `tests/open-bugs/lone-fast-provider-ages-new-block.py` |
 | new-order-crosses-hidden-offer | open | [new-order-crosses-hidden-offer.md](bugs/new-order-crosses-hidden-offer.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled` |
+| read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | refused-swap-spoils-limit-preview | open | [refused-swap-spoils-limit-preview.md](bugs/refused-swap-spoils-limit-preview.md) | `tests/open-bugs/refused-swap-spoils-limit-preview.py` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | restore-believes-lookalike-transfer | open | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
@@ -40,6 +44,7 @@ The index of every known bug: 38 open, 27 no fix possible, 15 not a bug, 939 fix
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
 | stale-provider-verifies-withdrawn-release | open | [stale-provider-verifies-withdrawn-release.md](bugs/stale-provider-verifies-withdrawn-release.md) | `tests/open-bugs/stale-provider-verifies-withdrawn-release.py` |
 | token-replaced-on-full-disk | open | [token-replaced-on-full-disk.md](bugs/token-replaced-on-full-disk.md) | `tests/open-bugs/token-replaced-on-full-disk.py`, which is run by hand, since it mounts a disk |
+| trailing-liars-keep-node-synced | open | [trailing-liars-keep-node-synced.md](bugs/trailing-liars-keep-node-synced.md) | `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started` |
 | unwaiting-order-replaces-lost-one | open | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/repeats.rs::a_migration_leaves_out_what_another_copy_is_paying_with`. `a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail |
 | very-deep-fork-swamps-providers | open | [very-deep-fork-swamps-providers.md](bugs/very-deep-fork-swamps-providers.md) | `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
@@ -55,7 +60,6 @@ The index of every known bug: 38 open, 27 no fix possible, 15 not a bug, 939 fix
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_with_it` |
 | absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
 | cut-preview-key-pays-twice | no fix possible | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it`. `a_disk_image_pays_nothing_for_a_few_letters_from_the_middle_of_that_key` is expected to fail |
-| dead-providers-no-holds-node | no fix possible | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
 | dropped-provider-costs-upgrade-its-ledger | no fix possible | [dropped-provider-costs-upgrade-its-ledger.md](bugs/dropped-provider-costs-upgrade-its-ledger.md) | `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py` |
 | equal-payments-both-read-final | no fix possible | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump` |
@@ -63,11 +67,7 @@ The index of every known bug: 38 open, 27 no fix possible, 15 not a bug, 939 fix
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | fast-blocks-unsync-beside-honest-providers | no fix possible | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
 | fast-clock-waits-at-a-first-start | no fix possible | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | None, since the two worlds give the node the same bytes |
-| fast-providers-hold-slow-node | no fix possible | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
-| frozen-loser-unsyncs-every-node | no fix possible | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
-| read-only-disk-forgets-noes | no fix possible | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
-| trailing-liars-keep-node-synced | no fix possible | [trailing-liars-keep-node-synced.md](bugs/trailing-liars-keep-node-synced.md) | `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started` |
 | undone-put-back-opens-wrong-wallet | no fix possible | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`. `nor_does_one_that_a_copy_which_lost_its_note_has_undone` is expected to fail |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
 | audit-leaves-dissenters-on-a-dead-fork | not a bug | [audit-leaves-dissenters-on-a-dead-fork.md](bugs/audit-leaves-dissenters-on-a-dead-fork.md) | the audit's act `dissenters_side_is_dead` |

@@ -1,6 +1,6 @@
 # dead-providers-no-holds-node: providers that say no and then die keep a node unsynced for up to 102 blocks
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died`
 - **Found by:** a model, with `kestrel lab faults --family homes --seed 7300002`, which 0.5.0 passes
 
@@ -19,3 +19,5 @@ It needs as many standing noes as there are backers in reach, so half of the ros
 | A no ends once the branch has grown at the full rate for some blocks | A minority of the hash power does that by luck, so it only lowers the 102 |
 
 The wait ends sooner if the silent provider is heard, if most of the roster are known to have signed the block, or if the maintainer drops the provider.
+
+It stays open although no fix is known, since it breaks a promise.

@@ -1,6 +1,6 @@
 # fast-providers-hold-slow-node: most providers' fast clocks keep a node unsynced beside an honest provider
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow`
 - **Found by:** a model that gave the promises a second reading; no release had it
 
@@ -14,3 +14,5 @@ If most providers' clocks were far ahead, a node was unsynced for as long as its
 In the other the block is a day old, all are frozen, and that one provider's clock is a day slow. If the node's clock is a day slower there too, it has the same bytes. It must be synced in the first and unsynced in the second, so it refuses.
 
 A second reader upheld the argument. Release 0.5.0 chose the other way, and was synced in both worlds.
+
+It stays open although no fix is known, since it breaks a promise.

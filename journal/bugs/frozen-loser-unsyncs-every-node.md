@@ -1,6 +1,6 @@
 # frozen-loser-unsyncs-every-node: one provider that froze on a losing block makes every node unsynced
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead`
 - **Found by:** a model that tested the core
 
@@ -16,3 +16,5 @@ An honest provider says just the same of an invalid branch whose backers withhol
 ## Second reading
 
 The argument holds. Tried: showing the fork point, which is 3 blocks old, and the dissenter's tip, which has won no vote. Fetching the branch shows that it can be had, but not that it is valid. The promise to sync and the hold of one dissent contradict each other here.
+
+It stays open although no fix is known, since it breaks a promise.

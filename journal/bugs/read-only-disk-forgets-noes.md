@@ -1,6 +1,6 @@
 # read-only-disk-forgets-noes: a node forgets the noes that it heard while its disk took no writes
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole`
 - **Found by:** a model that tried to break a fix
 
@@ -21,3 +21,5 @@ The disk and every later byte are the same. No earlier write can mark the second
 
 The first world has no conflict, and the node has no sign of one, so promise 2 applies in full. The cure would break it for 102 blocks after every crash while half of the roster is out of reach, as `a_node_that_has_lost_its_record_takes_the_unheard_to_have_said_no` shows.
 An unreadable record differs in being evidence of a loss. Without any, the node knows what one that was off would know, which is [K13](K13.md). It corrects itself on hearing any honest provider.
+
+It stays open although no fix is known, since it breaks a promise.
