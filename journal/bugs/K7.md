@@ -1,15 +1,16 @@
 # K7: liars can hide a restore's base coin from before the token's genesis
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/figures/older.rs::no_total_lacks_older_coin_while_the_only_honest_provider_indexes_those_blocks`
 - **Found by:** a model that read the project's journal and docs
 
-It strikes words that another BIP86 wallet used before the token existed. [Every restore left that coin out](restore-misses-coin-before-genesis.md).
+It struck words that another BIP86 wallet used before the token existed. [Every restore left that coin out](restore-misses-coin-before-genesis.md).
+Once restores [searched those blocks](../older-coin.md), liars could still hide such a payment while every honest provider was indexing them, or was slow. With two liars, real nodes gave a total of 0 for 50,000.
 
-**Fixed in part.** A restore [searches those blocks too](../older-coin.md), and one honest provider that answers for them is enough.
+**Cause.** That search went on without a provider after 45 s of silence or four minutes in all, although the node heard it.
 
-**What remains.** Liars can hide such a payment while every honest provider has pruned those blocks, is still indexing them, or takes over 45 s for an answer or four minutes in all.
-The total is then called unsure, and is corrected once one answers.
+**Fix.** A provider that is heard and current keeps its say, as it does over later blocks. Its commitment now covers the older blocks, so a helper can answer for it. Failing that, the wallet reads them whole.
 
-**Why.** Waiting without end would let one silent provider hold every restored wallet's total. A commitment to those blocks would let others answer for a slow provider, and has not been built.
-For one that is still indexing, [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
+**Cost.** A provider that neither answers for those blocks nor commits to them [holds every restore's base-coin total](silent-provider-holds-older-coin.md).
+
+A node that hears no current, honest provider with those blocks [can be misled about any block](hidden-deposit-total-has-no-caveat.md), and so about these too.

@@ -8,4 +8,4 @@ Some words' first BIP86 address got 5 coins before the token's genesis, and 1 af
 
 **Cause.** The search and the providers' index began at the genesis.
 
-**Fix.** Both [now begin where taproot did](../older-coin.md). [K7](K7.md) has what liars can still hide.
+**Fix.** Both [now begin where taproot did](../older-coin.md). Liars could [at first still hide such coin](K7.md).

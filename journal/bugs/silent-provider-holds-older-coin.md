@@ -1,9 +1,18 @@
-# silent-provider-holds-older-coin: One provider holds the total of a wallet with coin from before the genesis
+# silent-provider-holds-older-coin: One provider holds a restore's base-coin total over the blocks before the genesis
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_holds_no_total_with_older_coin`
+- **Test:** `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total`
 - **Found by:** a model, as the cost of [a fix](liar-revives-older-coin.md)
 
-Such a wallet has no base-coin total while a provider that it hears does not answer for those blocks. Release 0.5.0 gave it a total that was too low. It signs, and moving that coin ends the wait.
+A wallet with coin from before the genesis had no base-coin total while a provider that it heard did not answer for those blocks. Release 0.5.0 gave it a total that was too low. The wallet signs meanwhile, and gives its KST.
 
-**Cause.** Providers sign no commitment to those blocks, so no other can answer for one. Such a commitment has not been built, and a liar would sign none.
+**Cause.** Providers signed no commitment to those blocks, so no other could answer for one.
+
+**Fixed in part.** A helper now [opens that provider's commitment](../older-coin.md), as `liars_give_away_older_coin_when_they_answer_for_a_provider_that_does_not` shows.
+If none can, the wallet reads the blocks whole, as `a_silent_provider_holds_no_total_with_older_coin` shows.
+
+**What remains.** A provider may answer nothing, and commit to none of those blocks or to false ones. Since the fix of [K7](K7.md), it then holds the total of every restored wallet, and moving older coin no longer ends that.
+For a million blocks the wallet waits 28 hours of one run, and then reads 300 GB. It reads no more than 1,024 on a metered line, or for a provider that has joined or returned, and waits until that one answers or the maintainer drops it.
+An honest provider that is still indexing sends the same, so [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
+
+**Left to try.** Those blocks never change, so the network file could pin their parts' roots, signed like a release. Any one provider could then prove a whole search. That changes what providers sign for a release, and has not been built.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bitcoin::BlockHash;
@@ -26,6 +26,11 @@ pub trait Archive {
     fn indexed(&self, block: BlockHash) -> Option<&Indexed>;
     /// The blocks of all branches. Those of the provider's chain may be left out.
     fn blocks(&self) -> Vec<BlockId>;
+
+    /// The blocks before the genesis that it has indexed.
+    fn older(&self) -> Range<u32> {
+        self.genesis_height()..self.genesis_height()
+    }
 
     /// Whether the block at this height may have anything that a lookup asks for.
     fn may_have_hits(&self, _height: u32) -> bool {
@@ -74,7 +79,7 @@ pub trait Archive {
     }
 
     fn commitment(&self) -> Option<Commitment> {
-        Commitment::at(self.genesis_height(), self.height(), |heights| trie(self, heights))
+        Commitment::at(self.older(), self.height(), |heights| trie(self, heights))
     }
 
     /// None for a question that is no part of a search.
@@ -126,12 +131,13 @@ pub trait Archive {
                 Answer::Tags { tip: self.block_at(self.height())?, tags, dropped: Vec::new() }
             }
             Query::Opening(commitment, lookup) => Answer::Opening(commitment.open(
+                self.genesis_height(),
                 lookup,
                 |it| trie(self, it),
                 |it| source(self, it),
             )?),
             Query::Step { step, .. } => Answer::Step(step.answer(
-                self.genesis_height(),
+                self.older(),
                 |it| trie(self, it),
                 |it| source(self, it),
             )?),

@@ -44,7 +44,7 @@ pub fn attach(
         market: setup.market(),
         mempool: Mempool::attach(setup, base.clone()),
         base,
-        tries: Tries::attach(setup, index.clone()),
+        tries: Tries::attach(setup, index.clone(), older.clone()),
         index,
         older,
         endings,

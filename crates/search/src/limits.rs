@@ -31,8 +31,10 @@ pub(crate) const LAGGARD_TRIES: u32 = 4;
 pub(crate) const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
 /// How long the figures wait for each answer of a stuck provider that has blocks to show.
 pub(crate) const LAGGARD_PATIENCE: Duration = Duration::from_secs(45);
-/// How long they wait for each answer about the blocks before the genesis.
+/// The blocks before the genesis are read whole after the first time, and the second for each of them. That is
+/// about as long as the reading takes, and five times what a provider should need to index them.
 pub(crate) const OLDER_PATIENCE: Duration = Duration::from_secs(45);
+pub(crate) const OLDER_BLOCK_PATIENCE: Duration = Duration::from_millis(100);
 /// Setbacks after which a provider is asked nothing more until the ledger has caught up.
 pub(crate) const EARLY_TRIES: u32 = 2;
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.

@@ -159,8 +159,8 @@ pub const WALLET_QUERY: Target = Target {
         let source = |range: RangeInclusive<_>| Some(indexed.hits(7, &[range]).collect());
         let trie = |_| Trie::build(7, BlockId { height: 7, ..block }, source).map(Arc::new);
         let (commitment, lookup) =
-            (Commitment::at(7, 11, trie).unwrap(), Lookup::new(7..=7, 1, &fingerprints));
-        let opening = commitment.open(&lookup, trie, |_| Some(source)).unwrap();
+            (Commitment::at(7..7, 11, trie).unwrap(), Lookup::new(7..=7, 1, &fingerprints));
+        let opening = commitment.open(7, &lookup, trie, |_| Some(source)).unwrap();
         vec![
             query::encode(&(commitment, lookup, opening)),
             query::encode(&Query::Lookup(Lookup::new(1..=99, 99, &fingerprints))),

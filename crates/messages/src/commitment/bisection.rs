@@ -3,6 +3,7 @@
 //! Both providers are asked the same small *steps*. The first lists the parts, and each later one opens
 //! a node of the tries that differ. A reply proves itself against the hash that the step before gave.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_chain::BlockId;
@@ -36,13 +37,13 @@ impl Step {
     /// A provider's reply, from its own tries.
     pub fn answer<S: Source>(
         self,
-        genesis: u32,
+        older: Range<u32>,
         mut trie: impl FnMut(Heights) -> Option<Arc<Trie>>,
         source: impl FnOnce(Heights) -> Option<S>,
     ) -> Option<Reply> {
         let (trie, place) = match self {
             Self::Parts { last } => {
-                let tries = parts_below(genesis, last.checked_add(1)?).into_iter().map_while(trie);
+                let tries = parts_below(older, last.checked_add(1)?).into_iter().map_while(trie);
                 return Some(Reply::Parts(tries.map(|trie| trie.part).collect()));
             }
             Self::Node { first, last, place } => (trie(first..=last)?, Place(place)),
@@ -111,14 +112,14 @@ impl Commitment {
     pub fn is_well_formed(&self, genesis: u32) -> bool {
         self.last.checked_add(1).is_some_and(|end| {
             end.is_multiple_of(super::STEP_BLOCKS)
-                && parts_below(genesis, end).iter().any(|it| *it.start() == self.first)
+                && parts_below(self.first..genesis, end).iter().any(|it| *it.start() == self.first)
         })
     }
 
     /// The parts in a provider's reply that lie within this commitment, if they have the right heights.
     pub fn parts_in(&self, genesis: u32, reply: &Reply) -> Option<Vec<Part>> {
         let Reply::Parts(parts) = reply else { return None };
-        let mut heights = parts_below(genesis, self.last.checked_add(1)?);
+        let mut heights = parts_below(self.first..genesis, self.last.checked_add(1)?);
         heights.retain(|it| *it.start() >= self.first);
         let parts = &parts[..parts.len().min(heights.len())];
         let fit = parts.iter().zip(&heights).all(|(part, heights)| part.heights() == *heights);

@@ -8,7 +8,7 @@ mod bisection;
 mod packing;
 mod sketch;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash as _;
@@ -99,22 +99,28 @@ pub struct Proven {
 pub trait Source: FnMut(Fingerprints) -> Option<Vec<Hit>> {}
 impl<T: FnMut(Fingerprints) -> Option<Vec<Hit>>> Source for T {}
 
-/// The heights of the parts that a provider commits to at this tip, newest first.
-pub fn parts_at(genesis: u32, tip: u32) -> Vec<Heights> {
-    parts_below(genesis, tip.saturating_sub(LEAST_DEPTH - 1) / STEP_BLOCKS * STEP_BLOCKS)
+/// The heights of the parts that a provider commits to at this tip, newest first. Here and below, `older`
+/// are the indexed blocks before the genesis, so that range ends at the genesis even if it is empty.
+pub fn parts_at(older: Range<u32>, tip: u32) -> Vec<Heights> {
+    parts_below(older, tip.saturating_sub(LEAST_DEPTH - 1) / STEP_BLOCKS * STEP_BLOCKS)
 }
 
 /// Each part begins below the one before it, and leaves no gap to that one.
-fn parts_below(genesis: u32, end: u32) -> Vec<Heights> {
+fn parts_below(older: Range<u32>, end: u32) -> Vec<Heights> {
     let windows = WINDOWS.into_iter().map(|(blocks, step)| (blocks, end / step * step));
     let old = (1..=end / OLD_PART_BLOCKS).rev().map(|it| (OLD_PART_BLOCKS, it * OLD_PART_BLOCKS));
     let (mut parts, mut lowest) = (Vec::new(), end);
     for (blocks, end) in windows.chain(old) {
-        let first = end.saturating_sub(blocks).max(genesis);
+        let first = end.saturating_sub(blocks).max(older.end);
         if first < lowest.min(end) {
             parts.push(first..=end - 1);
             lowest = first;
         }
+    }
+    while !parts.is_empty() && older.start < lowest {
+        let first = ((lowest - 1) / OLD_PART_BLOCKS * OLD_PART_BLOCKS).max(older.start);
+        parts.push(first..=lowest - 1);
+        lowest = first;
     }
     parts
 }
@@ -122,11 +128,11 @@ fn parts_below(genesis: u32, end: u32) -> Vec<Heights> {
 impl Commitment {
     /// To as many of the newest parts as `trie` gives.
     pub fn at(
-        genesis: u32,
+        older: Range<u32>,
         tip: u32,
         trie: impl FnMut(Heights) -> Option<Arc<Trie>>,
     ) -> Option<Self> {
-        let tries = parts_at(genesis, tip).into_iter().map_while(trie);
+        let tries = parts_at(older, tip).into_iter().map_while(trie);
         Self::to(&Vec::from_iter(tries.map(|trie| trie.part)))
     }
 
@@ -139,12 +145,13 @@ impl Commitment {
     /// None unless the provider's own tries make this very commitment.
     pub fn open<S: Source>(
         self,
+        genesis: u32,
         lookup: &Lookup,
         trie: impl FnMut(Heights) -> Option<Arc<Trie>>,
         source: impl FnOnce(Heights) -> Option<S>,
     ) -> Option<Opening> {
         let asked = lookup.ranges().filter(|ranges| ranges.len() <= MAX_PROVEN_PREFIXES)?;
-        let heights = parts_below(self.first, self.last.checked_add(1)?);
+        let heights = parts_below(self.first..self.first.max(genesis), self.last.checked_add(1)?);
         let tries: Vec<_> = heights.into_iter().map(trie).collect::<Option<_>>()?;
         let (parts, mut nodes) = (Vec::from_iter(tries.iter().map(|trie| trie.part)), Vec::new());
         (Self::to(&parts)? == self).then_some(())?;

@@ -52,23 +52,33 @@ fn lookup_over(first: u32, blocks: u32, numbers: impl IntoIterator<Item = u32>) 
 #[test]
 fn parts_leave_no_gap_from_the_genesis_to_within_a_digest_of_the_tip() {
     for tip in (120..70_000).chain([1_000_000]) {
-        let parts = parts_at(100, tip);
+        let parts = parts_at(100..100, tip);
         assert!((4..12).contains(&(tip - parts[0].end())) && parts.len() < 46);
         assert!(parts.array_windows().all(|[new, old]| old.contains(&(new.start() - 1))));
         assert!(parts.iter().all(|it| it.end() <= parts[0].end() && it.clone().count() <= 32_768));
         // A helper finds a pruned provider's parts from its commitment alone.
         for (at, oldest) in parts.iter().enumerate() {
-            assert_eq!(parts_below(*oldest.start(), parts[0].end() + 1), parts[..=at]);
+            assert_eq!(
+                parts_below(*oldest.start()..*oldest.start(), parts[0].end() + 1),
+                parts[..=at]
+            );
         }
         assert_eq!(*parts.last().unwrap().start(), 100);
     }
-    assert_eq!(parts_at(100, 105), []);
+    assert_eq!(parts_at(100..100, 105), []);
+}
+
+#[test]
+fn the_parts_before_the_genesis_come_last_and_leave_no_gap() {
+    let (since, all) = (parts_at(70_000..70_000, 70_100), parts_at(5..70_000, 70_100));
+    assert_eq!(all, [since, vec![65_536..=69_999, 32_768..=65_535, 5..=32_767]].concat());
+    assert_eq!(parts_at(5..100, 105), []);
 }
 
 #[test]
 fn a_night_takes_one_opening_a_weekend_two_and_three_weeks_three() {
     for tip in 100_000..140_000 {
-        let parts = parts_at(100, tip);
+        let parts = parts_at(100..100, tip);
         let after = |first: &u32| Some(parts.iter().find(|it| it.contains(first))?.end() + 1);
         for (blocks, most) in [(1_000, 1), (4_000, 2), (28_800, 3)] {
             assert!(std::iter::successors(Some(tip - blocks), after).count() - 1 <= most);
@@ -78,14 +88,14 @@ fn a_night_takes_one_opening_a_weekend_two_and_three_weeks_three() {
 
 #[test]
 fn an_opening_gives_exactly_the_hits_that_were_asked_for() {
-    let commitment = Commitment::at(1, TIP, trie).unwrap();
+    let commitment = Commitment::at(1..1, TIP, trie).unwrap();
     for (first, last) in [(1, 591), (300, 591), (580, 591)] {
         let lookup = lookup(first, (0..2_000).map(|it| it * 97));
         let (asked, mut expected) = (lookup.ranges().unwrap(), hits(first..=last));
         expected.retain(|hit| asked.iter().any(|range| range.contains(&hit.fingerprint)));
         expected.sort_unstable();
         let listing = commitment
-            .open(&lookup, trie, source)
+            .open(0, &lookup, trie, source)
             .unwrap()
             .verify(commitment, &lookup)
             .map(|it| it.listing);
@@ -96,11 +106,11 @@ fn an_opening_gives_exactly_the_hits_that_were_asked_for() {
 #[test]
 fn no_change_to_an_opening_hides_a_hit() {
     let (commitment, asked) =
-        (Commitment::at(1, TIP, trie).unwrap(), lookup(1, [0, 777, 9_000_000]));
-    let opening = commitment.open(&asked, trie, source).unwrap();
+        (Commitment::at(1..1, TIP, trie).unwrap(), lookup(1, [0, 777, 9_000_000]));
+    let opening = commitment.open(0, &asked, trie, source).unwrap();
     assert!(opening.verify(commitment, &asked).is_some());
     // Its hashes are all true, and the subtree with one hit is closed.
-    let mut forgeries = vec![commitment.open(&lookup(1, [0, 9_000_000]), trie, source).unwrap()];
+    let mut forgeries = vec![commitment.open(0, &lookup(1, [0, 9_000_000]), trie, source).unwrap()];
     for (at, node) in opening.nodes.iter().enumerate() {
         let mut forged = opening.clone();
         forged.nodes[at] = match node {
@@ -121,12 +131,12 @@ fn no_change_to_an_opening_hides_a_hit() {
 
 #[test]
 fn a_sketch_neither_hides_a_hit_nor_stands_for_one() {
-    let commitment = Commitment::at(1, TIP, trie).unwrap();
+    let commitment = Commitment::at(1..1, TIP, trie).unwrap();
     // The neighbour lies under the same sketch, and has no hit. A few buckets are too small for one.
     let sketched = |hidden| {
         let [asked, neighbour] =
             [hidden, hidden ^ 1 << 23].map(|it| Lookup::new(1..=TIP, 1, &[it]));
-        let honest = commitment.open(&neighbour, trie, source)?;
+        let honest = commitment.open(0, &neighbour, trie, source)?;
         let at = honest.nodes.iter().position(|it| matches!(it, Node::Sketch(_)))?;
         Some((asked, neighbour, at, honest))
     };
@@ -144,8 +154,8 @@ fn a_sketch_neither_hides_a_hit_nor_stands_for_one() {
 
 #[test]
 fn an_opening_arrives_as_it_was_made_unless_it_has_too_many_nodes() {
-    let commitment = Commitment::at(1, TIP, trie).unwrap();
-    let mut opening = commitment.open(&lookup(1, 0..4_000), trie, source).unwrap();
+    let commitment = Commitment::at(1..1, TIP, trie).unwrap();
+    let mut opening = commitment.open(0, &lookup(1, 0..4_000), trie, source).unwrap();
     assert_eq!(decode(&encode(&opening)).as_ref(), Some(&opening));
     opening.nodes = vec![Node::Fork; MAX_OPENED_NODES + 1];
     assert!(decode::<Opening>(&encode(&opening)).is_none());
@@ -153,19 +163,22 @@ fn an_opening_arrives_as_it_was_made_unless_it_has_too_many_nodes() {
 
 #[test]
 fn a_provider_opens_a_pruned_ones_commitment_and_no_false_one() {
-    let pruned = Commitment::at(1, TIP, |it| trie(it).filter(|it| it.part.first > 1)).unwrap();
-    assert!(pruned.first == 80 && pruned.open(&lookup(520, [0]), trie, source).is_some());
-    assert_eq!(Commitment { hash: [0; 16], ..pruned }.open(&lookup(520, [0]), trie, source), None);
+    let pruned = Commitment::at(1..1, TIP, |it| trie(it).filter(|it| it.part.first > 1)).unwrap();
+    assert!(pruned.first == 80 && pruned.open(0, &lookup(520, [0]), trie, source).is_some());
+    assert_eq!(
+        Commitment { hash: [0; 16], ..pruned }.open(0, &lookup(520, [0]), trie, source),
+        None
+    );
 }
 
 #[test]
 fn a_provider_opens_neither_too_many_prefixes_nor_too_many_hits() {
-    let commitment = Commitment::at(1, TIP, trie).unwrap();
-    assert!(commitment.open(&lookup(1, 0..4_000), trie, source).is_some());
-    assert!(commitment.open(&lookup(1, 0..4_200), trie, source).is_none());
+    let commitment = Commitment::at(1..1, TIP, trie).unwrap();
+    assert!(commitment.open(0, &lookup(1, 0..4_000), trie, source).is_some());
+    assert!(commitment.open(0, &lookup(1, 0..4_200), trie, source).is_none());
     let hit = Hit { height: 1, fingerprint: fingerprint(0), count: 1 };
     let busy = |_| Some(|_| Some(vec![hit; MAX_OPENED_ENTRIES + 1]));
-    assert!(commitment.open(&lookup(1, [0]), trie, busy).is_none());
+    assert!(commitment.open(0, &lookup(1, [0]), trie, busy).is_none());
 }
 
 #[test]
@@ -189,11 +202,12 @@ fn opening_bytes(blocks: u32) -> usize {
         (0, last) => Trie::build(0, block(last), source(heights)?),
         (first, last) => Trie::build(first, block(last), |_| Some(Vec::new())),
     };
-    let tries = Vec::from_iter(parts_below(0, blocks).into_iter().filter_map(trie).map(Arc::new));
+    let tries =
+        Vec::from_iter(parts_below(0..0, blocks).into_iter().filter_map(trie).map(Arc::new));
     let trie = |heights| tries.iter().find(|it| it.part.heights() == heights).cloned();
-    let commitment = Commitment::at(0, blocks + LEAST_DEPTH, trie).unwrap();
+    let commitment = Commitment::at(0..0, blocks + LEAST_DEPTH, trie).unwrap();
     let lookup = lookup_over(0, blocks, 0..2_500);
-    let opening = commitment.open(&lookup, trie, source).unwrap();
+    let opening = commitment.open(0, &lookup, trie, source).unwrap();
     assert!(opening.verify(commitment, &lookup).is_some());
     encode(&opening).len()
 }
@@ -248,15 +262,15 @@ fn no_opening_of_a_crowded_part_gives_any_lookup_a_wrong_listing() {
         })
     };
     let build = |it: Heights| Trie::build(*it.start(), block(*it.end()), source(it)?);
-    let tries = Vec::from_iter(parts_at(1, TIP).into_iter().filter_map(build).map(Arc::new));
+    let tries = Vec::from_iter(parts_at(1..1, TIP).into_iter().filter_map(build).map(Arc::new));
     let trie = |heights| tries.iter().find(|it| it.part.heights() == heights).cloned();
-    let commitment = Commitment::at(1, TIP, trie).unwrap();
+    let commitment = Commitment::at(1..1, TIP, trie).unwrap();
     for (n, hit) in (0..).zip(all.iter().step_by(5)) {
         let (first, near) = (1 + n % 591, hit.fingerprint ^ 1 << (n % 29));
         let lookups = [(first, hit.fingerprint), (first, near), (hit.height, hit.fingerprint)]
             .map(|(first, it)| Lookup::new(first..=TIP, 1 << (n % 32), &[it]));
         for own in &lookups {
-            let opening = commitment.open(own, trie, source).unwrap();
+            let opening = commitment.open(0, own, trie, source).unwrap();
             let opening: Opening = decode(&encode(&opening)).unwrap();
             assert!(opening.verify(commitment, own).is_some());
             for lookup in &lookups {
@@ -286,16 +300,16 @@ fn hits_before_a_lookups_first_block_do_not_keep_it_from_being_opened() {
         })
     };
     let trie = |it: Heights| Trie::build(*it.start(), block(*it.end()), source(it)?).map(Arc::new);
-    let commitment = Commitment::at(1, 4_100, trie).unwrap();
+    let commitment = Commitment::at(1..1, 4_100, trie).unwrap();
     let about = |keys| Lookup::new(3_000..=4_100, 1_100, keys);
     let (mut left, mut openings) = (&keys[..], 0);
     while !left.is_empty() {
-        let opening = commitment.open(&about(left), trie, source).unwrap();
+        let opening = commitment.open(0, &about(left), trie, source).unwrap();
         let end = opening.verify(commitment, &about(left)).unwrap().end;
         (left, openings) = (&left[left.partition_point(|&it| it < end)..], openings + 1);
     }
     assert_eq!(openings, 4);
 
-    let short = commitment.open(&about(&keys[..90]), trie, source).unwrap();
+    let short = commitment.open(0, &about(&keys[..90]), trie, source).unwrap();
     assert_eq!(short.verify(commitment, &about(keys)), None);
 }

@@ -1,12 +1,14 @@
 //! The index of the blocks from taproot's start to the token's genesis. Other wallets may have used a
 //! trader's words in those.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_messages::limits::MAX_QUERY_HEADERS;
 use kestrel_messages::query::header_heights;
 use kestrel_node::{Handle, Setup};
+use kestrel_store::Disk;
 
 use super::builder::{self, Trouble};
 use super::{Chain, Followed, Index};
@@ -22,14 +24,20 @@ pub struct OlderIndex {
 }
 
 impl OlderIndex {
+    pub(super) fn new(disk: Arc<dyn Disk>, heights: Range<u32>) -> Arc<Self> {
+        Arc::new(Self {
+            index: Arc::new(Index::over(disk, heights, DRAFT)),
+            hashes: Mutex::default(),
+        })
+    }
+
     pub fn attach(setup: &mut Setup, base: BaseNode) -> Arc<Self> {
         let handle = setup.handle();
         let genesis = handle.network().genesis.block.height;
         let heights = handle.network().chain.first_taproot_height().min(genesis)..genesis;
-        let index = Arc::new(Index::over(setup.disk(), heights, DRAFT));
-        let older = Arc::new(Self { index: index.clone(), hashes: Mutex::default() });
+        let older = Self::new(setup.disk(), heights);
         if older.blocks() > 0 {
-            let (node, older) = (handle.clone(), older.clone());
+            let (node, index, older) = (handle.clone(), older.index.clone(), older.clone());
             setup.spawn(builder::run(handle, index, move |_| older.add_batch(&node, &base)));
         }
         older
@@ -40,7 +48,7 @@ impl OlderIndex {
         self.index.heights.len() as u32
     }
 
-    fn hashes(&self) -> MutexGuard<'_, Vec<BlockHash>> {
+    pub(super) fn hashes(&self) -> MutexGuard<'_, Vec<BlockHash>> {
         self.hashes.lock().expect("nothing panics under this lock")
     }
 

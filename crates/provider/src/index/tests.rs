@@ -90,7 +90,7 @@ fn a_lookup_finds_what_the_blocks_hold_across_merges_and_a_restart_reads_few_blo
 
 fn tries(index: &Arc<Index>, chain: &Forks) -> Tries {
     build(index, chain).unwrap();
-    let tries = Tries::new(index.clone());
+    let tries = Tries::new(index.clone(), OlderIndex::new(index.disk.clone(), GENESIS..GENESIS));
     tries.renew(tries.wanted(chain));
     tries
 }
@@ -119,6 +119,27 @@ fn providers_commit_to_the_same_whatever_forks_restarts_and_damage_they_have_see
             index.look_up(&lookup, &chain).unwrap()
         );
     }
+}
+
+#[test]
+fn a_provider_commits_to_the_blocks_before_the_genesis_once_it_has_indexed_them() {
+    let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 100]));
+    let (index, older) = (Arc::new(open(&disk)), OlderIndex::new(Arc::new(disk), 1..GENESIS));
+    let without = tries(&index, &chain).commitment(chain.height()).unwrap();
+    let tries = Tries::new(index, older.clone());
+    older.hashes().extend((1..GENESIS).map(|height| chain.block_at(height).unwrap().hash));
+    while let Some(block) = older.index.wanted(&&*older) {
+        tries.renew(tries.wanted(&chain));
+        assert_eq!(tries.commitment(chain.height()), Some(without));
+        older.index.add(block, &[(77, 1)]);
+    }
+    tries.renew(tries.wanted(&chain));
+    let (with, lookup) = (tries.commitment(chain.height()).unwrap(), Lookup::new(1..=2, 2, &[77]));
+    let proven = tries.open(with, &lookup, &chain).unwrap().verify(with, &lookup).unwrap();
+    assert_eq!(proven.listing.hits, [1, 2].map(|height| Hit { height, fingerprint: 77, count: 1 }));
+    assert!(tries.open(without, &Lookup::new(9..=99, 9, &[77]), &chain).is_some());
+    older.index.set_floor(2);
+    assert_eq!(tries.commitment(chain.height()), Some(without));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_chain::BlockId;
@@ -16,26 +16,27 @@ use kestrel_messages::lookup::Lookup;
 use kestrel_node::{Setup, blocking};
 use tokio::time::timeout;
 
-use super::{Chain, Index};
+use super::{Chain, Index, OlderIndex};
 use crate::limits::{KEPT_TRIE_BLOCKS, PRUNING_CHECK, SAVED_TRIE_BLOCKS};
 
 const SUFFIX: &str = ".trie";
 
 pub struct Tries {
     index: Arc<Index>,
+    older: Arc<OlderIndex>,
     /// By their first and last heights.
     held: Mutex<BTreeMap<(u32, u32), Arc<Trie>>>,
 }
 
 impl Tries {
-    pub fn new(index: Arc<Index>) -> Self {
-        Self { index, held: Mutex::default() }
+    pub fn new(index: Arc<Index>, older: Arc<OlderIndex>) -> Self {
+        Self { index, older, held: Mutex::default() }
     }
 
     /// The tries have a task of their own, since a large one takes seconds and lookups must not wait.
-    pub fn attach(setup: &mut Setup, index: Arc<Index>) -> Arc<Self> {
+    pub fn attach(setup: &mut Setup, index: Arc<Index>, older: Arc<OlderIndex>) -> Arc<Self> {
         let (handle, mut changes) = (setup.handle(), index.changes());
-        let tries = Arc::new(Self::new(index));
+        let tries = Arc::new(Self::new(index, older));
         let kept = tries.clone();
         setup.spawn(async move {
             loop {
@@ -59,18 +60,33 @@ impl Tries {
         self.held().get(&heights.into_inner()).cloned()
     }
 
+    fn older_heights(&self) -> Range<u32> {
+        self.older.index.heights.clone()
+    }
+
+    fn is_older(&self, height: u32) -> bool {
+        height < self.index.heights.start
+    }
+
+    fn index_for(&self, height: u32) -> &Arc<Index> {
+        if self.is_older(height) { &self.older.index } else { &self.index }
+    }
+
     /// A provider stands by a part only while it can show the blocks, one of which ends each bisection.
     fn vouched(&self, heights: RangeInclusive<u32>) -> Option<Arc<Trie>> {
-        self.get(heights).filter(|trie| trie.part.first >= self.index.floor())
+        self.get(heights).filter(|trie| trie.part.first >= self.index_for(trie.part.first).floor())
     }
 
     pub fn commitment(&self, tip: u32) -> Option<Commitment> {
-        Commitment::at(self.index.heights.start, tip, |heights| self.vouched(heights))
+        Commitment::at(self.older_heights(), tip, |heights| self.vouched(heights))
     }
 
     pub fn step(&self, step: Step, chain: &impl Chain) -> Option<Reply> {
-        let genesis = self.index.heights.start;
-        step.answer(genesis, |heights| self.vouched(heights), |it| self.source(it, chain))
+        step.answer(
+            self.older_heights(),
+            |heights| self.vouched(heights),
+            |it| self.source(it, chain),
+        )
     }
 
     pub fn open(
@@ -79,7 +95,13 @@ impl Tries {
         lookup: &Lookup,
         chain: &impl Chain,
     ) -> Option<Opening> {
-        commitment.open(lookup, |heights| self.get(heights), |heights| self.source(heights, chain))
+        let genesis = self.index.heights.start;
+        commitment.open(
+            genesis,
+            lookup,
+            |heights| self.get(heights),
+            |heights| self.source(heights, chain),
+        )
     }
 
     /// None unless the index has all of these blocks.
@@ -88,8 +110,12 @@ impl Tries {
         heights: RangeInclusive<u32>,
         chain: &impl Chain,
     ) -> Option<Box<dyn Source + Send>> {
-        let (index, last) = (self.index.clone(), *heights.end());
-        let segments = index.covering(*heights.start(), last, chain);
+        let (first, last) = heights.clone().into_inner();
+        let index = self.index_for(first).clone();
+        let segments = match self.is_older(first) {
+            true => index.covering(first, last, &&*self.older),
+            false => index.covering(first, last, chain),
+        };
         (segments.last()?.span.last.height >= last).then_some(Box::new(move |range| {
             let (ranges, mut hits) = ([range], Vec::new());
             let read = segments.iter().try_for_each(|it| it.look_up(&ranges, &heights, &mut hits));
@@ -104,10 +130,12 @@ impl Tries {
         let made = [chain.height(), chain.height() + 2, before(STEP_BLOCKS)].map(|it| (it, true));
         let kept = (2..=KEPT_TRIE_BLOCKS / STEP_BLOCKS).map(|it| (before(it * STEP_BLOCKS), false));
         let parts = made.into_iter().chain(kept).flat_map(|(tip, is_made)| {
-            parts_at(self.index.heights.start, tip).into_iter().map(move |it| (it, is_made))
+            parts_at(self.older_heights(), tip).into_iter().map(move |it| (it, is_made))
         });
         let wanted = |(heights, is_made): (RangeInclusive<u32>, bool)| {
-            let (first, last) = (*heights.start(), chain.block_at(*heights.end())?);
+            let (first, older) = (*heights.start(), &*self.older);
+            let holder: &dyn Chain = if self.is_older(first) { &older } else { chain };
+            let last = holder.block_at(*heights.end())?;
             let source = is_made.then(|| self.source(heights, chain)).flatten();
             Some(Wanted { first, last, source })
         };

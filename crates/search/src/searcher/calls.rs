@@ -18,8 +18,9 @@ pub(super) enum Purpose {
     HelpedPages(pages::Call),
     Block(BlockId),
     Hearing(hearing::Side),
-    /// These two are about the blocks before the genesis.
+    /// The rest are about the blocks before the genesis.
     Older(pages::Call),
+    OlderBlock(BlockId),
     Headers {
         last: u32,
         asked_at: Duration,

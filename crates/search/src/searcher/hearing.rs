@@ -78,6 +78,11 @@ fn is_asking(side: Side, context: &Context) -> bool {
     })
 }
 
+/// The node has no headers to judge older parts by.
+fn since_genesis<'a>(parts: &'a [Part], context: &Context) -> &'a [Part] {
+    &parts[..parts.partition_point(|it| it.first >= context.ledger.genesis_height())]
+}
+
 fn drop_calls(context: &mut Context) {
     context.drop_calls(|call| matches!(call, Purpose::Hearing(_)));
 }
@@ -201,9 +206,10 @@ impl Hearing {
             }
             (Stage::Parts, Some(Answer::Step(own)), Answer::Step(rivals)) => {
                 let (own, rivals) = (case.parts(own, context)?, case.parts(rivals, context)?);
-                let Some(bisection) = Bisection::between([&own, &rivals]) else {
+                let [own, rivals] = [&own, &rivals].map(|parts| since_genesis(parts, context));
+                let Some(bisection) = Bisection::between([own, rivals]) else {
                     self.debts.remove(&case.rival);
-                    return self.next_rival(Commitment::to(&rivals).map(Verdict::Agreed));
+                    return self.next_rival(Commitment::to(rivals).map(Verdict::Agreed));
                 };
                 Stage::Trie(bisection)
             }
@@ -283,7 +289,8 @@ impl Case {
     /// None unless they are of the node's chain, since honest providers on two forks differ.
     fn parts(&self, reply: &Reply, context: &Context) -> Option<Vec<Part>> {
         let parts = self.commitment.parts_in(context.ledger.genesis_height(), reply)?;
-        parts.iter().all(|it| context.ledger.contains(it.last) == Some(true)).then_some(parts)
+        let is_on_chain = |part: &Part| context.ledger.contains(part.last) == Some(true);
+        since_genesis(&parts, context).iter().all(is_on_chain).then_some(parts)
     }
 
     /// None unless this is the block in dispute.

@@ -13,6 +13,7 @@ mod filters;
 mod hearing;
 mod laggard;
 mod older;
+mod older_blocks;
 mod older_headers;
 mod pace;
 mod pages;

@@ -1,30 +1,34 @@
 //! A restore's search of the blocks before the genesis, in which other software may have used the words.
 //!
 //! Each provider is asked about all of them in a *pass*, and again about whatever that makes the wallet
-//! watch. Providers sign no commitment to these blocks, so nobody can answer for one that is silent. The
-//! figures wait for it only so long, and it then counts as unheard until it has answered. But older coin
-//! that seems unspent waits for every provider that is heard, or a liar could hide its spend.
+//! watch. The figures wait for every provider that is present. If one fails or is slow, a helper goes on with
+//! its pass, by openings of its commitment. Failing that, the wallet [reads the blocks](super::older_blocks).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_chain::Header;
+use kestrel_chain::{BlockId, Header};
 use kestrel_messages::Waste;
 use kestrel_poll::Presence;
 use serde::{Deserialize, Serialize};
 
 use super::calls::Purpose;
+use super::older_blocks::OlderBlocks;
 use super::older_headers::OlderHeaders;
 use super::pages::Call;
 use super::patience::Patience;
+use super::stand_in::Helper;
 use super::weight::Weight;
 use super::{Context, Outcome, Provider, Setback, doubled};
 use crate::ProviderKey;
+use crate::commitment::Proven;
+use crate::filter::Indexed;
 use crate::limits::{
-    IDLE_SEARCH, LOOKUP_BLOCKS, MAX_PREFIXES, MAX_PROOF_PAGES, OLDER_PATIENCE, SEARCH_GRACE,
+    IDLE_SEARCH, LAGGARD_PATIENCE, LOOKUP_BLOCKS, MAX_PREFIXES, MAX_PROOF_PAGES,
+    MAX_PROVEN_PREFIXES, SEARCH_GRACE, SLOW_HELPER,
 };
-use crate::lookup::{Fingerprint, Hit, Lookup, MANY};
+use crate::lookup::{Fingerprint, Hit, Listing, Lookup, MANY};
 use crate::proofs::Proofs;
 use crate::query::{Answer, Query};
 
@@ -37,6 +41,11 @@ pub struct OlderFindings {
     pruned: BTreeSet<ProviderKey>,
     /// The figures wait for no other.
     is_whole: bool,
+    /// They did not before a provider joined or returned.
+    pub(super) was_whole: bool,
+    /// The height up to which the blocks have been read whole, if that has begun, and whether it has ended.
+    pub(super) read_below: Option<u32>,
+    pub(super) is_read: bool,
 }
 
 impl OlderFindings {
@@ -45,7 +54,7 @@ impl OlderFindings {
     }
 
     pub(crate) fn has_searched(&self, provider: &ProviderKey) -> bool {
-        self.searched.contains(provider)
+        self.is_read || self.searched.contains(provider)
     }
 }
 
@@ -57,6 +66,7 @@ struct UnderWay {
     began: Duration,
     lanes: BTreeMap<ProviderKey, Lane>,
     headers: OlderHeaders,
+    whole: OlderBlocks,
 }
 
 #[derive(Default)]
@@ -64,8 +74,14 @@ struct Lane {
     /// What its finished passes have asked about.
     asked: BTreeSet<Fingerprint>,
     pass: Option<Pass>,
-    /// It has shown a transaction at this height, which the headers have yet to reach.
+    /// It has a hit at this height, which the headers have yet to reach.
     awaits_header: Option<u32>,
+    /// Whether the next question is for a helper, and what picks that one.
+    wants_help: bool,
+    turn: usize,
+    /// Who was asked the last question in the provider's place, and when.
+    helper: Option<Helper>,
+    asked_at: Duration,
     /// Since it last answered.
     failures: u32,
     paused_until: Duration,
@@ -93,7 +109,13 @@ fn may_be_asked(provider: &Provider) -> bool {
     !provider.is_blamed && (provider.heard_at.is_some() || provider.presence != Presence::Lapsed)
 }
 
-fn findings(context: &Context) -> OlderFindings {
+/// The providers that have been searched, and so may answer for others.
+pub(super) fn helpers(context: &Context) -> Vec<ProviderKey> {
+    let (searched, providers) = (findings(context).searched, context.situation.providers.iter());
+    providers.filter(|it| may_be_asked(it) && searched.contains(&it.key)).map(|it| it.key).collect()
+}
+
+pub(super) fn findings(context: &Context) -> OlderFindings {
     context.wallet.older().map(|(_, findings)| findings.clone()).unwrap_or_default()
 }
 
@@ -105,14 +127,18 @@ impl OlderSearch {
         let mut asked = context.situation.providers.iter().filter(|it| may_be_asked(it));
         if findings.is_whole && asked.all(|it| findings.has_searched(&it.key)) {
             if self.0.take().is_some() {
-                context.shared.calls.retain(|_, call| !is_older(call));
+                context
+                    .shared
+                    .calls
+                    .retain(|_, call| !is_older(call) && !matches!(call, Purpose::OlderBlock(_)));
             }
             return false;
         }
         if self.0.is_none() {
             self.0 = context.ledger.header(blocks.end).map(|header| {
                 let headers = OlderHeaders::below(blocks.end, header);
-                UnderWay { began: context.situation.now, lanes: BTreeMap::new(), headers }.into()
+                let (lanes, whole) = Default::default();
+                UnderWay { began: context.situation.now, lanes, headers, whole }.into()
             });
         }
         self.0.as_mut().is_some_and(|search| {
@@ -140,17 +166,24 @@ impl UnderWay {
                 (lane.patience, lane.failures, lane.paused_until) = Default::default();
             }
         }
-        let lacks_headers = self.lacks_headers();
-        for provider in providers.iter().filter(|it| may_be_asked(it)) {
+        let asked = providers.iter().filter(|it| may_be_asked(it));
+        for provider in asked.clone() {
             context.provider = provider.key;
             let lane = self.lanes.entry(provider.key).or_default();
-            if !lane.is_free(context) {
-                continue;
+            if lane.is_free(context)
+                && lane.awaits_header.is_none()
+                && !findings(context).has_searched(&provider.key)
+            {
+                lane.ask(blocks, &self.headers, context);
             }
-            if lane.awaits_header.is_none() && !findings(context).has_searched(&provider.key) {
-                lane.ask(blocks, context);
-            }
-            if lacks_headers && lane.is_free(context) {
+        }
+        self.whole.advance(blocks, &self.headers, context);
+        if !self.lacks_headers() {
+            return;
+        }
+        for provider in asked {
+            context.provider = provider.key;
+            if self.lanes[&provider.key].is_free(context) {
                 self.headers.ask(context);
             }
         }
@@ -158,6 +191,7 @@ impl UnderWay {
 
     fn lacks_headers(&self) -> bool {
         self.lanes.values().any(|lane| lane.awaits_header.is_some() && !lane.has_lied)
+            || self.whole.lacks_header(&self.headers)
     }
 
     /// Keeps each provider's time, and makes the blocks whole once none is awaited. Says whether later
@@ -174,8 +208,12 @@ impl UnderWay {
                 && !lane.has_lied
                 && !findings.has_searched(&provider.key)
                 && !findings.pruned.contains(&provider.key);
-            let has_time = !findings.is_whole && !lane.patience.has_run_out(OLDER_PATIENCE)
-                || holds_coin && (provider.heard_at.is_some() || !findings.is_whole);
+            let is_expected = provider.presence == Presence::Expected
+                || !lane.patience.has_run_out(LAGGARD_PATIENCE);
+            // Coin that seems unspent waits even for a stuck provider, or a liar could hide its spend.
+            let has_time = provider.presence == Presence::Present
+                || is_expected && !findings.is_whole
+                || holds_coin && provider.heard_at.is_some();
             // Any provider can give the headers, so a liar can't make that wait last.
             match has_more && has_time && lane.awaits_header.is_none() {
                 true => lane.patience.run(context.situation, &mut context.shared.calls),
@@ -189,7 +227,7 @@ impl UnderWay {
         }
         let is_whole = awaited.is_empty() && !findings.searched.is_empty();
         if is_whole != findings.is_whole {
-            context.wallet.note_older(OlderFindings { is_whole, ..findings });
+            context.wallet.note_older(OlderFindings { is_whole, was_whole: true, ..findings });
         }
         context.wallet.progress_mut().awaited_for_older = awaited;
         is_any_prompt
@@ -207,17 +245,52 @@ impl Lane {
     }
 
     /// Asks the next question, or notes that the provider has been searched.
-    fn ask(&mut self, blocks: &Range<u32>, context: &mut Context) {
+    fn ask(&mut self, blocks: &Range<u32>, headers: &OlderHeaders, context: &mut Context) {
+        (self.helper, self.asked_at) = (self.next_helper(blocks, context), context.situation.now);
         while let Some(mut pass) = self.pass.take().or_else(|| self.next_pass(blocks, context)) {
-            if pass.ask(blocks.end, context) {
-                return self.pass = Some(pass);
+            match pass.next_hit(context) {
+                Some((height, fingerprints)) if self.helper.is_none() => {
+                    prove(height, fingerprints, 0, 0, context)
+                }
+                // Only the whole block shows that a helper has left nothing out.
+                Some((height, fingerprints)) => match headers.hash_at(height) {
+                    Some(hash) => {
+                        let call = Call::Block { block: BlockId { height, hash }, fingerprints };
+                        ask(self.helper, Query::Block(hash), call, context);
+                    }
+                    None => self.awaits_header = Some(height),
+                },
+                None if pass.next < blocks.end => pass.look_up(blocks.end, self.helper, context),
+                None => {
+                    self.asked.extend(pass.asked);
+                    continue;
+                }
             }
-            self.asked.extend(pass.asked);
+            return self.pass = Some(pass);
         }
         let mut findings = findings(context);
         findings.searched.insert(context.provider);
         context.wallet.note_older(findings);
         self.asked.clear();
+    }
+
+    fn next_helper(&self, blocks: &Range<u32>, context: &Context) -> Option<Helper> {
+        let signed = context.listed().commitment;
+        let commitment = signed.filter(|it| self.wants_help && it.first <= blocks.start)?;
+        let helpers = helpers(context);
+        Some(Helper { key: helpers[self.turn.checked_rem(helpers.len())?], commitment })
+    }
+
+    /// A helper that fails hands back to the provider, so liars can't take a slow honest one's say.
+    fn change_respondent(&mut self, has_failed: bool, now: Duration) {
+        if has_failed || now > self.asked_at + SLOW_HELPER {
+            self.wants_help = self.helper.is_none() || !has_failed;
+            // The clock spreads wallets over the helpers.
+            self.turn = match self.turn {
+                0 => now.subsec_micros() as usize + 1,
+                turn => turn + usize::from(self.helper.is_some()),
+            };
+        }
     }
 
     fn next_pass(&self, blocks: &Range<u32>, context: &Context) -> Option<Pass> {
@@ -232,7 +305,15 @@ impl Lane {
             context.shared.calls.take_answer_to(&context.provider, is_older)
         {
             let weight = Weight::of(&purpose, answer.as_ref());
+            let is_of_pass = matches!(purpose, Purpose::Older(_));
             let outcome = self.take(purpose, answer, headers, context);
+            if is_of_pass {
+                self.change_respondent(outcome.is_err(), now);
+                // The provider does not answer for what a helper sends.
+                if self.helper.is_some() && outcome.is_err() {
+                    continue;
+                }
+            }
             self.waste.add(if outcome.is_ok() { weight.junk } else { weight.all }, now);
             match outcome {
                 Ok(()) => self.failures = 0,
@@ -258,8 +339,22 @@ impl Lane {
                 self.paused_until = 2 * context.situation.now - asked_at;
                 return headers.take(last, &page);
             }
+            (Purpose::Older(Call::Lookup { lookup, .. }), answer, Some(pass))
+                if let Some(helper) = self.helper =>
+            {
+                let Proven { listing, end } = helper.proven(&lookup, answer)?;
+                // The next pass asks about what a full opening had no room for.
+                pass.asked.retain(|&fingerprint| fingerprint < end);
+                pass.add(listing);
+            }
+            (Purpose::Older(Call::Block { block, fingerprints }), answer, Some(pass)) => {
+                let known = context.wallet.fingerprints_at(block.height).len();
+                take_block(block, answer, &fingerprints, headers, context)?;
+                pass.hits.remove(&block.height);
+                self.has_brought_news |= context.wallet.fingerprints_at(block.height).len() > known;
+            }
             (
-                Purpose::Older(Call::Lookup { lookup, asked, goal }),
+                Purpose::Older(Call::Lookup { lookup, goal, .. }),
                 Some(Answer::Listing { listing, .. }),
                 Some(pass),
             ) => {
@@ -269,12 +364,7 @@ impl Lane {
                 if !lookup.is_met_by(&listing, goal) {
                     return Err(Setback::Lagging);
                 }
-                pass.next = listing.last.height + 1;
-                for hit in listing.hits {
-                    if asked.binary_search(&hit.fingerprint).is_ok() {
-                        pass.hits.entry(hit.height).or_default().insert(hit);
-                    }
-                }
+                pass.add(listing);
             }
             (Purpose::Older(Call::Lookup { .. }), Some(Answer::Pruned { .. }), _) => {
                 let mut findings = findings(context);
@@ -311,8 +401,17 @@ impl Lane {
 }
 
 impl Pass {
-    /// False if nothing is left to ask of the blocks below height `end`.
-    fn ask(&mut self, end: u32, context: &mut Context) -> bool {
+    fn add(&mut self, listing: Listing) {
+        self.next = listing.last.height + 1;
+        for hit in listing.hits {
+            if self.asked.binary_search(&hit.fingerprint).is_ok() {
+                self.hits.entry(hit.height).or_default().insert(hit);
+            }
+        }
+    }
+
+    /// The lowest block with hits that the wallet's transactions don't explain.
+    fn next_hit(&mut self, context: &Context) -> Option<(u32, Vec<Fingerprint>)> {
         while let Some((&height, hits)) = self.hits.first_key_value() {
             let known = context.wallet.fingerprints_at(height);
             let unexplained = hits.iter().filter(|hit| {
@@ -322,19 +421,42 @@ impl Pass {
             let mut fingerprints = Vec::from_iter(unexplained.map(|hit| hit.fingerprint));
             fingerprints.dedup();
             if !fingerprints.is_empty() {
-                prove(height, fingerprints, 0, 0, context);
-                return true;
+                return Some((height, fingerprints));
             }
             self.hits.pop_first();
         }
-        if self.next < end {
-            let (first, goal) = (self.next, end.min(self.next + LOOKUP_BLOCKS) - 1);
-            let lookup = Lookup::new(first..=goal, goal + 1 - first, &self.asked);
-            let call = Call::Lookup { lookup: lookup.clone(), asked: self.asked.clone(), goal };
-            context.ask(Query::Lookup(lookup), Purpose::Older(call));
-        }
-        self.next < end
+        None
     }
+
+    /// Asks about the next of the blocks below height `end`.
+    fn look_up(&mut self, end: u32, helper: Option<Helper>, context: &mut Context) {
+        if helper.is_some() {
+            self.asked.truncate(MAX_PROVEN_PREFIXES);
+        }
+        let (first, goal) = (self.next, end.min(self.next + LOOKUP_BLOCKS) - 1);
+        let lookup = Lookup::new(first..=goal, goal + 1 - first, &self.asked);
+        let call = Call::Lookup { lookup: lookup.clone(), asked: self.asked.clone(), goal };
+        ask(helper, Helper::query(helper, lookup), call, context);
+    }
+}
+
+fn ask(helper: Option<Helper>, query: Query, call: Call, context: &mut Context) {
+    let respondent = helper.map_or(context.provider, |helper| helper.key);
+    context.shared.calls.ask_instead(context.provider, respondent, query, Purpose::Older(call));
+}
+
+/// Gives the wallet a whole block's transactions with these sorted fingerprints.
+pub(super) fn take_block(
+    block: BlockId,
+    answer: Option<Answer>,
+    fingerprints: &[Fingerprint],
+    headers: &OlderHeaders,
+    context: &mut Context,
+) -> Outcome {
+    let Some(Answer::Block(raw)) = answer else { return Err(Setback::Failed) };
+    let whole = Indexed::fetched(&raw, block.hash).ok_or(Setback::Failed)?;
+    take_in((block.height, whole.header()), whole.all_proofs(fingerprints), headers, context)
+        .map(drop)
 }
 
 /// Gives the wallet what it wants of a page of proofs. False if that needs further headers.

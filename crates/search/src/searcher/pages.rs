@@ -13,6 +13,7 @@ use kestrel_chain::{BlockId, Header};
 use super::calls::Purpose;
 use super::laggard::Fork;
 use super::pool::Fetched;
+use super::stand_in::Helper;
 use super::{Context, Outcome, Setback};
 use crate::commitment::Proven;
 use crate::filter::Indexed;
@@ -189,10 +190,7 @@ impl Pages {
             (Call::Lookup { lookup, mut asked, .. }, answer)
                 if let Some(helper) = context.helper =>
             {
-                let Some(Answer::Opening(opening)) = answer else { return Err(Setback::Failed) };
-                let proven = opening.verify(helper.commitment, &lookup);
-                let proven = proven.filter(|it| lookup.is_met_by(&it.listing, lookup.first));
-                let Proven { listing, end } = proven.ok_or(Setback::Failed)?;
+                let Proven { listing, end } = helper.proven(&lookup, answer)?;
                 // The page asks again about what a full opening had no room for.
                 asked.retain(|&fingerprint| fingerprint < end);
                 self.add(lookup.first, listing, asked, context);
@@ -420,10 +418,7 @@ fn look_up(
 ) {
     asked.truncate(if context.helper.is_some() { MAX_PROVEN_PREFIXES } else { MAX_PREFIXES });
     let lookup = Lookup::new(first..=last, goal + 1 - first, &asked);
-    let query = match context.helper {
-        Some(helper) => Query::Opening(helper.commitment, lookup.clone()),
-        None => Query::Lookup(lookup.clone()),
-    };
+    let query = Helper::query(context.helper, lookup.clone());
     ask(query, Call::Lookup { lookup, asked, goal }, context);
 }
 

@@ -15,11 +15,12 @@ use super::laggard::Fork;
 use super::pace::{Field, Pace, is_near};
 use super::pages::{NEAR_BLOCKS, Pages, watched};
 use super::{Context, Outcome, Provider, Setback, Situation, doubled};
-use crate::commitment::Commitment;
+use crate::commitment::{Commitment, Proven};
 use crate::filter::Indexed;
 use crate::limits::{
     FAILED_HELPER_REST, LONGEST_REST_AFTER, SEARCH_BACKOFF, SLOW_HELPER, WHOLE_BLOCK_CALLS,
 };
+use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
 use crate::{ProviderKey, Witnesses};
 
@@ -28,6 +29,23 @@ use crate::{ProviderKey, Witnesses};
 pub(super) struct Helper {
     pub key: ProviderKey,
     pub commitment: Commitment,
+}
+
+impl Helper {
+    /// How a lookup is put to a helper, or to the provider itself.
+    pub fn query(helper: Option<Self>, lookup: Lookup) -> Query {
+        match helper {
+            Some(helper) => Query::Opening(helper.commitment, lookup),
+            None => Query::Lookup(lookup),
+        }
+    }
+
+    /// What its answer to a lookup proves.
+    pub fn proven(&self, lookup: &Lookup, answer: Option<Answer>) -> Result<Proven, Setback> {
+        let Some(Answer::Opening(opening)) = answer else { return Err(Setback::Failed) };
+        let proven = opening.verify(self.commitment, lookup);
+        proven.filter(|it| lookup.is_met_by(&it.listing, lookup.first)).ok_or(Setback::Failed)
+    }
 }
 
 /// It serves one lane at a time, and what it proves counts for all that have committed to the same.

@@ -24,6 +24,10 @@ impl Archive for World {
         self.network.genesis_height
     }
 
+    fn older(&self) -> std::ops::Range<u32> {
+        self.network.first_coin_height..self.network.genesis_height
+    }
+
     fn height(&self) -> u32 {
         self.base.tip().height()
     }

@@ -56,12 +56,11 @@ fn trie(world: &World, heights: RangeInclusive<u32>, lie: Falsehood) -> Option<A
 
 /// It has signed a false index and answers steps from that. `other` answers all else.
 fn false_index(world: &World, lie: Falsehood, mut other: Provider) -> Provider {
-    let commitment =
-        Commitment::at(world.genesis_height(), world.height(), |it| trie(world, it, lie));
+    let commitment = Commitment::at(world.older(), world.height(), |it| trie(world, it, lie));
     let provider = Provider::new(move |world, query| {
         let Query::Step { step, .. } = query else { return (other.behaviour)(world, query) };
         let source = |heights| Some(source(world, heights, lie));
-        step.answer(world.genesis_height(), |it| trie(world, it, lie), source).map(Answer::Step)
+        step.answer(world.older(), |it| trie(world, it, lie), source).map(Answer::Step)
     });
     Provider { commitment, delay: other.delay, ..provider }
 }
@@ -167,7 +166,7 @@ fn a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part() {
     trader.skip(&world);
     let mut line = uncallable_beside_liars(&world);
     let kept = |it: RangeInclusive<u32>| (*it.start() >= 10).then(|| trie(&world, it, |_| {}))?;
-    line.providers[0].commitment = Commitment::at(world.genesis_height(), world.height(), kept);
+    line.providers[0].commitment = Commitment::at(world.older(), world.height(), kept);
     pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
     assert!(!is_current(&world, &mut trader));
 }
@@ -304,7 +303,7 @@ fn a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search() {
     let genesis = world.genesis_height();
     let kept =
         |it: RangeInclusive<u32>| (*it.start() > genesis).then(|| trie(&world, it, |_| {}))?;
-    let pruned = Commitment::at(genesis, world.height(), kept);
+    let pruned = Commitment::at(world.older(), world.height(), kept);
     line.providers[..2].iter_mut().for_each(|helper| helper.delay = SECOND);
     for _ in 0..9 {
         line.providers[2].commitment = pruned;

@@ -1,10 +1,11 @@
 //! A restore counts base coin that its words received before the token's genesis.
 
 use kestrel_wallet::api::{AddressKind, Kind, Receive, Units};
+use kestrel_wallet::commitment::Reply;
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Archive, Error};
 
-use super::unhelpful::listen;
+use super::unhelpful::{commit_falsely, hanging, hider, listen, signing, whole_blocks};
 use super::{SECOND, failing, is_current, pass};
 use crate::providers::{Line, Provider};
 use crate::reach::{draws, script_at, seed_count};
@@ -53,10 +54,10 @@ fn without_older_index() -> Provider {
 }
 
 fn showing_only(height: u32) -> Provider {
-    Provider::altering(move |answer| {
-        if let Answer::Listing { listing, .. } = answer {
-            listing.hits.retain(|hit| hit.height == height);
-        }
+    Provider::altering(move |answer| match answer {
+        Answer::Listing { listing, .. } => listing.hits.retain(|hit| hit.height == height),
+        Answer::Block(raw) => raw.clear(),
+        _ => {}
     })
 }
 
@@ -129,27 +130,121 @@ fn liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks() {
     }
 }
 
-fn with_older_coin_beside_a_silent_provider() -> (World, Trader, Line) {
+fn beside_a_silent_provider() -> Line {
+    Line::to([Provider::honest(), Provider::honest(), without_older_index()])
+}
+
+#[test]
+fn a_silent_provider_holds_no_total_with_older_coin() {
     let (world, mut found) = restored_after(3);
-    let mut line = Line::to([Provider::honest(), Provider::honest(), without_older_index()]);
-    pass(&mut line, &world, &mut found, ALL, 600);
-    (world, found, line)
+    pass(&mut beside_a_silent_provider(), &world, &mut found, ALL, 600);
+    assert!(is_current(&world, &mut found));
 }
 
 #[test]
 #[should_panic(expected = "open bug silent-provider-holds-older-coin")]
-fn a_silent_provider_holds_no_total_with_older_coin() {
-    let (world, mut found, _) = with_older_coin_beside_a_silent_provider();
+fn a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total() {
+    let (world, mut found) = restored_after(1_100);
+    let mut line = beside_a_silent_provider();
+    line.is_metered = true;
+    pass(&mut line, &world, &mut found, ALL, 600);
+    assert_eq!(whole_blocks(&line), 0);
     assert!(is_current(&world, &mut found), "open bug silent-provider-holds-older-coin");
 }
 
 #[test]
-fn moving_older_coin_ends_the_wait_for_a_silent_provider() {
-    let (mut world, mut found, mut line) = with_older_coin_beside_a_silent_provider();
-    let to = found.wallet.receive(true).coin_address;
-    found.place(&mut world, Action::Send { to, amount: None });
+fn liars_give_away_older_coin_when_they_answer_for_a_provider_that_does_not() {
+    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    for (third, seconds) in [(failing(), 10), (hanging(), 50), (slow, 50)] {
+        let (world, mut found) = restored_after(1_100);
+        let mut line = signing(&world, [hider(), hider(), third]);
+        pass(&mut line, &world, &mut found, ALL, seconds);
+        let coin = found.balance(&world).coin;
+        assert_eq!((coin.total, coin.unheard_providers), (Some(Units(50_000)), 0));
+        assert_eq!(older_blocks_read(&world, &line), 1);
+    }
+}
+
+/// The helpers have no older parts, so a hearing must find that the later ones agree.
+#[test]
+fn helpers_without_older_parts_answer_for_the_later_blocks_of_a_provider_that_has_them() {
+    let (world, mut found) = restored_after(3);
+    let helper = || {
+        Provider::new(|world, query| match (query, world.answer(query)?) {
+            (Query::Opening(it, _), _) if it.first < world.network.genesis_height => None,
+            (_, Answer::Step(Reply::Parts(mut parts))) => {
+                parts.retain(|it| it.first >= world.network.genesis_height);
+                Some(Answer::Step(Reply::Parts(parts)))
+            }
+            (_, answer) => Some(answer),
+        })
+    };
+    let busy =
+        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Lookup(_))));
+    let mut line = signing(&world, [helper(), helper(), busy]);
+    pass(&mut line, &world, &mut found, ALL, 30);
+    assert!(found.wallet.balance(&world.shown()).is_ok() && whole_blocks(&line) == 0);
+}
+
+fn older_blocks_read(world: &World, line: &Line) -> usize {
+    let is_older = |hash| world.blocks[&hash].chain.height() < world.network.genesis_height;
+    line.count(|query| matches!(query, Query::Block(hash) if is_older(*hash)))
+}
+
+#[test]
+fn helpers_that_forge_take_no_slow_providers_say_on_older_coin() {
+    let (world, mut found) = restored_after(3);
+    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let mut line = signing(&world, [Provider::hiding(), Provider::hiding(), slow]);
+    pass(&mut line, &world, &mut found, ALL, 200);
+    assert!(is_current(&world, &mut found));
+}
+
+#[test]
+fn whole_blocks_show_every_older_payment_and_spend_that_liars_hide() {
+    let (mut world, mut lost) = paid(1);
+    let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
+    lost.sync(&mut world);
+    lost.place(&mut world, Action::Send { to, amount: None });
     world.mine(1);
-    pass(&mut line, &world, &mut found, ALL, 5);
+    world.pay(&lost.wallet.receive(true).coin_script, 7_000, 0);
+    world.mine(1);
+    launch(&mut world);
+    let mut found = lost.restored_unsynced(&world, 0);
+    let mut line = signing(&world, [hider(), hider(), without_older_index()]);
+    commit_falsely(&mut line.providers[2]);
+    pass(&mut line, &world, &mut found, ALL, 60);
+    assert_eq!(found.balance(&world).coin.total, Some(Units(7_000)));
+}
+
+#[test]
+fn many_older_blocks_are_read_only_after_time_to_index_them_and_a_restart_keeps_the_place() {
+    let (world, mut found) = restored_after(2_100);
+    let mut line = beside_a_silent_provider();
+    pass(&mut line, &world, &mut found, ALL, 250);
+    assert_eq!(whole_blocks(&line), 0);
+    pass(&mut line, &world, &mut found, ALL, 40);
+    assert!((1_100..2_000).contains(&whole_blocks(&line)), "{}", whole_blocks(&line));
+    found.save();
+    found.restart(&world);
+    let mut line = beside_a_silent_provider();
+    pass(&mut line, &world, &mut found, ALL, 40);
+    assert!(is_current(&world, &mut found));
+    assert_eq!(whole_blocks(&line), world.older().len() - 1_024);
+}
+
+#[test]
+fn a_provider_that_returns_is_awaited_for_older_blocks_and_has_no_long_past_read_whole() {
+    let (world, mut found) = restored_after(1_100);
+    let mut line = Line::to([hider(), hider(), without_older_index()]);
+    for _ in 0..60 {
+        (0..2).for_each(|at| line.providers[at].heard_at = Some(line.now));
+        line.run((&world, &world.shown()), &mut found.wallet, SECOND, |_| {});
+    }
+    pass(&mut line, &world, &mut found, ALL, 300);
+    assert_eq!((whole_blocks(&line), found.wallet.awaited_providers()), (0, &[[3; 32]][..]));
+    line.providers[2] = Provider::honest();
+    pass(&mut line, &world, &mut found, ALL, 300);
     assert!(is_current(&world, &mut found));
 }
 
@@ -259,9 +354,9 @@ fn only_a_wallet_with_older_coin_fetches_headers_and_each_once() {
 
 #[test]
 fn there_is_no_total_until_a_provider_has_the_older_blocks() {
-    for (lacking, (world, mut found)) in [
-        (without_older_index as fn() -> _, without_older_coin()),
-        (|| Provider::pruned(4), restored_after(3)),
+    for (lacking, unheard, (world, mut found)) in [
+        (without_older_index as fn() -> _, 0, without_older_coin()),
+        (|| Provider::pruned(4), 2, restored_after(3)),
     ] {
         let mut line = Line::to([lacking(), lacking(), lacking()]);
         pass(&mut line, &world, &mut found, ALL, 300);
@@ -270,20 +365,20 @@ fn there_is_no_total_until_a_provider_has_the_older_blocks() {
         line.providers[0] = Provider::honest();
         pass(&mut line, &world, &mut found, ALL, 400);
         assert!(is_current(&world, &mut found));
-        assert_eq!(found.balance(&world).coin.unheard_providers, 2);
+        assert_eq!(found.balance(&world).coin.unheard_providers, unheard);
     }
 }
 
 #[test]
 fn a_provider_that_ignores_the_older_blocks_holds_a_total_for_a_minute_at_most() {
-    for (third, heard, (world, mut found)) in [
-        (without_older_index(), ALL, without_older_coin()),
-        (failing(), &[0, 1], restored_after(3)),
+    for (third, heard, unheard, (world, mut found)) in [
+        (without_older_index(), ALL, 0, without_older_coin()),
+        (failing(), &[0, 1], 1, restored_after(3)),
     ] {
         let mut line = Line::to([Provider::honest(), Provider::honest(), third]);
         pass(&mut line, &world, &mut found, heard, 60);
         assert!(is_current(&world, &mut found));
-        assert_eq!(found.balance(&world).coin.unheard_providers, 1);
+        assert_eq!(found.balance(&world).coin.unheard_providers, unheard);
     }
 }
 
@@ -351,9 +446,8 @@ fn hidden_older_coin_is_found_once_an_honest_provider_answers_even_after_a_resta
 }
 
 #[test]
-#[should_panic(expected = "open bug K7")]
 fn no_total_lacks_older_coin_while_the_only_honest_provider_indexes_those_blocks() {
     let (world, mut found, _) = beside_liars_and_no_older_index();
     let total = found.balance(&world).coin.total;
-    assert!(total.is_none_or(|it| it == Units(50_000)), "open bug K7: {total:?}");
+    assert!(total.is_none_or(|it| it == Units(50_000)), "{total:?}");
 }

@@ -589,13 +589,15 @@ fn outlives_an_empty_index(signers: usize, shift: u32) {
         Provider::new(move |world, query| {
             let Query::Opening(commitment, lookup) = query else { return hide(world, query) };
             let trie = |heights| empty_trie(world, heights, shift);
-            commitment.open(lookup, trie, |_| Some(|_| Some(Vec::new()))).map(Answer::Opening)
+            commitment
+                .open(world.genesis_height(), lookup, trie, |_| Some(|_| Some(Vec::new())))
+                .map(Answer::Opening)
         })
     };
     let slow = || Provider { delay: 19 * SECOND, ..Provider::honest() };
     let mut line = signing(&world, [slow(), slow(), opener(), opener()]);
     let trie = |heights| empty_trie(&world, heights, shift);
-    let empty = Commitment::at(world.genesis_height(), world.height(), trie);
+    let empty = Commitment::at(world.older(), world.height(), trie);
     // The second is new to the wallet, and so is furthest behind and is helped first.
     line.providers[2 - signers..2].iter_mut().for_each(|provider| provider.commitment = empty);
     pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 18);
@@ -643,13 +645,17 @@ fn liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_ho
             let mut hide = hider().behaviour;
             Provider::new(move |world, query| {
                 let Query::Opening(commitment, lookup) = query else { return hide(world, query) };
-                let opening =
-                    commitment.open(lookup, |it| trie(world, it), |it| Some(source(world, it)));
+                let opening = commitment.open(
+                    world.genesis_height(),
+                    lookup,
+                    |it| trie(world, it),
+                    |it| Some(source(world, it)),
+                );
                 opening.map(Answer::Opening)
             })
         };
         let mut line = signing(&world, [opener(), opener(), hanging()]);
-        let signed = Commitment::at(world.genesis_height(), world.height(), |it| trie(&world, it));
+        let signed = Commitment::at(world.older(), world.height(), |it| trie(&world, it));
         line.providers.iter_mut().for_each(|provider| provider.commitment = signed);
         pass(&mut line, &world, &mut trader, ALL, 8);
         assert!(is_current(&world, &mut trader) && whole_blocks(&line) == 0, "{is_spend}");
