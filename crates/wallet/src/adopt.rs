@@ -76,6 +76,16 @@ impl Wallet {
         !self.takes(spender, lot) && self.is_to_self(spender)
     }
 
+    /// A plain item that becomes an offer's may have gathered several versions of the cancellation.
+    /// Any that stayed a deal would read as the sale.
+    pub(crate) fn note_cancellations(&mut self, id: u64, lot: &OutPoint) -> Option<()> {
+        let ends = self.graph.spenders(lot).filter(|(_, spender)| self.cancels(spender, lot));
+        let ends = Vec::from_iter(ends.map(|(txid, _)| txid));
+        let txs = self.activities.edit(id)?.txs.iter_mut();
+        txs.filter(|(txid, _)| ends.contains(txid)).for_each(|(_, role)| *role = Role::Cancel);
+        Some(())
+    }
+
     /// The output that a transaction sets apart for an offer, if the wallet made it. A recovery may pay
     /// the key of an earlier offer too, and opens none.
     fn lot_in(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
@@ -132,23 +142,14 @@ impl Wallet {
 
     /// If the offer's sale or cancellation was found first, its item becomes the offer's.
     fn adopt_offer(&mut self, lot: OutPoint, time: u64) {
-        let end = self.graph.spenders(&lot).find_map(|(txid, spender)| {
+        let end = self.graph.spenders(&lot).find_map(|(_, spender)| {
             let id = spender.activity?;
             self.activities.get(id).ok().filter(|item| item.kind.is_none())?;
-            if self.cancels(spender, &lot) {
-                return Some((id, txid, Role::Cancel));
-            }
             let mut sales = self.sales_in(spender);
             sales.extend(spender.input_of(&lot).filter(|_| self.takes(spender, &lot)));
-            (!self.has_own_part(spender, &sales)).then_some((id, txid, Role::Deal))
+            (self.cancels(spender, &lot) || !self.has_own_part(spender, &sales)).then_some(id)
         });
-        let id = match end {
-            Some((id, txid, role)) => {
-                self.record(Record::Linked { id, txid, role });
-                id
-            }
-            None => self.open_activity(Some(Kind::Sell), time, None),
-        };
+        let id = end.unwrap_or_else(|| self.open_activity(Some(Kind::Sell), time, None));
         self.record(Record::Linked { id, txid: lot.txid, role: Role::Split });
         self.record(Record::Listed { id, outpoint: lot, offer: None });
     }

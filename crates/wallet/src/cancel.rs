@@ -251,11 +251,13 @@ impl Wallet {
     pub(crate) fn draft_withdrawal(&self, lot: OutPoint) -> Draft {
         let held = self.entries.get(&lot).map(|entry| entry.amount);
         let made = || {
-            self.graph
-                .txs
-                .get(&lot.txid)?
-                .created(lot.vout)
-                .or_else(|| self.tokens_of_ended_offer(lot))
+            let opening = self.graph.txs.get(&lot.txid)?;
+            // A fork may remove an opening that only the search found. The check before signing
+            // replays that to test its claim.
+            opening.created(lot.vout).or_else(|| match opening.block {
+                Some(_) => self.tokens_of_ended_offer(lot),
+                None => Amounts::of(self).claimed(&lot),
+            })
         };
         let inputs = self.graph.output(&lot).map(|prevout| (self.input(lot), prevout.clone()));
         self.draft_to_self(Vec::from_iter(inputs), held.or_else(made).unwrap_or_default().0)

@@ -339,6 +339,7 @@ impl Wallet {
             Record::Listed { id, outpoint, offer } => {
                 self.graph.output(&outpoint)?;
                 self.activities.list(id, outpoint, offer)?;
+                self.note_cancellations(id, &outpoint)?;
             }
             Record::Unlisted { id } => {
                 for txid in self.activities.unlist(id)? {

@@ -613,9 +613,7 @@ fn a_copy_calls_an_offer_open_that_the_ledger_holds() {
     trade_beside_a_copy(&[HONEST, [3; 32]], steps);
 }
 
-/// Open bug: journal/bugs/late-copy-calls-cancelled-offer-sold.md
 #[test]
-#[should_panic(expected = "the tokens of item 1 in")]
 fn a_copy_whose_search_began_late_calls_no_cancelled_offer_sold() {
     use Move::*;
     let replay = (Fate::Replay, 0);

@@ -264,9 +264,7 @@ proptest! {
     }
 }
 
-/// Open bug: journal/bugs/fork-beside-copy-makes-order-unsafe.md
 #[test]
-#[should_panic(expected = "it would spend a token output as plain coin")]
 fn a_fork_beside_a_restored_copy_gets_no_payment_refused_as_unsafe() {
     use Move::*;
     run(&[
