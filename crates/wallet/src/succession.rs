@@ -1,7 +1,7 @@
 //! Working out from payments how far an earlier copy of the wallet had handed out a ring's addresses.
 //!
 //! A second payment to a key may be a new payer's. The earlier copy has then come round to that key, and
-//! has handed out every free key on the way. The chain does not tell that from a payer who pays twice, so
+//! may have handed out every free key. The chain does not tell that from a payer who pays twice, so
 //! those keys are *withheld* until they are paid again or the owner reclaims them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,7 +43,7 @@ impl Walk {
         let may_have_come_round = !is_labelled && self.place + u64::from(GAP) > self.size;
         match self.paid_at.insert(index, height) {
             Some(before) if may_have_come_round && before + FINAL_DEPTH <= height => {
-                self.note_reuse(index, before, height)
+                self.note_reuse(index, height)
             }
             _ => self.place = self.place.max(u64::from(index) + 1),
         }
@@ -51,20 +51,16 @@ impl Walk {
         self.withheld.remove(&index);
     }
 
-    fn note_reuse(&mut self, index: u32, before: u32, height: u32) {
+    fn note_reuse(&mut self, index: u32, height: u32) {
         let steps = self.steps_to(index);
         // A key that was passed is a late payer's, unless the walk has nearly come round to it again.
         let is_ahead = !self.passed.contains(&index) || steps < GAP.into();
-        // With so many payers awaited, a lap may take less time than a payment.
-        let awaited = self.size - (self.paid_at.len() - self.passed.len()) as u64;
-        let is_place_lost = awaited > self.size / 4;
         let free = self.paid_at.iter().filter(|&(_, paid_at)| paid_at + FINAL_DEPTH <= height);
-        for (&other, &paid_at) in free {
+        for (&other, _) in free {
             let is_passed = is_ahead && self.steps_to(other) < steps;
             self.passed.extend(is_passed.then_some(other));
             // The copy may have gone all the way round while this key was not yet free.
-            let may_be_lapped = is_place_lost || paid_at < before;
-            self.withheld.extend((is_passed || may_be_lapped).then_some(other));
+            self.withheld.insert(other);
         }
         if is_ahead {
             self.place += steps + 1;

@@ -46,13 +46,12 @@ fn a_copy_repeats_no_unpaid_address_of_a_later_lap_before_the_last_paid_one() {
         folder.wallet.mark_as_copy();
         assert_eq!(all_invoices(&mut shop), ring);
         order.iter().for_each(|&paid| settle(&mut world, &mut shop, &ring[paid..=paid]));
-        let free = [&ring[last_paid + 1..], &ring[1..2], &ring[last_paid..=last_paid]].concat();
         for mut copy in [shop.restored(&mut world, 0), backup, folder] {
             copy.sync(&mut world);
-            assert_eq!(invoice(&mut copy, false).as_ref(), Ok(&free[0]));
+            assert_eq!(invoice(&mut copy, true).as_ref(), Ok(&ring[last_paid + 1]));
             copy.restart(&world);
             copy.sync(&mut world);
-            assert_eq!(all_invoices(&mut copy), free[1..]);
+            assert_eq!(all_invoices(&mut copy), [ring[order[1]].clone()]);
         }
     }
 }
@@ -127,7 +126,6 @@ fn nor_of_one_whose_first_lap_is_mostly_unpaid() {
 }
 
 #[test]
-#[should_panic(expected = "open bug second-lap-restore-repeats-awaited-address")]
 fn a_restore_repeats_no_address_though_invoices_were_paid_a_lap_late() {
     let (mut world, mut shop, ring) = after_first_lap(10);
     settle(&mut world, &mut shop, &[&ring[11..20], &ring[21..]].concat());
@@ -135,8 +133,7 @@ fn a_restore_repeats_no_address_though_invoices_were_paid_a_lap_late() {
     settle(&mut world, &mut shop, &[ring[10].clone(), ring[20].clone()]);
     assert_eq!(all_invoices(&mut shop), [&ring[16..], &ring[10..11]].concat());
     settle(&mut world, &mut shop, &ring[10..11]);
-    let is_repeated = all_invoices(&mut shop.restored(&mut world, 0)).contains(&ring[20]);
-    assert!(!is_repeated, "open bug second-lap-restore-repeats-awaited-address");
+    assert_eq!(all_invoices(&mut shop.restored(&mut world, 0)), ring[10..11]);
 }
 
 proptest! {
