@@ -461,25 +461,23 @@ impl Wallet {
         plan: Plan,
         checked: &Checked,
     ) -> Result<u64, Error> {
-        let Action::SendMany(payees) = action.tidied() else {
-            let (stops, later) = (plan.stops.clone(), (plan.later.clone(), plan.funded.rate));
-            let ended = self.orders_ended_by(&plan.funded.psbt.unsigned_tx);
-            let has_later = later.0.items().next().is_some();
-            let sign = |wallet: &mut Self| {
-                let id = wallet.sign_plan(ledger, time, plan, checked)?;
-                wallet.sign_later_versions(ledger, time, id, later).map(|()| id)
-            };
-            let id = if has_later { self.atomically(sign) } else { sign(self) }?;
-            self.leave_to_owner(&stops);
-            ended.into_iter().for_each(|order| self.end_order(order));
-            return Ok(id);
-        };
-        let later = (plan.later.clone(), plan.funded.rate);
-        self.atomically(|wallet| {
+        let (stops, later) = (plan.stops.clone(), (plan.later.clone(), plan.funded.rate));
+        let ended = self.orders_ended_by(&plan.funded.psbt.unsigned_tx);
+        let has_later = matches!(action, Action::SendMany(_)) || later.0.items().next().is_some();
+        let sign = |wallet: &mut Self| {
             let id = wallet.sign_plan(ledger, time, plan, checked)?;
-            wallet.complete_batch(ledger, (time, key), id, &payees, later)?;
+            match action.tidied() {
+                Action::SendMany(payees) => {
+                    wallet.complete_batch(ledger, (time, key), id, &payees, later)?
+                }
+                _ => wallet.sign_later_versions(ledger, time, id, later)?,
+            }
             Ok(id)
-        })
+        };
+        let id = if has_later { self.atomically(sign) } else { sign(self) }?;
+        self.leave_to_owner(&stops);
+        ended.into_iter().for_each(|order| self.end_order(order));
+        Ok(id)
     }
 
     pub(crate) fn sign_plan(

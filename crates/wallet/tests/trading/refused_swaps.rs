@@ -1,8 +1,10 @@
 //! Swaps and purchases that providers refuse, and the later orders that take their coins.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{RefusedPart, State};
-use kestrel_wallet::{Action, Error, FeeLimit, Intent, Posting, Side, Stalled, Terms};
+use kestrel_wallet::api::{Payee, RefusedPart, State, Units};
+use kestrel_wallet::{
+    Action, Error, FeeLimit, Intent, Mandate, Posting, Side, Stalled, Terms, Ties,
+};
 
 use crate::orders::{agree, preview};
 use crate::replacing::at;
@@ -124,4 +126,29 @@ fn a_preview_passes_over_an_offer_that_the_wallet_has_taken_though_providers_ref
     attempt(&mut world, &mut buyer, Action::Take(offer.clone()));
     let cost = buyer.wallet.rehearse(&world.shown(), &[], &Intent::Take(offer), None, None);
     assert_eq!(cost, Err(Error::BadOffer("this wallet has taken it already")));
+}
+
+#[test]
+fn a_payment_or_a_list_ends_the_limit_order_that_its_preview_calls_ended() {
+    let payee = Payee { to: stranger(1).0, amount: Units(1_000) };
+    for action in [send(&payee.to, 1_000), Action::SendMany(vec![payee])] {
+        let (mut world, mut maker, mut taker) = market();
+        let bought = swap(&mut world, &mut maker, &mut taker);
+        let terms = Terms { side: Side::Buy, tokens: Tokens(50), price: 50_000 };
+        let (fee_rate, max_fee, lots, allow_crossing) = Default::default();
+        let mandate = Mandate { terms, fee_rate, max_fee, lots, ends: Some(60), allow_crossing };
+        let mut ties = Ties::default();
+        taker.wallet.place_rest(&world.shown(), (0, &mut ties), &mandate, terms.tokens).unwrap();
+        world.base.forget_pending();
+        let txid = taker.wallet.activity(bought).unwrap().txid.unwrap();
+        taker.wallet.submitted(txid, Some("mempool full"));
+        let shown = preview(&mut taker, &world, action.clone()).unwrap();
+        assert!(format!("{:?}", shown.advice).contains("ends any quote"), "{shown:?}");
+        let running = |wallet: &kestrel_wallet::Wallet| {
+            (wallet.working_orders().len(), wallet.quote_items().len())
+        };
+        assert_eq!(running(&taker.wallet), (1, 1));
+        attempt(&mut world, &mut taker, action.clone());
+        assert_eq!(running(&taker.wallet), (0, 0), "{action:?}");
+    }
 }
