@@ -1,14 +1,14 @@
 # copy-replaces-acknowledged-payment: a running copy replaces another's acknowledged payment, although it has a free coin
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` and `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked`. `a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` and `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked`, and `tests/market/previews.rs::a_bump_spares_the_coin_that_another_copy_is_paying_with`. `crates/wallet/tests/trading/repeats.rs::a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail
 - **Found by:** a model that followed leads
 
 One copy paid at rate 5. A restored copy paid someone else at rate 10 from the same coin, 20 s later, and the first payee got nothing.
 
 **Cause.** A copy asked providers for unmined orders only once in a run.
 
-**Fix.** Every wallet asks again before each preview, and before each order with a new bare key or none. Only a list that was asked for after the order came ends its wait.
+**Fix.** Every wallet asks again before each preview, and before each order with a new bare key or none. That includes a bump, but no cancellation. Only a list that was asked for after the order came ends its wait.
 It waits up to 5 s for the first list, and 1 s more for the others. A silent provider costs that second once in 5 s.
 
 | Earlier attempt | Why it failed |
@@ -31,7 +31,9 @@ It now answers at once from a reading of that age, and from all that it has rela
 Choosing other coins when providers refuse a transaction is no cure. A liar can refuse it and mine it later, and the order is then paid twice.
 Nor is giving each copy its own coins, since a disk image does not know that it is a copy.
 
-One more case has a fix left to try. A cancellation, a bump and a maker's fill race another party, so they add a coin by the last lists that the wallet got.
+One more case has a fix left to try. A cancellation and a maker's fill race another party, so they add a coin by the last lists that the wallet got.
 The wallet could ask in the background while it has live quotes or open items. That was not built, since it would keep every such wallet calling all providers.
 
-It also happens after a failed order, if a provider stops within the 5 s of one round, since its list from before the payment then [disputes the others'](dead-provider-lets-copy-replace-payment.md). Counting only lists that were asked for since the order is untried.
+The third row includes a provider that stops within the 5 s of one round, since its list from before the payment then [disputes the others'](dead-provider-lets-copy-replace-payment.md).
+[Counting only lists that were asked for since the order](../attempts/only-lists-since-the-order.patch) failed. Beside an honest provider that took 2 s, one liar then kept a failed order's key alive, and a copy paid that order too.
+`preview_keys.rs::so_does_one_that_hears_only_a_liar_just_after_an_honest_list` shows that.

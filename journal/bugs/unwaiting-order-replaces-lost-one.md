@@ -11,4 +11,4 @@ A model that tested the fixes for keys showed it on real nodes: a woken laptop's
 
 **Fix.** This was filed as having no fix, though waiting had not been tried. Every wallet now [asks before it chooses coins](copy-replaces-acknowledged-payment.md), and a migration leaves out the coins that most providers list.
 
-**What remains.** Only an order that must not wait: one with a preview's key, a cancellation, a bump or a maker's fill. [That bug](copy-replaces-acknowledged-payment.md) has the argument.
+**What remains.** Only an order that must not wait: one with a preview's key, a cancellation or a maker's fill. [That bug](copy-replaces-acknowledged-payment.md) has the argument.

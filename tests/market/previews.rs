@@ -2,8 +2,8 @@
 
 use kestrel_market::api::Traded;
 use kestrel_traffic::Payment;
-use kestrel_wallet::api::{Activity, Addresses, Created, History, Preview};
-use serde_json::Value;
+use kestrel_wallet::api::{Activity, Addresses, Created, History, Preview, State};
+use serde_json::{Value, json};
 
 use crate::bench::eventually;
 use crate::floor::Floor;
@@ -209,4 +209,35 @@ fn a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price() {
         if preview.contains("could not get") { Err(preview) } else { Ok(preview) }
     });
     assert!(preview.contains("99% below that of recent swaps"), "{preview}");
+}
+
+#[test]
+fn a_bump_spares_the_coin_that_another_copy_is_paying_with() {
+    for key in [None, Some("faster")] {
+        let floor = Floor::new();
+        let (payer, copy) = (floor.newcomer("payer"), floor.newcomer("copy"));
+        payer.run::<Value>("wallet create --no-passphrase");
+        let own: Addresses = payer.run("receive");
+        let coin = |sats| Payment { script: own.coin_script.clone(), sats, tokens: 0 };
+        floor.bench.base.client().faucet(&[100_000, 200_000, 5_000_000].map(coin)).unwrap();
+        floor.mine(1);
+        let held = payer.holdings();
+        let backup = payer.get::<Value>("/v1/wallet/backup").unwrap()["backup"].take();
+        copy.post::<Value>("/v1/wallet/restore", json!({ "backup": backup, "passphrase": "" }));
+        assert_eq!(copy.holdings(), held);
+
+        let pay = |amount| format!("send {} {amount} --fee-rate 2 --yes", own.coin_address);
+        let slow: Activity = payer.run(&pay("0.00098"));
+        let rent: Activity = copy.run(&pay("0.0015"));
+        floor.await_mempool(2);
+        let path = format!("/v1/wallet/history/{}/bump", slow.id);
+        let fast: Activity = payer.post_with_key(&path, key, json!({ "fee_rate": 50 }));
+        eventually(|| {
+            let pending: Vec<Value> =
+                floor.bench.base.client().call("getrawmempool", json!([])).unwrap();
+            pending.contains(&json!(fast.txid)).then_some(()).ok_or(format!("{pending:?}"))
+        });
+        floor.bench.mine(kestrel_basechain::Order::extend(1, crate::bench::LOAD));
+        assert_eq!(copy.item(rent.id).state, State::Confirmed, "with the key {key:?}");
+    }
 }

@@ -212,12 +212,19 @@ impl Purse {
         key: Option<String>,
         action: Option<Action>,
     ) -> Result<(), ApiError> {
-        let Some(key) = key else {
-            if !action.as_ref().is_some_and(Action::is_amendment) {
-                self.hear_of_other_copies(self.0.handle.clock().elapsed()).await;
+        let asks = match action {
+            // It races whoever can complete its item.
+            Some(Action::Cancel(_)) => false,
+            // Its bare key gets no check, which is what asks for the other orders.
+            Some(Action::Bump(_)) => {
+                key.as_ref().is_none_or(|it| it.parse::<PreviewKey>().is_err())
             }
-            return Ok(());
+            _ => key.is_none(),
         };
+        if asks {
+            self.hear_of_other_copies(self.0.handle.clock().elapsed()).await;
+        }
+        let Some(key) = key else { return Ok(()) };
         let Err(fault) = self.check_key(key.clone(), action).await else { return Ok(()) };
         // A key that the saved wallet has served needs no check.
         self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))

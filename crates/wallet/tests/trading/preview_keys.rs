@@ -277,6 +277,30 @@ fn so_does_one_whose_coin_liars_list_as_taken() {
 }
 
 #[test]
+fn so_does_one_that_hears_only_a_liar_just_after_an_honest_list() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).token_address;
+    let failed = conflicted_payment(&mut world, &mut payer, &to);
+    let item = payer.order(&mut world, failed.clone()).unwrap();
+    let lie =
+        Vec::from_iter(Tagged::inputs(bitcoin::hashes::Hash::all_zeros(), &signed(&world, &item)));
+    deposit(&mut world, &mut payer, COIN / 4);
+    let liar = Provider::altering(move |answer| {
+        if let Answer::Tags { tags, .. } = answer {
+            tags.extend(&lie);
+        }
+    });
+    let mut line = Line::to([liar, Provider::honest()]);
+    await_lists(&world, &mut line, &mut payer);
+    line.providers[1].delay = std::time::Duration::from_secs(2);
+    await_lists(&world, &mut line, &mut payer);
+    let anew = with_key(&world, &mut payer, send(&to, 51));
+    payer.place(&mut world, anew);
+    wait(&mut world, &mut payer, 7);
+    assert_eq!(payer.restored(&mut world, 0).order(&mut world, failed), Err(Error::KeyExpired));
+}
+
+#[test]
 fn a_stopped_providers_old_list_frees_no_coin_that_a_copy_is_paying_with() {
     let (mut world, mut payer, mut payee) = market();
     conflicted_payment(&mut world, &mut payer, &payee.wallet.receive(false).token_address);
