@@ -76,7 +76,9 @@ fn a_withheld_address_comes_free_by_a_payment_or_on_the_owners_word() {
     assert_eq!(invoice(&mut copy, false), Err(Error::AddressesWithheld(AddressKind::Coin)));
     settle(&mut world, &mut copy, &ring[1..2]);
     assert_eq!(all_invoices(&mut copy), ring[1..2]);
-    assert_eq!(invoice(&mut copy, true).as_ref(), Ok(&ring[0]));
+    for withheld in ring[3..].iter().chain(&ring[..1]) {
+        assert_eq!(invoice(&mut copy, true).as_ref(), Ok(withheld));
+    }
     assert!(matches!(invoice(&mut copy, true), Err(Error::NoFreshAddress { .. })));
 }
 
