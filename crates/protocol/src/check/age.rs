@@ -12,6 +12,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
+use super::leads::Leads;
 use super::roster::Roster;
 use crate::Now;
 use crate::limits::MINER_CLOCK_SLACK;
@@ -54,8 +55,9 @@ pub(super) struct TipAge {
     /// The last new block that the node showed, and when. A replay shows old ones again.
     newest: Option<Chain>,
     shown_at: Duration,
-    /// If it came while the node was following the chain: how far the current providers' clocks then seemed fast.
-    lead_at_arrival: Option<Duration>,
+    /// It came while the node was following the chain.
+    saw_arrival: bool,
+    pub leads: Leads,
     /// A time that had passed at the elapsed time `counted_to`. Clocks that say less have been set back.
     least_time: Duration,
     counted_to: Duration,
@@ -84,11 +86,6 @@ fn passed_by_most(now: Duration, roster: &Roster) -> Duration {
     credible_clocks(now, roster).into_iter().nth_back(roster.ids().len() / 2).unwrap_or_default()
 }
 
-/// The time that every current provider's clock has passed.
-fn passed_by_current(now: Duration, roster: &Roster) -> Duration {
-    roster.current().filter_map(|watch| watch.clock(now)).min().unwrap_or_default()
-}
-
 impl TipAge {
     pub fn new(now: Now, quiet: Duration, kept: Option<RecentBlock>, least_time_s: u64) -> Self {
         let followed = kept.and_then(|RecentBlock { block, until_unix, ahead_s }| {
@@ -97,12 +94,13 @@ impl TipAge {
             // No block is given longer, so the clock has been set back and says nothing of this one.
             (left <= quiet).then(|| Followed { block, until: now.elapsed + left, ahead, at: now })
         });
-        let (newest, shown_at, lead_at_arrival, vouched_until, unsaved) = Default::default();
+        let (newest, shown_at, saw_arrival, leads, vouched_until, unsaved) = Default::default();
         Self {
             quiet,
             newest,
             shown_at,
-            lead_at_arrival,
+            saw_arrival,
+            leads,
             least_time: Duration::from_secs(least_time_s),
             counted_to: now.elapsed,
             vouched_until,
@@ -148,9 +146,12 @@ impl TipAge {
         }
         let now = time.elapsed;
         (self.newest, self.shown_at, self.vouched_until) = (Some(block.clone()), now, None);
-        let is_slow = time.unix + MINER_CLOCK_SLACK < mined_at(block);
-        let lead = passed_by_current(now, roster).saturating_sub(time.unix);
-        self.lead_at_arrival = is_next.then_some(if is_slow { Duration::ZERO } else { lead });
+        self.saw_arrival = is_next;
+        self.leads = if is_next {
+            Leads::at_arrival(time, roster, mined_at(block))
+        } else {
+            Leads::default()
+        };
         self.keep_time(time, block);
         if let Some(clock) = self.providers_clock(time, roster).filter(|_| is_next) {
             let left = self.time_left(block, clock).min(self.quiet);
@@ -178,6 +179,7 @@ impl TipAge {
     /// Has the providers' clocks speak for the shown block, as soon as most of them are heard.
     /// A start or a wake never moves a block's deadline, and those clocks must still agree with it.
     pub fn consult(&mut self, time: Now, block: &Chain, roster: &Roster) {
+        self.leads.compare(time, roster);
         let (now, Some(followed)) = (time.elapsed, self.followed) else { return };
         let mut left = followed.until.saturating_sub(now);
         // Only while the followed block is recent does elapsed time show which clock has moved.
@@ -205,10 +207,10 @@ impl TipAge {
     pub fn recent_until(&self, now: Now, block: &Chain, roster: &Roster) -> Duration {
         // The node's clock may be slow or may have stood still, and would then call an old block recent.
         // Beside one right clock, liars can age only a block that was there before the node looked.
-        let by_current = passed_by_current(now.elapsed, roster);
-        let by_providers = match self.lead_at_arrival {
-            Some(lead) => by_current.saturating_sub(lead),
-            None => by_current.max(passed_by_most(now.elapsed, roster)),
+        let by_current = self.leads.passed_by_current(now.elapsed, roster);
+        let by_providers = match self.saw_arrival {
+            true => by_current,
+            false => by_current.max(passed_by_most(now.elapsed, roster)),
         };
         let until = |clock| now.elapsed + self.time_left(block, clock);
         let by_own = until(now.unix).max(self.vouched_until.unwrap_or_default());

@@ -19,6 +19,7 @@ mod growth;
 mod hold;
 mod inquiry;
 mod last_test;
+mod leads;
 mod minority;
 mod mismatch;
 mod noes;
@@ -540,6 +541,7 @@ impl CrossCheck {
             place.iter().for_each(|it| self.roster[provider].take_anchor_of(&last[*it]));
         }
         self.rounds = Rounds::listening(now.elapsed, &self.roster);
+        self.showing.age.leads.change_roster(former);
         self.audit.forget_providers();
         self.proofs.forget_providers();
         self.showing.unconfirm();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_protocol::{Input, Message, Reason};
 
 use crate::bench::Bench;
+use crate::world::at;
 
 const QUIET_S: u64 = 13 * 63;
 const DAY_S: i64 = 86_400;
@@ -183,6 +184,42 @@ fn a_fast_clock_recovers_although_most_providers_once_agreed_with_it() {
         bench.reach(0..3, tip);
     }
     assert_eq!(bench.shows(), Ok("a4"));
+}
+
+/// For 11 blocks the miners' clocks were `miners_error_s` fast. They have been right for the 100 since, up to `m113`.
+fn fast_node_after_fast_miners(miners_error_s: u64) -> Bench {
+    let (mut bench, mut tip) = (fast_node(), "a2".to_string());
+    for height in 3..=113 {
+        bench.wait(63);
+        let clock = bench.now + Duration::from_secs(if height < 14 { miners_error_s } else { 0 });
+        let earliest = Duration::from_secs(u64::from(bench.block(&tip).median_time()) + 1);
+        let earliest = earliest.saturating_sub(at(Duration::ZERO).unix);
+        bench.blocks.fork_at("m", &tip, 1, clock.max(earliest));
+        tip = format!("m{height}");
+        bench.reach(0..3, &tip);
+    }
+    bench
+}
+
+#[test]
+#[should_panic(expected = "open bug fast-miners-hold-fast-node")]
+fn a_fast_clock_recovers_although_most_miners_once_agreed_with_it() {
+    assert_eq!(fast_node_after_fast_miners(0).shows(), Ok("m113"));
+    let bench = fast_node_after_fast_miners(3_600);
+    assert_ne!(bench.shows(), Err(Reason::ChainQuiet), "open bug fast-miners-hold-fast-node");
+}
+
+#[test]
+fn such_a_node_recovers_once_its_clock_is_put_right_or_it_has_slept_as_long() {
+    let cures: [fn(&mut Bench); 2] = [|bench| bench.clock_error_s = 0, |bench| bench.sleep(3_600)];
+    for cure in cures {
+        let mut bench = fast_node_after_fast_miners(3_600);
+        cure(&mut bench);
+        bench.wait(5);
+        bench.mine("m", "m113");
+        bench.reach(0..3, "m114");
+        assert_eq!(bench.shows(), Ok("m114"));
+    }
 }
 
 #[test]

@@ -134,3 +134,90 @@ fn clocks_that_keep_leaping_stop_no_node_beside_one_steady_provider() {
         assert!(second < 3 || bench.shows().is_ok(), "{:?} after {second} s", bench.shows());
     }
 }
+
+/// The last provider's clock is an hour fast. The first `down` are never heard.
+fn beside_a_fast_clock(roster: u8, down: usize) -> Bench {
+    let mut bench = Bench::new(roster);
+    bench.providers[..down].iter_mut().for_each(|script| script.mute = true);
+    bench.providers.last_mut().unwrap().clock_error_s = 3_600;
+    bench.wait(11);
+    bench
+}
+
+#[track_caller]
+fn leave_only_the_last(bench: &mut Bench, tip: &str) {
+    bench.change(0..bench.providers.len() as u8 - 1, |script| script.mute = true);
+    bench.wait(100);
+    assert_eq!(bench.shows(), Ok(tip));
+}
+
+#[test]
+fn a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive() {
+    for (roster, down) in [(3, 0), (5, 3)] {
+        let mut bench = beside_a_fast_clock(roster, down);
+        bench.reach(0..roster, "a2");
+        bench.wait(15);
+        leave_only_the_last(&mut bench, "a2");
+        bench.sleep(60);
+        bench.wait(30);
+        assert_eq!(bench.shows(), Ok("a2"));
+    }
+}
+
+#[test]
+fn nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast() {
+    leave_only_the_last(&mut beside_a_fast_clock(3, 0), "a1");
+
+    let mut bench = Bench::new(3);
+    (bench.providers[2].mute, bench.providers[2].clock_error_s) = (true, 3_600);
+    bench.wait(11);
+    bench.reach(0..2, "a2");
+    bench.change(2..3, |script| (script.mute, script.tip) = (false, "a2".into()));
+    bench.wait(60);
+    leave_only_the_last(&mut bench, "a2");
+}
+
+#[test]
+fn a_fast_provider_that_is_left_alone_still_shows_a_pause() {
+    for tip in ["a1", "a2"] {
+        let mut bench = beside_a_fast_clock(3, 0);
+        bench.reach(0..3, tip);
+        leave_only_the_last(&mut bench, tip);
+        bench.providers[2].clock_error_s += 1_000;
+        bench.wait(60);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    }
+}
+
+#[test]
+fn a_fast_clock_that_is_put_right_during_a_pause_does_not_hide_it() {
+    let mut bench = beside_a_fast_clock(3, 0);
+    bench.reach(0..3, "a2");
+    bench.providers[2].restarts += 1;
+    bench.providers.iter_mut().for_each(|script| script.clock_error_s = 3_600);
+    assert_leaves_a2(&mut bench, 19);
+}
+
+#[test]
+fn a_block_that_comes_just_after_a_pause_does_not_pass_the_pause_off_as_a_fast_clock() {
+    for phase in 0..10 {
+        let mut bench = Bench::synced(3);
+        bench.wait(phase);
+        // Its last word keeps the others' leaps from counting as a sleep for a while.
+        bench.reach(0..1, "a1");
+        bench.providers[0].mute = true;
+        bench.change(1..3, |script| (script.clock_error_s, script.tip) = (DAY_S, "a2".into()));
+        assert_leaves_a2(&mut bench, 19);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug lone-fast-provider-ages-new-block")]
+fn a_node_that_starts_beside_only_a_fast_provider_is_synced() {
+    let bench = beside_a_fast_clock(3, 2);
+    assert_ne!(
+        bench.shows(),
+        Err(Reason::ChainQuiet),
+        "open bug lone-fast-provider-ages-new-block"
+    );
+}
