@@ -35,7 +35,7 @@ impl Timer {
 
     /// The node's own line failed at this time. Returns whether that stops the timer.
     pub fn on_cut_off(&mut self, at: Duration) -> bool {
-        let stops = self.restarts < MAX_RESTARTS;
+        let stops = !self.is_last_run();
         if stops {
             self.line = Line::Down(at);
         }
@@ -81,6 +81,11 @@ impl Timer {
     /// When the question went out, if nothing has been heard of any provider or of the line since.
     pub fn unanswered_since(&self) -> Option<Duration> {
         if let Line::Unproven(at) = self.line { Some(at) } else { None }
+    }
+
+    /// Whether only a failure that is beyond doubt can still stop it.
+    pub fn is_last_run(&self) -> bool {
+        self.restarts >= MAX_RESTARTS
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -385,9 +385,23 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
+    /// A connection or a dial has ended for a local reason. `was_in_reach` says that its host could be reached before.
+    pub fn on_dropped(&mut self, now: Duration, provider: Option<ProviderId>, was_in_reach: bool) {
+        self.rounds.open_mut().for_each(|round| round.on_dropped(now, provider, was_in_reach));
+        if was_in_reach {
+            self.on_cut_off(now);
+        }
+        self.alarm.ring();
+    }
+
+    /// As [`Round::keeps_visits`].
+    pub fn keeps_visits(&self) -> bool {
+        self.rounds.keeps_visits()
+    }
+
     /// The computer has joined another network, or the same one again.
     pub fn on_moved(&mut self, now: Duration) {
-        self.rounds.open_mut().for_each(|round| round.on_moved(now));
+        self.rounds.open_mut().for_each(|round| round.on_certain_outage(now));
         self.quickest_dial = Duration::MAX;
         self.alarm.ring();
     }

@@ -48,6 +48,9 @@ pub(super) struct Round {
     /// `None` until one is made, and after a failure of the line.
     roll_call: Option<RollCall>,
     hold: Hold,
+    /// The providers to which a connection has failed for a local reason in the timer's last run. `None` until
+    /// the line has seemed to drop.
+    dropped: Option<ProviderSet>,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -134,6 +137,7 @@ impl Round {
             everyone: missing,
             roll_call: None,
             hold: Hold::default(),
+            dropped: None,
         }
     }
 
@@ -245,11 +249,32 @@ impl Round {
         }
     }
 
-    /// The system itself says that the line has failed, so the limits for feigned failures start afresh.
-    pub fn on_moved(&mut self, now: Duration) {
+    /// The line has failed beyond doubt, so the limits for feigned failures start afresh.
+    pub fn on_certain_outage(&mut self, now: Duration) {
         self.poll.timer.on_certain_outage(now);
-        self.blockage = Blockage::default();
+        (self.blockage, self.dropped) = Default::default();
         self.on_cut_off(now);
+    }
+
+    /// Whether the node is to stay connected to every provider that has answered, to tell a true drop from a
+    /// feigned one.
+    pub fn keeps_visits(&self) -> bool {
+        self.dropped.is_some() && self.timer().is_last_run()
+    }
+
+    /// A connection or a dial has ended for a local reason. If all the providers that have answered feign
+    /// that, none of them is honest, and the round need not end.
+    pub fn on_dropped(&mut self, now: Duration, provider: Option<ProviderId>, was_in_reach: bool) {
+        self.dropped = self.dropped.or(was_in_reach.then(ProviderSet::default));
+        let answered = self.everyone.without(self.poll.awaited());
+        if self.keeps_visits()
+            && let Some((dropped, provider)) = self.dropped.as_mut().zip(provider)
+        {
+            dropped.insert(provider);
+            if !answered.is_empty() && answered.without(*dropped).is_empty() {
+                self.on_certain_outage(now);
+            }
+        }
     }
 
     fn call(&mut self, now: Duration, tally: Tally) -> Calls {
@@ -385,6 +410,9 @@ impl Round {
         } else if proven_at.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
             (self.timed_out, self.roll_call, self.hold) = Default::default();
             call = self.call(now, tally);
+            if self.keeps_visits() {
+                call.ask = self.everyone.without(call.ask_anew);
+            }
         } else if self.stage == Stage::Calling && is_due {
             (self.stage, call.ask) = (Stage::LastCall, missing);
         }

@@ -238,6 +238,10 @@ impl Rounds {
         asked.is_some_and(|at| !alarm.reached(now, at + ANSWER_TAKES))
     }
 
+    pub fn keeps_visits(&self) -> bool {
+        self.open.iter().any(|open| open.round.keeps_visits())
+    }
+
     pub fn open_mut(&mut self) -> impl Iterator<Item = &mut Round> {
         self.open.iter_mut().map(|open| &mut open.round)
     }

@@ -333,7 +333,8 @@ impl Machine {
             let fills = peer.errand == Errand::Fetch && self.stocker.filling.is_fetching();
             let owes = fills || self.downloads.is_owed_by(id) || self.uploads.owes(id);
             let is_asked = self.calls.is_calling(id) || self.exchanges.is_using(id);
-            if peer.is_greeted() && (peer.is_busy() || owes || is_asked) {
+            let shows_drops = peer.provider().is_some() && self.check.keeps_visits();
+            if peer.is_greeted() && (peer.is_busy() || owes || is_asked || shows_drops) {
                 self.peers.review_at(id, now + SLOW_DIAL);
             } else {
                 self.close_for(id, CloseReason::TimedOut);

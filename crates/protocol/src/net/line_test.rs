@@ -49,8 +49,8 @@ impl Machine {
         }
         // Any other dial may be to an address that this node's network can never reach.
         let was_in_reach = peer.phase != Phase::Dialling || peer.errand == Errand::LineTest;
-        if reason == CloseReason::Local && was_in_reach && !peer.is_source() {
-            self.check.on_cut_off(self.out.now);
+        if reason == CloseReason::Local && !peer.is_source() {
+            self.check.on_dropped(self.out.now, peer.provider(), was_in_reach);
         }
         if peer.errand == Errand::LineTest
             && peer.phase == Phase::Dialling

@@ -179,9 +179,12 @@ impl Bench {
 
     /// Ends the provider's connections.
     pub fn hang_up(&mut self, provider: ProviderId) {
+        self.end_connections(provider, CloseReason::Reset);
+    }
+
+    pub fn end_connections(&mut self, provider: ProviderId, reason: CloseReason) {
         let ended = self.links.extract_if(.., |_, other| *other == provider);
-        self.inputs
-            .extend(ended.map(|(peer, _)| Input::Closed { peer, reason: CloseReason::Reset }));
+        self.inputs.extend(ended.map(|(peer, _)| Input::Closed { peer, reason }));
         self.settle();
     }
 

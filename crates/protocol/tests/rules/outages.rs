@@ -85,17 +85,21 @@ fn a_provider_that_refused_once_is_awaited_if_it_takes_the_next_call() {
     assert_eq!(bench.shows(), Ok("a9"));
 }
 
+/// The last provider takes every call and never answers. The one before it may feign each drop with it.
 #[test]
-fn a_line_that_keeps_dropping_holds_a_round_for_a_bounded_time() {
-    let mut bench = Bench::new(3);
-    bench.providers[2].mute = true;
-    for _ in 0..4 {
+fn liars_that_keep_feigning_a_drop_hold_a_round_for_a_bounded_time() {
+    for liars in [2..3, 1..3] {
+        let mut bench = Bench::new(3);
+        bench.providers[2].answer_takes = Duration::from_secs(1_000);
+        for _ in 0..4 {
+            bench.wait(5);
+            assert_eq!(bench.shows(), Err(Reason::Starting));
+            liars.clone().for_each(|liar| bench.end_connections(liar, Local));
+            bench.reach(0..1, "a1");
+        }
         bench.wait(5);
-        assert_eq!(bench.shows(), Err(Reason::Starting));
-        bench.drop_line();
+        assert_eq!(bench.shows(), Ok("a1"), "{liars:?}");
     }
-    bench.wait(5);
-    assert_eq!(bench.shows(), Ok("a1"));
 }
 
 #[test]
@@ -326,18 +330,37 @@ fn no_number_of_drops_that_the_system_reports_costs_a_provider_its_say() {
     }
 }
 
+/// Whether a starting node shows the block of its stale providers, beside an honest one that is slow to dial.
+fn drops_favour_the_stale(roster: u8, full: bool, drops: u32, drop: fn(&mut Bench)) -> bool {
+    let mut bench = Bench::new(roster);
+    bench.providers[1..].iter_mut().for_each(|script| script.full = full);
+    let honest = bench.providers.last_mut().unwrap();
+    (honest.tip, honest.dial_takes, honest.full) = ("a9".into(), Duration::from_secs(7), false);
+    let is_shown = (1..50 * drops + 600).any(|tenth| {
+        bench.wait_tenths(1);
+        if tenth % 50 == 0 && tenth <= 50 * drops {
+            drop(&mut bench);
+        }
+        bench.shows() == Ok("a1")
+    });
+    assert!(is_shown || bench.shows() == Ok("a9"), "{roster}, {full}, {drops}");
+    is_shown
+}
+
+#[test]
+fn a_fourth_drop_of_the_line_costs_no_provider_its_say() {
+    for (roster, full) in [(3, false), (3, true), (14, false), (14, true)] {
+        let is_wrong = |drops: &u32| drops_favour_the_stale(roster, full, *drops, Bench::drop_line);
+        assert_eq!(Vec::from_iter((1..14).filter(is_wrong)), [], "{roster}, {full}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "open bug fourth-drop-ends-round")]
-fn a_fourth_drop_of_the_line_costs_no_provider_its_say() {
-    let mut bench = Bench::new(3);
-    let honest = &mut bench.providers[2];
-    (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(7));
-    for _ in 0..4 {
-        assert_never_shows(&mut bench, "a1", 5);
+fn nor_does_it_if_a_provider_that_has_answered_hangs_up_first() {
+    let drop = |bench: &mut Bench| {
+        bench.hang_up(1);
         bench.drop_line();
-    }
-    for _ in 0..300 {
-        bench.wait_tenths(1);
-        assert_ne!(bench.shows(), Ok("a1"), "open bug fourth-drop-ends-round");
-    }
+    };
+    assert!(!drops_favour_the_stale(3, true, 4, drop), "open bug fourth-drop-ends-round");
 }
