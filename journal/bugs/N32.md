@@ -1,6 +1,6 @@
 # N32: a maker with one output turns away some of a crowd of slow takers
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker`
 - **Found by:** a model that read the project's journal and docs
 
@@ -8,7 +8,8 @@ Each swap from one output spends the change of the last, whose txid is not known
 that has waited 12 s gives up with "the maker is busy". It has signed and paid nothing.
 
 **What was tried.** A taker went back to a busy maker whose new sheet showed that it was trading. That served four of the test's six, and was dropped. An order is promised to start no swap after 15 s, or 30 s of races.
-Evidence in `Wait` would meet the same bound. Six could be served if the first swap split the maker's change, so that the rest went in parallel. That costs bytes and carriers, no promise needs it, and it was not built.
+Evidence in `Wait` would meet the same bound. Six could be served if the first swap split the maker's change, so that the rest went in parallel. That was not built, so the bug stays open. The first taker would pay for those outputs, and takers refuse a share of over three.
+The maker would pay for their carriers, which a fee budget of 0 is promised to prevent. No promise says that every taker is served.
 
 For a large enough crowd no wait is long enough. Full nodes relay only 25 swaps in a block that descend from one output, however the swaps divide their change, so the rest wait for blocks.
 

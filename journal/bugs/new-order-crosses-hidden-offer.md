@@ -1,6 +1,6 @@
 # new-order-crosses-hidden-offer: a new limit order bids over an offer whose purchase was cancelled
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/market/tests/market/trading/limit_orders/checks.rs::a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled`
 - **Found by:** a model that tried to break a fix
 
@@ -8,6 +8,10 @@ A fee spike held up a purchase. Its owner cancelled it and ordered anew. The new
 
 **Cause.** A node hides an offer that it has signed for, and the check for crossing leaves that out. Each new try hid it for longer.
 
-**What is fixed.** A purchase that providers refuse for its fee hides nothing (`a_new_order_takes_the_offer_whose_purchase_providers_had_refused`). Nor does a further try (`an_order_that_waits_for_its_dropped_purchase_does_not_hide_the_offer_anew`).
+**Fix.** The book remembers which purchase hides an offer, and shows the offer again once the wallet no longer expects to get it, unless providers name a rival.
+A purchase that providers refuse for its fee hides nothing (`a_new_order_takes_the_offer_whose_purchase_providers_had_refused`). Nor does a further try (`an_order_that_waits_for_its_dropped_purchase_does_not_hide_the_offer_anew`).
 
-**What remains.** A purchase that providers accept hides the offer for two blocks, even if it is cancelled or dies with its parent meanwhile. The fix left to try is to hide an offer only while the wallet's purchase of it is expected to be mined.
+Providers made the same mistake, and called such an offer taken for two blocks. Each now asks its full node about the offers that it has seen bought (`an_offer_is_back_in_the_book_as_soon_as_its_purchase_is_cancelled`).
+An offer that its seller has cancelled stays hidden for the two blocks, even if a spike drops that cancellation.
+
+**Cost.** While purchases are unmined, a provider asks its full node about up to 64 outputs a second. So it takes a second longer to notice for each 64 of them.

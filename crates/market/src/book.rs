@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::{Owner, Tokens};
 use kestrel_wallet::{Ledger, Network, Quote, Side, Terms, Wallet};
 
@@ -43,6 +43,8 @@ pub(crate) struct Held {
     pub announced: Option<Duration>,
     failures: u8,
     shunned_until: u32,
+    /// The purchase for which an offer is left out, if that is the cause. Its buyer can still undo it.
+    purchase: Option<Box<Txid>>,
     misses: Misses,
 }
 
@@ -71,6 +73,7 @@ impl Held {
             announced: None,
             failures: 0,
             shunned_until: 0,
+            purchase: None,
             misses: Misses::default(),
         }
     }
@@ -275,6 +278,7 @@ impl Book {
             maker: listing.maker().or(old.as_ref().and_then(|old| old.maker)),
             stake,
             slots: slots as u8,
+            purchase: old.as_ref().and_then(|old| old.purchase.clone()),
             is_own: is_own || old.is_some_and(|old| old.is_own),
             announced,
             failures,
@@ -382,7 +386,11 @@ impl Book {
 
     /// Marks the wallet's listings, whoever sent them: another copy of the wallet may have, or this
     /// one before a restore. A sheet may stand on a coin that this copy has not found, or has spent.
+    ///
+    /// It also shows again the offers that the wallet has bought, and has then left open after all.
     pub fn mark_own(&mut self, wallet: &Wallet) {
+        let undone = self.purchases().filter(|(offer, swap)| wallet.has_left_open(offer, *swap));
+        self.reopen(Vec::from_iter(undone.map(|(offer, _)| offer)));
         for (outpoint, held) in self.held.iter_mut().filter(|(_, held)| !held.is_own) {
             held.is_own = match &held.signer {
                 Some(signer) => wallet.has_key_of(signer),
@@ -413,6 +421,7 @@ impl Book {
             let (weight, before) = (if stalled { FORGIVEN_FAILURES + 1 } else { 1 }, held.failures);
             held.failures = if is_new { (before + weight).min(10) } else { before.max(weight) };
             held.shunned_until = self.height + (SHUN_BLOCKS << (held.failures - 1));
+            held.purchase = None;
             self.version += 1;
         }
     }
@@ -435,6 +444,43 @@ impl Book {
             }
         }
         self.taken.len() > before
+    }
+
+    /// The same for a transaction that this provider's full node has accepted.
+    pub(crate) fn note_accepted(&mut self, tx: &Transaction) -> bool {
+        for input in &tx.input {
+            if let Some(held) = self.held.get_mut(&input.previous_output)
+                && let Listing::Offer { offer, .. } = &held.listing
+            {
+                let is_bought = offer.input(&self.network).witness == input.witness;
+                held.purchase = is_bought.then(|| tx.compute_txid().into());
+            }
+        }
+        self.note_taken(tx.input.iter().map(|it| it.previous_output))
+    }
+
+    /// Leaves out an offer that this node's wallet has bought with `swap`.
+    pub(crate) fn note_purchase(&mut self, fill: &Fill, swap: Txid) {
+        self.shun(fill, false);
+        self.held.entry(fill.row.outpoint).and_modify(|held| held.purchase = Some(swap.into()));
+    }
+
+    /// The offers that are left out for an unmined purchase, each with that purchase.
+    pub fn purchases(&self) -> impl Iterator<Item = (OutPoint, Txid)> {
+        let hidden = self.all().filter(|held| held.shunned_until > self.height);
+        hidden.filter_map(|held| Some((held.listing.outpoint(), *held.purchase.as_deref()?)))
+    }
+
+    /// Shows those of them again whose purchases are undone.
+    pub fn reopen(&mut self, offers: Vec<OutPoint>) {
+        for outpoint in offers {
+            if self.held.get(&outpoint).is_some_and(|held| held.purchase.is_some())
+                && let Some(held) = self.remove(&outpoint)
+            {
+                self.taken.remove(&outpoint);
+                self.insert(Held { shunned_until: 0, failures: 0, purchase: None, ..*held }.into());
+            }
+        }
     }
 
     pub(crate) fn taken(&self) -> &BTreeSet<OutPoint> {

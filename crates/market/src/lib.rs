@@ -15,6 +15,7 @@ mod book;
 pub mod channel;
 mod coverage;
 mod crossing;
+mod descent;
 mod draw;
 mod expected;
 mod gossip;

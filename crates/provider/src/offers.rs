@@ -1,6 +1,6 @@
 //! Finds the offers whose outputs are spent as plain coin, which no bundle shows. It watches each new
 //! block, and looks in the index for a spend from before an offer was listed. It also drops the offers
-//! whose openings have left the mempool, and passes over those that no buyer could take.
+//! whose openings can't be mined, and passes over those that no buyer could take for as long as that is so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,13 +27,13 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
         Bundle::from_block(&full_node.raw_block(block.hash).ok()?, mark).ok()
     }));
     setup.spawn(pass_over_void(handle.clone(), market.clone(), base.clone()));
+    setup.spawn(reopen_unbought(market.clone(), base.clone()));
     setup.spawn(async move {
         let (mut view, mut checked) = (handle.view(), BTreeSet::new());
         loop {
             let last = view.ledger.chain().clone();
             view = handle.wait_for(|view| view.is_synced() && view.block() != last.id()).await;
-            let (node, expected) = (base.clone(), market.expected().await);
-            market.forget_expected(&blocking(move || sort(&node, &expected)).await.1).await;
+            forget_replaced(&market, &base).await;
 
             let branch = std::iter::successors(Some(view.ledger.chain()), |block| block.parent());
             let mut new = branch.map(|block| block.id()).take_while(|&block| !last.contains(block));
@@ -56,6 +56,35 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
             }
         }
     });
+}
+
+/// An opening that a fee spike has dropped can still be mined, so its offer is kept.
+async fn forget_replaced(market: &Market, base: &BaseNode) {
+    let (node, expected) = (base.clone(), market.expected().await);
+    let (_, lots) = blocking(move || sort(&node, &expected)).await;
+    // The lots come last, since an opening that returns meanwhile spends its sources.
+    let sources = market.sources_of(&lots).await;
+    let (node, outputs) = (base.clone(), Vec::from_iter(sources.into_iter().chain(lots)));
+    market.forget_expected(&blocking(move || sort(&node, &outputs)).await.1).await;
+}
+
+/// Lists an offer again if its purchase has left the mempool. In a rush thousands are bought, so they
+/// take turns.
+async fn reopen_unbought(market: Market, base: BaseNode) {
+    let mut last = None;
+    loop {
+        sleep(OFFER_CHECK).await;
+        let mut offers = market.bought().await;
+        let checked = offers.partition_point(|&offer| Some(offer) <= last);
+        offers.rotate_left(checked);
+        offers.truncate(MAX_QUERY_OUTPUTS);
+        last = offers.last().copied();
+        let base = base.clone();
+        let (unspent, _) = blocking(move || sort(&base, &offers)).await;
+        if !unspent.is_empty() {
+            market.reopen(unspent).await;
+        }
+    }
 }
 
 /// Keeps out of the shortlists every offer whose output is gone, or is not as its seller signed. There

@@ -58,6 +58,14 @@ impl Wallet {
         })
     }
 
+    /// Whether the wallet has bought an offer with `swap` and no longer expects to get it, though
+    /// providers name no rival.
+    pub fn has_left_open(&self, offer: &OutPoint, swap: Txid) -> bool {
+        self.graph.txs.contains_key(&swap)
+            && !self.graph.spenders(offer).any(|(txid, _)| self.is_mined_or_leading(txid))
+            && self.verdicts.cause(swap) != Some(Cause::Conflict)
+    }
+
     /// The fee that goes with an item's legs. The item itself has only the fees that are paid or expected,
     /// but a deal that providers refuse can still be mined.
     pub fn fee_if_mined(&self, item: &Activity) -> Option<Units> {

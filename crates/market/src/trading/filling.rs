@@ -520,10 +520,8 @@ impl Filling {
         made: Result<Made, Failure>,
     ) -> Result<bool, Error> {
         let has_stalled = matches!(made, Ok(Made::Stall(..) | Made::Doubt(_)));
-        let is_taken = made.is_ok()
-            && !matches!(made, Ok(Made::Halt))
-            && fill.row.quote.is_none()
-            && !ticket.order.dry_run;
+        let is_offer = fill.row.quote.is_none();
+        let is_taken = is_offer && matches!(made, Ok(Made::Loss(_)));
         // A node that was paused meanwhile has let its own time-outs pass.
         let can_judge = !turn.was_paused_since(self.began);
         let has_failed = has_stalled || matches!(made, Ok(Made::Loss(_)) | Err(Failure::Row(_)));
@@ -532,8 +530,13 @@ impl Filling {
         }
         match made {
             Ok(Made::Swap) => {
-                if !ticket.order.dry_run {
-                    turn.gossip.book_mut().note_trade(fill);
+                // A dry run's swaps have no items.
+                if let Some(item) = self.done.fills.last().and_then(|made| made.item.as_ref()) {
+                    let book = turn.gossip.book_mut();
+                    match is_offer {
+                        true => book.note_purchase(fill, turn.wallet.newest_swap(item.id)?),
+                        false => book.note_trade(fill),
+                    }
                 }
                 self.wish.filled(fill);
                 if ticket.mandate.is_some() {

@@ -54,13 +54,13 @@ impl Resumer {
             let refusal = turn.wallet.reclaim_lots(turn.ledger, turn.time(), id).err();
             turn.wallet.set_order_obstacle(id, refusal.map(|why| why.to_string()));
         }
-        let Unplaced { mandate, terms, max_fee, coin } = turn.wallet.unplaced(id)?;
+        let Unplaced { mandate, terms, worst_price, max_fee, coin } = turn.wallet.unplaced(id)?;
         if !can_go_on(turn) || !self.tried.insert((id, coin?)) {
             return None;
         }
         let order = Order {
             tokens: terms.tokens.0.into(),
-            limit: Some(terms.price.into()),
+            limit: Some(worst_price.into()),
             fee_rate: mandate.fee_rate,
             max_fee: max_fee.map(Into::into),
             ..Order::default()

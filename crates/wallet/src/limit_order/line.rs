@@ -235,8 +235,19 @@ impl Wallet {
         matches!(self.link_of_quote(item), Some(None))
     }
 
+    /// Why a quote of an order is paused, if it would cross the row of one of the order's own swaps.
+    pub(crate) fn pause_for_row(&self, item: u64) -> Option<&'static str> {
+        let order = self.limit_orders.order_of(item)?;
+        let may_cross = self.limit_orders.get(order).ok()?.mandate.allow_crossing;
+        (!may_cross && self.awaited_row(order).is_some()).then_some(
+            "its order has a swap at a better price that full nodes have no room for; the node \
+             sends that again at each block, unless you cancel it",
+        )
+    }
+
     /// The output that a quote's next fill must spend, if it has an order. It refuses unless that is in `stock`.
     pub(crate) fn line_output(&self, item: u64, stock: &Funds) -> Result<Option<Spendable>, Error> {
+        self.pause_for_row(item).map_or(Ok(()), |why| Err(Error::OrderHeld(why)))?;
         let output = |link: Option<Link>| find(stock, link?.coin);
         self.link_of_quote(item).map(|link| output(link).ok_or(COIN_IS_BUSY)).transpose()
     }

@@ -20,6 +20,8 @@ pub struct Unplaced {
     pub mandate: Mandate,
     /// Its amount, with the limit for that.
     pub terms: Terms,
+    /// The limit for the rows that it may take now.
+    pub worst_price: u64,
     pub max_fee: Option<u64>,
     /// The coin with which the order would go on, if that is free.
     pub coin: Option<OutPoint>,
@@ -70,22 +72,44 @@ impl Wallet {
     pub fn unplaced(&self, order: u64) -> Option<Unplaced> {
         let mandate = self.limit_orders.get(order).ok()?.mandate;
         let terms = mandate.terms.part(self.unplaced_tokens(order)?);
+        let awaited = self.awaited_row(order).map(|row| row.part(terms.tokens));
+        // A row's price is rounded in its maker's favour, which may pass the limit.
+        let awaited = awaited.filter(|row| row.cmp_for_taker(terms.mirrored()).is_lt());
+        let worst_price = awaited.unwrap_or(terms).price;
         let (max_fee, coin) = (self.fees_left(order), self.line_coin(order).ok());
-        Some(Unplaced { mandate, terms, max_fee, coin })
+        Some(Unplaced { mandate, terms, worst_price, max_fee, coin })
     }
 
     /// The makers' terms in an order's swaps that providers refuse, though no rival has beaten them.
     /// Those rows are open again, or soon will be, whatever the book shows.
     pub fn rows_of_refused_swaps(&self, order: u64) -> Vec<Terms> {
+        self.open_rows(order, |swap| self.view().get(swap).is_some_and(|it| it.rests_on_refusal))
+    }
+
+    /// The best of those rows whose swaps wait only for room in the mempools, if it is better than the
+    /// order's limit. Any further trade of the order would replace such a swap, so none may be worse.
+    pub(super) fn awaited_row(&self, order: u64) -> Option<Terms> {
+        let (view, limit) = (self.view(), self.limit_orders.get(order).ok()?.mandate.terms);
+        let lacks_room = |txid| self.verdicts.cause(txid) == Some(Cause::Policy);
+        let rows = self.open_rows(order, |swap| {
+            view.get(swap).is_some_and(|open| {
+                open.rests_on_refusal && !open.replacements.iter().any(|&by| view.is_leading(by))
+            }) && ancestry(&self.graph, [swap]).into_iter().any(lacks_room)
+        });
+        let best = rows.into_iter().min_by(|a, b| a.cmp_for_taker(*b));
+        best.filter(|row| row.cmp_for_taker(limit.mirrored()).is_lt())
+    }
+
+    fn open_rows(&self, order: u64, is_refused: impl Fn(Txid) -> bool) -> Vec<Terms> {
         let row = |(id, part): (u64, &Activity)| {
             let (swap, _) = self.read(part).open_version(Role::Deal)?;
-            let is_refused = self.view().get(swap)?.rests_on_refusal
-                && self.verdicts.cause(swap) != Some(Cause::Conflict);
-            let item = self.figures(id).ok().filter(|_| is_refused && part.quote.is_none())?;
+            let is_open = is_refused(swap) && self.verdicts.cause(swap) != Some(Cause::Conflict);
+            let item = is_open.then(|| self.figures(id))?.ok()?;
             let side = self.limit_orders.get(order).ok()?.mandate.terms.side.opposite();
             Terms::new(side, Units(item.tokens?.0.abs()), Units(item.coin?.0.abs())).ok()
         };
-        self.parts(order).filter(|(_, part)| part.offers.is_empty()).filter_map(row).collect()
+        let takes = |(_, part): &(u64, &Activity)| part.offers.is_empty() && part.quote.is_none();
+        self.parts(order).filter(takes).filter_map(row).collect()
     }
 
     fn fees_of_order(&self, order: u64) -> Option<i128> {
@@ -103,7 +127,7 @@ impl Wallet {
         Some(most.saturating_sub(paid.unwrap_or(most)).saturating_sub(to_end))
     }
 
-    fn is_mined_or_leading(&self, txid: Txid) -> bool {
+    pub(crate) fn is_mined_or_leading(&self, txid: Txid) -> bool {
         self.view().get(txid).is_none() && !self.graph.txs[&txid].dead
             || self.view().is_leading(txid)
     }

@@ -45,8 +45,8 @@ impl Wallet {
             Some("the wallet is still searching the chain")
         } else if self.is_beyond_limit(id) {
             Some("a failed swap has brought back an older quote, and only 64 can be listed")
-        } else if self.postings.obstacle.is_some() {
-            self.postings.obstacle
+        } else if let Some(why) = self.pause_for_row(id).or(self.postings.obstacle) {
+            Some(why)
         } else if !shared.has_stake.get_or_init(|| self.stake(None).is_some()) {
             Some(NO_STAKE)
         } else {

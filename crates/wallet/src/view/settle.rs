@@ -361,9 +361,13 @@ impl<'a> Pass<'a> {
         let is_contested =
             node.is_swap || node.known.spends().any(|from| self.items.listed.contains_key(&from));
         // Only the other side can complete a swap that lacks its signature or that providers refuse,
-        // and it could replace a contested transaction anyway.
-        let is_threat =
-            |rival: &Node| !is_contested || rival.known.is_complete() && !self.is_refused(rival);
+        // and it could replace a contested transaction anyway. An offer that has taken the coin of such
+        // a swap is as contested as a swap that has.
+        let is_opening = node.item_as(Role::Split).is_some_and(|item| !item.offers.is_empty());
+        let is_threat = |rival: &Node| {
+            let is_trade = is_contested || is_opening && rival.is_swap;
+            !is_trade || rival.known.is_complete() && !self.is_refused(rival)
+        };
         let is_steady = node.known.made.is_some()
             && node.known.is_complete()
             && node.found.doubt.is_none()
@@ -371,7 +375,7 @@ impl<'a> Pass<'a> {
         match is_steady && !self.rivals(node).any(is_threat) {
             _ if is_contested && self.is_refused(node) => None,
             false => Some(Footing::Unsettled),
-            true if is_contested => Some(Footing::Contested),
+            true if is_contested || self.rivals(node).next().is_some() => Some(Footing::Contested),
             true => Some(Footing::Firm),
         }
     }

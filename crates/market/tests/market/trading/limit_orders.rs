@@ -3,6 +3,7 @@
 mod cancelling;
 mod checks;
 mod random;
+mod refusals;
 mod resting;
 mod table;
 

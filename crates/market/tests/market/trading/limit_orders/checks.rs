@@ -434,9 +434,8 @@ fn a_new_order_takes_the_offer_whose_purchase_providers_had_refused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug new-order-crosses-hidden-offer")]
 fn a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled() {
-    assert_eq!(rest_after_cancelled_purchase(None), 0, "open bug new-order-crosses-hidden-offer");
+    assert_eq!(rest_after_cancelled_purchase(None), 0);
 }
 
 #[test]
