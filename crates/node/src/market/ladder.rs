@@ -1,16 +1,15 @@
 //! The wallet's ladder of live quotes over HTTP.
 
 use axum::extract::State;
-use axum::http::HeaderMap;
-use kestrel_wallet::api::{Activity, Ladder, LadderOutcome, Preview, Rungs};
+use kestrel_wallet::api::{Ladder, LadderOutcome, Preview, Rungs};
 use kestrel_wallet::{Error, Relisting, Wallet};
 use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
-use super::quoting::{Call, Moment, Quoting};
-use crate::wallet::{Body, Keyed, Refusal, Reply, idempotency_key};
+use super::quoting::{Call, Moment, Placed, Quoting};
+use crate::wallet::{Body, Keyed, Refusal, Reply};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new().routes(routes!(set_ladder))
@@ -23,10 +22,9 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
     security(("token" = [])), responses((status = OK, body = LadderOutcome), Refusal))]
 async fn set_ladder(
     State(market): State<Market>,
-    headers: HeaderMap,
+    Keyed { key }: Keyed,
     Body(ladder): Body<Ladder>,
 ) -> Reply<Value> {
-    let key = idempotency_key(&headers)?;
     // Ending a ladder is often urgent, and needs no search.
     if !ladder.quotes.is_empty() {
         market.0.purse.let_search_catch_up().await;
@@ -54,12 +52,7 @@ impl Quoting for Ladder {
         wallet.preview_ladder(ledger, time, &plan)
     }
 
-    fn place(
-        &self,
-        wallet: &mut Wallet,
-        (ledger, time): Moment,
-        key: Option<&str>,
-    ) -> Result<Vec<Activity>, Error> {
+    fn place(&self, wallet: &mut Wallet, (ledger, time): Moment, key: Option<&str>) -> Placed {
         Ok(wallet.set_ladder(ledger, time, (self, key))?.items)
     }
 }

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::Market;
 use crate::api::{ApiError, with_key};
-use crate::wallet::{Body, Keyed, Refusal, bad_request, idempotency_key};
+use crate::wallet::{Body, Keyed, Refusal, bad_request};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
@@ -45,7 +45,8 @@ impl FromRequestParts<Market> for Desk {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, market: &Market) -> Result<Self, ApiError> {
-        Ok(Self { market: market.clone(), key: idempotency_key(&parts.headers)?, rows: None })
+        let Keyed { key } = Keyed::from_request_parts(parts, market).await?;
+        Ok(Self { market: market.clone(), key, rows: None })
     }
 }
 

@@ -2,7 +2,6 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use kestrel_market::api::{OpenQuotes, Quote, Resume, Resumed, Withdrawn};
 use kestrel_wallet::api::{Activity, Nothing, Outcome, Preview, Requote};
 use kestrel_wallet::{Error, PreviewKey, Relisting, Wallet};
@@ -12,8 +11,8 @@ use utoipa_axum::routes;
 
 use super::Market;
 use super::orders::Id;
-use super::quoting::{Call, Moment, Quoting};
-use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+use super::quoting::{Call, Moment, Placed, Quoting};
+use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
@@ -32,12 +31,8 @@ async fn open_quotes(State(market): State<Market>) -> Reply<OpenQuotes> {
     market
         .0
         .purse
-        .reply(|wallet, _| Ok(OpenQuotes { items: items(wallet.quote_items(), wallet)? }))
+        .reply(|wallet, _| Ok(OpenQuotes { items: wallet.items(wallet.quote_items())? }))
         .await
-}
-
-fn items(ids: Vec<u64>, wallet: &Wallet) -> Result<Vec<Activity>, Error> {
-    wallet.items(ids)
 }
 
 /// Posts a live quote, as an item of the history that is `negotiating`.
@@ -47,10 +42,10 @@ fn items(ids: Vec<u64>, wallet: &Wallet) -> Result<Vec<Activity>, Error> {
     security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
 async fn quote(
     State(market): State<Market>,
-    headers: HeaderMap,
+    Keyed { key }: Keyed,
     Body(quote): Body<Quote>,
 ) -> Reply<Value> {
-    let (key, purse) = (idempotency_key(&headers)?, &market.0.purse);
+    let purse = &market.0.purse;
     quote.posting()?;
     purse.let_search_catch_up().await;
     purse.admit_key(key.clone().filter(|_| !quote.dry_run), None).await?;
@@ -73,12 +68,7 @@ impl Quoting for Quote {
         wallet.preview_quote(ledger, time, &self.posting()?)
     }
 
-    fn place(
-        &self,
-        wallet: &mut Wallet,
-        (ledger, time): Moment,
-        key: Option<&str>,
-    ) -> Result<Vec<Activity>, Error> {
+    fn place(&self, wallet: &mut Wallet, (ledger, time): Moment, key: Option<&str>) -> Placed {
         let post = |wallet: &mut Wallet| wallet.quote(ledger, time, &self.posting()?);
         let item = match key {
             Some(key) if let Some(id) = wallet.item_under(key) => wallet.activity(id),
@@ -99,10 +89,10 @@ impl Quoting for Quote {
 async fn change(
     State(market): State<Market>,
     id: Id,
-    headers: HeaderMap,
+    Keyed { key }: Keyed,
     Body(change): Body<Requote>,
 ) -> Reply<Value> {
-    let (id, key) = (id.map_err(bad_request)?.0, idempotency_key(&headers)?);
+    let id = id.map_err(bad_request)?.0;
     market.0.purse.let_search_catch_up().await;
     let call = Call { key, is_dry_run: change.dry_run, allows_crossing: change.allow_crossing };
     market.quote(Change { id, to: change }, call, |items| json!(items.first())).await
@@ -127,12 +117,7 @@ impl Quoting for Change {
         wallet.preview_requote(ledger, time, self.id, &self.to)
     }
 
-    fn place(
-        &self,
-        wallet: &mut Wallet,
-        (ledger, time): Moment,
-        key: Option<&str>,
-    ) -> Result<Vec<Activity>, Error> {
+    fn place(&self, wallet: &mut Wallet, (ledger, time): Moment, key: Option<&str>) -> Placed {
         let change = |wallet: &mut Wallet| wallet.requote(ledger, time, self.id, &self.to);
         Ok(vec![wallet.once(key, &(self.id, self.to.identity()), change)?])
     }
@@ -183,7 +168,7 @@ impl Market {
                 Some(id) => vec![wallet.resume(time, id)?],
                 None => wallet.resume_all(time),
             };
-            Ok(Resumed { items: items(ids, wallet)? })
+            Ok(Resumed { items: wallet.items(ids)? })
         });
         resume.await
     }
@@ -211,5 +196,5 @@ async fn withdraw(
 async fn withdraw_all(State(market): State<Market>, _: Body<Option<Nothing>>) -> Reply<Withdrawn> {
     let Json(ids) = market.0.purse.reply(|wallet, _| Ok(wallet.withdraw_all())).await?;
     market.drain().await;
-    market.0.purse.reply(|wallet, _| Ok(Withdrawn { items: items(ids, wallet)? })).await
+    market.0.purse.reply(|wallet, _| Ok(Withdrawn { items: wallet.items(ids)? })).await
 }

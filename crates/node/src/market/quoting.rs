@@ -12,6 +12,9 @@ use crate::wallet::Reply;
 /// The ledger and the Unix time at which an order is worked out.
 pub(super) type Moment<'a> = (&'a dyn Ledger, u64);
 
+/// The items of an order's quotes.
+pub(super) type Placed = Result<Vec<Activity>, Error>;
+
 /// What every such order comes with.
 pub(super) struct Call {
     pub key: Option<String>,
@@ -26,13 +29,8 @@ pub(super) trait Quoting: Clone + Send + Sync + 'static {
     /// It refuses an order that has a fault of its own.
     fn plan(&self, wallet: &mut Wallet, at: Moment) -> Result<Relisting, Error>;
     fn preview(&self, wallet: &mut Wallet, at: Moment) -> Result<Preview, Error>;
-    /// Gives the items of its quotes. It changes nothing if the order is placed.
-    fn place(
-        &self,
-        wallet: &mut Wallet,
-        at: Moment,
-        key: Option<&str>,
-    ) -> Result<Vec<Activity>, Error>;
+    /// It changes nothing if the order is placed.
+    fn place(&self, wallet: &mut Wallet, at: Moment, key: Option<&str>) -> Placed;
 }
 
 enum Outcome {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Traded, Trades};
 use kestrel_wallet::Side;
@@ -22,7 +22,7 @@ use crate::blocking;
 use crate::limits::{
     BOOK_PAGE, LONGEST_BOOK_PAGE, LONGEST_POLL, MAX_TRADES, TRADES_PAGE, USUAL_POLL,
 };
-use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
@@ -87,10 +87,10 @@ async fn book(
     security(("token" = [])), responses((status = OK, body = Traded), Refusal))]
 async fn buy(
     State(market): State<Market>,
-    headers: HeaderMap,
+    Keyed { key }: Keyed,
     Body(order): Body<Order>,
 ) -> Reply<Value> {
-    trade(market, Side::Buy, order, &headers).await
+    trade(market, Side::Buy, order, key).await
 }
 
 /// Sells to the best live quotes, within a limit. With `rest`, it offers what is left. It refuses as `buy` does.
@@ -98,15 +98,15 @@ async fn buy(
     params(Keyed), security(("token" = [])), responses((status = OK, body = Traded), Refusal))]
 async fn sell(
     State(market): State<Market>,
-    headers: HeaderMap,
+    Keyed { key }: Keyed,
     Body(order): Body<Order>,
 ) -> Reply<Value> {
-    trade(market, Side::Sell, order, &headers).await
+    trade(market, Side::Sell, order, key).await
 }
 
 /// An order goes on if its client hangs up, so that no swap is left half done.
-async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) -> Reply<Value> {
-    let (key, dry_run, purse) = (idempotency_key(headers)?, order.dry_run, &market.0.purse);
+async fn trade(market: Market, side: Side, order: Order, key: Option<String>) -> Reply<Value> {
+    let (dry_run, purse) = (order.dry_run, &market.0.purse);
     let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
     purse.let_search_catch_up().await;
     purse.admit_key(key.clone().filter(|_| !dry_run), None).await?;

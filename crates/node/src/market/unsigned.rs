@@ -2,7 +2,6 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::HeaderMap;
 use kestrel_wallet::api::{Activity, Nothing, Outcome, SignedOrder, UnsignedOrders};
 use kestrel_wallet::{Action, Returned, Side, Terms, read_psbts};
 use utoipa_axum::router::OpenApiRouter;
@@ -11,7 +10,7 @@ use utoipa_axum::routes;
 use super::Market;
 use super::orders::Id;
 use crate::limits::PSBT_BODY_BYTES;
-use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new().routes(routes!(unsigned)).routes(routes!(discard)).routes(routes!(signed))
@@ -49,10 +48,10 @@ async fn discard(
     security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
 async fn signed(
     State(market): State<Market>,
-    headers: HeaderMap,
+    Keyed { key }: Keyed,
     Body(SignedOrder { psbts, unsigned, allow_crossing }): Body<SignedOrder, PSBT_BODY_BYTES>,
 ) -> Reply<Outcome> {
-    let (purse, key) = (&market.0.purse, idempotency_key(&headers)?);
+    let purse = &market.0.purse;
     let psbts = read_psbts(&psbts.joined())?;
     purse.let_search_catch_up().await;
     let identify = {

@@ -2,8 +2,9 @@
 
 use axum::Json;
 use axum::body::HttpBody;
-use axum::extract::{FromRequest, Request};
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
 use futures_util::TryStreamExt;
 use kestrel_wallet::{Error, Ledger, PreviewKey, Wallet};
 use serde::de::DeserializeOwned;
@@ -101,20 +102,24 @@ pub(crate) fn bad_request(cause: impl ToString) -> ApiError {
     Error::BadRequest(cause.to_string()).into()
 }
 
-/// Describes the header that [`idempotency_key`] reads.
+/// A call's idempotency key, in its canonical form.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 pub(crate) struct Keyed {
     /// Repeating an order with its key gives the same item and does nothing more. Use the `key` of the
     /// order's preview, which also holds in every other copy of the wallet.
     #[param(rename = "Idempotency-Key")]
-    _key: Option<String>,
+    pub key: Option<String>,
 }
 
-pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
-    let key = headers.get("idempotency-key").map(|key| key.to_str()).transpose();
-    let key = key.map_err(|_| bad_request("an idempotency key is ASCII text"))?;
-    Ok(key.map(PreviewKey::canonical).transpose()?)
+impl<S: Sync> FromRequestParts<S> for Keyed {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let key = parts.headers.get("idempotency-key").map(|key| key.to_str()).transpose();
+        let key = key.map_err(|_| bad_request("an idempotency key is ASCII text"))?;
+        Ok(Self { key: key.map(PreviewKey::canonical).transpose()? })
+    }
 }
 
 impl Purse {

@@ -37,7 +37,7 @@ use crate::limits::{
     BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, SURVEY_PROOF_AFTER, UNREAD_BUNDLE_BYTES,
 };
 use crate::{Handle, Setup};
-pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request};
 use unlocking::Unlocking;
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
