@@ -26,7 +26,9 @@ const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lite
     thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \
     dollar pound pounds sterling yen yuan peso pesos franc francs rupee rupees ruble rubles roubles zloty krona kronor \
     krone kroner lira reais naira baht doge dogecoin ether \u{fffd}";
-const CURRENCY_SIGNS: [char; 4] = ['$', '€', '£', '¥'];
+const CURRENCY_SIGNS: [char; 6] = ['$', '€', '£', '¥', '￡', '￥'];
+const OPENING_BRACKETS: [char; 6] = ['(', '[', '{', '【', '〔', '〖'];
+const CLOSING_BRACKETS: [char; 6] = [')', ']', '}', '】', '〕', '〗'];
 
 /// Which of the two assets some words name.
 #[derive(Default)]
@@ -46,7 +48,7 @@ impl Named {
         self.coin |= is_coin;
         self.is_choice |= self.awaits_other_asset && (is_tokens || is_coin);
         self.awaits_other_asset = self.ends_with_asset && matches!(word, "or" | "and")
-            || self.awaits_other_asset && matches!(word, "base" | "whole");
+            || self.awaits_other_asset && matches!(word, "or" | "base" | "whole");
         self.ends_with_asset = is_tokens || is_coin;
         is_tokens || is_coin
     }
@@ -137,12 +139,15 @@ impl Heading {
     }
 
     fn read_title(&mut self, title: &str) -> Result<(), String> {
+        let title = String::from_iter(title.chars().map(narrow));
+        let is_bracket = |c| OPENING_BRACKETS.contains(&c) || CLOSING_BRACKETS.contains(&c);
         let mut depth = 0usize;
-        for part in title.split_inclusive(['(', '[', ')', ']']) {
+        for part in title.split_inclusive(is_bracket) {
             if depth > 0 {
-                self.stated.read_unit(part.trim_end_matches(['(', '[', ')', ']']))?;
+                self.stated.read_unit(part.trim_end_matches(is_bracket))?;
             }
-            depth = if part.ends_with(['(', '[']) { depth + 1 } else { depth.saturating_sub(1) };
+            depth =
+                if part.ends_with(OPENING_BRACKETS) { depth + 1 } else { depth.saturating_sub(1) };
         }
         let mut follows_in = false;
         for word in title.split(parts_words).filter(|word| !word.is_empty()) {
@@ -212,6 +217,14 @@ fn words(cell: &str) -> Vec<String> {
         words.extend(parts.map(|part| String::from_iter(part).to_lowercase()));
     }
     words
+}
+
+/// East Asian keyboards type wide forms of the ASCII characters.
+fn narrow(c: char) -> char {
+    match c {
+        '！'..='～' => char::from(b'!' + (c as u32 - '！' as u32) as u8),
+        _ => c,
+    }
 }
 
 fn parts_words(c: char) -> bool {

@@ -520,6 +520,33 @@ fn no_part_of_a_heading_hides_the_unit_that_another_names() {
 }
 
 #[test]
+fn wide_brackets_and_letters_hide_no_unit() {
+    let (world, mut payer) = exchange();
+    let coin = payer.wallet.receive(false).coin_address;
+    let is_paid = |title: &&str| world.network.read_payees(&format!("{title}\n{coin},2")).is_ok();
+    let units = "Payouts（k） Payouts［k］ Payouts【千】 Payouts〔k〕 Payouts{k} Payouts（k) ＫＳＴ ｓａｔｓ Payouts＄ Payouts￥";
+    assert_eq!(Vec::from_iter(units.split(' ').filter(is_paid)), [""; 0]);
+    for title in ["Payouts（LTC）", "Payouts【March】staff", "Payouts（ＬＴＣ）", "工资，三月"]
+    {
+        assert!(is_paid(&title), "{title}");
+    }
+}
+
+#[test]
+fn a_heading_with_and_or_allows_both_assets() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false);
+    let rows = format!("{},2\n{},3", to.coin_address, to.token_address);
+    let read = |unit| world.network.read_payees(&format!("address,amount ({unit})\n{rows}"));
+    for unit in ["KST and/or LTC", "tokens and / or base coin"] {
+        assert_eq!(read(unit).unwrap().len(), 2);
+    }
+    for unit in ["KST/LTC", "KST and/or mLTC", "KST and/or bonus LTC"] {
+        read(unit).expect_err(unit);
+    }
+}
+
+#[test]
 fn the_second_line_of_a_note_is_never_a_payee() {
     let (world, mut payer) = exchange();
     let to = payer.wallet.receive(false).coin_address;
