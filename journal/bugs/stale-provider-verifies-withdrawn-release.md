@@ -1,11 +1,16 @@
-# stale-provider-verifies-withdrawn-release: one stale provider gets a withdrawn release called good
+# stale-provider-verifies-withdrawn-release: one stale provider got a withdrawn release called good
 
-- **State:** open
-- **Test:** `tests/open-bugs/stale-provider-verifies-withdrawn-release.py`
+- **State:** fixed
+- **Test:** `tests/operator/downloads.rs::a_minority_that_missed_a_withdrawal_gets_no_release_called_good`, `crates/provider/tests/together/roster.rs::a_poll_for_notices_tells_providers_with_a_later_wire_from_silent_ones`
 - **Found by:** a model that tried to break a fix
 
-An unsynced node reaches one provider of three, which has missed the withdrawal. `release verify` says `Good`, with no warning.
+A node reached one provider of three, which had missed the withdrawal. `release verify` said `Good`, with no warning. It did so on a synced node too, since a provider gets its blocks from its own full node.
 
-**Cause.** [One provider's answer](synced-node-verifies-withdrawn-release.md) counts as having heard the notices.
+**Cause.** [One provider's answer](synced-node-verifies-withdrawn-release.md) counted as having heard the notices.
 
-**Not yet tried.** Require answers from most of the roster unless the node is synced.
+**Fix.** The command refuses unless most of the roster answers, so it hears of any withdrawal that half of the roster has and will show. It warns unless all answer.
+A provider that says that it speaks a later wire counts towards that majority. Otherwise one that upgrades late would bar the very upgrade that the node needs.
+
+**Cost.** While half of the providers are out of reach, a package can be checked only with OpenSSH.
+
+**What can't be closed** is [as before](unheard-withdrawal-verifies.md): if none that answers shows the withdrawal, the node has the same bytes as if there were none. To require every answer would let one dead or lying provider bar every upgrade.

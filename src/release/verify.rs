@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use kestrel_network::{Network, Sums, hash_file, program_version};
-use kestrel_node::api::{NewestNotice, StatusReply};
+use kestrel_node::api::{NewestNotice, NoticePoll, StatusReply};
 use kestrel_node::folder::{NETWORK_FILE, is_in_use};
 use kestrel_node::{stored_announcement, unsaved_serial};
 use kestrel_protocol::Reason;
@@ -51,7 +51,7 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
     let is_running = has_node && is_in_use(&data);
     let heard = is_running.then(|| context.client()?.get::<NewestNotice>("/v1/notice", &[]));
     let heard = heard.transpose().context("cannot ask the node whether it has been withdrawn")?;
-    let hears_providers = heard.as_ref().is_some_and(|it| it.providers > 0);
+    let poll = heard.as_ref().map(|it| it.poll).unwrap_or_default();
     let heard = heard.filter(|it| it.serial > Some(serial)).and_then(|it| it.version);
     let saved = stored_announcement(&data, network.into())?.filter(|it| it.serial > serial);
     let unsaved =
@@ -69,17 +69,21 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
         "{shown} was signed as release {version}, but may have been withdrawn since; \
          start your node, so that it hears of that, and check again"
     );
-    if !hears_providers {
-        // After a change of the wire no provider can answer, and only an upgrade helps.
-        let status = || context.client()?.get::<StatusReply>("/v1/status", &[]);
-        ensure!(
-            !is_running || status()?.condition.code == Reason::Upgrade,
-            "{shown} was signed as release {version}, but no provider has answered whether it has been \
-             withdrawn since; check again once `kestrel status` says that the node is synced"
-        );
-        eprintln!(
-            "warning: no provider was heard, so it is unknown whether this release has been withdrawn"
-        );
+    let NoticePoll { providers, upgraded, silent } = poll;
+    let answered = match providers {
+        0 => "no provider has answered".to_owned(),
+        _ => format!("only {providers} of {} providers answered", providers + upgraded + silent),
+    };
+    // A provider that was down may be current on the chain and still lack a notice, so being synced is not
+    // enough. After a change of the wire none can answer, and only an upgrade helps.
+    let status = || context.client()?.get::<StatusReply>("/v1/status", &[]);
+    ensure!(
+        !is_running || providers + upgraded > silent || status()?.condition.code == Reason::Upgrade,
+        "{shown} was signed as release {version}, but {answered} whether it has been withdrawn \
+         since; check again once your node can reach most of the providers"
+    );
+    if !is_running || upgraded + silent > 0 {
+        eprintln!("warning: {answered}, so a withdrawal of this release may have gone unheard");
     }
     let name = &package.name;
     context.show(&json!({ "version": version, "package": name }), |_| {

@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::Command;
 
-use kestrel_network::{Network, Revoked, generate_key, write_key};
+use kestrel_network::{Network, Provider, Revoked, generate_key, write_key};
 use serde_json::{Value, json};
 
-use crate::programs::text;
+use crate::programs::{free_address, text};
 use crate::{Site, eventually, refuses};
 
 const MANUAL: &str = include_str!("../../docs/releases.md");
@@ -273,5 +273,46 @@ fn a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good() {
     site.json("release publish 9.2.0 --data-dir p");
     refuses(&mut site.command(&verify(PACKAGE)), "start your node");
     let _node = start("t");
+    refuses(&mut site.command(&verify(PACKAGE)), "has since signed release 9.2.0");
+}
+
+#[test]
+fn a_minority_that_missed_a_withdrawal_gets_no_release_called_good() {
+    let site = Site::new();
+    let mut network = site.network.clone();
+    let mut listen = vec![site.listen.clone()];
+    for name in ["q", "r"] {
+        let made = site.json(&format!("provider init --data-dir {name}"));
+        let (key, address) = (made["key"].as_str().unwrap().parse().unwrap(), free_address());
+        let addresses = vec![address.into()];
+        network.roster.providers.push(Provider { name: name.into(), key, addresses });
+        listen.push(address.to_string());
+    }
+    network.write(&site.path("network.toml")).unwrap();
+    let start = |name: &str, line: &str| {
+        let line = format!("{line} --data-dir {name} --network network.toml");
+        let running = site.start(&line, &format!("{name}.log"));
+        site.json(&format!("status --data-dir {name} --wait --timeout 300"));
+        running
+    };
+    let provider = |index: usize| {
+        let rpc = format!("--rpc-url {} --rpc-cookie cookie", site.base.address());
+        start(["p", "q", "r"][index], &format!("provider run {rpc} --listen {}", listen[index]))
+    };
+    site.sign("9.1.0", "network.toml", "");
+    site.sign("9.2.0", "network.toml", "");
+    let informed = provider(0);
+    site.json("release publish 9.2.0 --data-dir p");
+    drop(informed);
+
+    let (_stale, _node) = (provider(1), start("t", "node --relay false"));
+    refuses(&mut site.command(&verify(PACKAGE)), "only 1 of 3 providers");
+
+    let _informed = provider(0);
+    let warning = eventually(|| {
+        let output = site.command(&verify("9.2.0/kestrel-9.2.0-setup.exe")).output().unwrap();
+        text(output.clone()).map(|_| String::from_utf8(output.stderr).unwrap())
+    });
+    assert!(warning.contains("only 2 of 3 providers"), "{warning}");
     refuses(&mut site.command(&verify(PACKAGE)), "has since signed release 9.2.0");
 }

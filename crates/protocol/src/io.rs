@@ -271,6 +271,8 @@ pub enum Event {
     ProvidersChanged,
     /// This provider says that it has a later roster than the machine.
     NewerRoster(ProviderId),
+    /// This provider says that it speaks only a later version of the wire.
+    NewerWire(ProviderId),
     /// Even refusals are about to fill the uplink. If the driver can, it has the system ignore new callers
     /// for [`SWAMPED_FOR`](crate::limits::SWAMPED_FOR).
     Swamped,

@@ -286,8 +286,19 @@ pub struct NewestNotice {
     /// The release that the notice announces. Null if there is no notice.
     pub version: Option<String>,
     pub serial: Option<u64>,
-    /// How many providers have just answered.
+    #[serde(flatten)]
+    pub poll: NoticePoll,
+}
+
+/// What came of asking every provider of the roster for its newest notice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NoticePoll {
+    /// How many have just answered.
     pub providers: usize,
+    /// How many can't, since they speak only a later version of the wire.
+    pub upgraded: usize,
+    /// How many others gave no answer.
+    pub silent: usize,
 }
 
 /// A preview as JSON. A key that was `given` with the dry run takes the place of its own, since a new key

@@ -58,9 +58,10 @@ impl Machine {
             }
             (Message::Hello(hello), None) => self.on_hello(id, hello),
             (Message::Welcome(welcome), Some(_)) => self.on_welcome(id, *welcome),
-            (Message::WrongVersion { speaks }, Some(Target::Provider(_))) => {
+            (Message::WrongVersion { speaks }, Some(Target::Provider(provider))) => {
                 if speaks > VERSION {
                     self.check.on_newer_version();
+                    self.out.event(Event::NewerWire(provider));
                 }
                 self.close(id);
             }

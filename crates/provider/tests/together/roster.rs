@@ -3,8 +3,8 @@
 use kestrel_basechain::{Order, Process};
 use kestrel_network::{Network, Roster, Signed, SigningKey};
 use kestrel_node::api::ProvidersReply;
-use kestrel_node::{Config, Node, folder};
-use kestrel_protocol::{Callee, ProviderId, Service, Standing};
+use kestrel_node::{Config, Hooks, Node, folder};
+use kestrel_protocol::{Callee, Input, Machine, Message, Now, ProviderId, Service, Standing, Tap};
 
 use crate::bench::*;
 
@@ -147,4 +147,41 @@ fn no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_rost
         nodes.iter().try_for_each(is_in_force)
     });
     nodes.iter().for_each(|node| bench.expect_current(node));
+}
+
+/// Changes each message that arrives.
+struct Rewrite(fn(&mut Message));
+
+impl Tap for Rewrite {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Received { message, .. } = &mut input {
+            self.0(message);
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_poll_for_notices_tells_providers_with_a_later_wire_from_silent_ones() {
+    let bench = Bench::new(3);
+    let hooks = |rewrite| Hooks { tap: Box::new(Rewrite(rewrite)), ..bench.hooks() };
+    let refusing = hooks(|message| {
+        if let Message::Hello(hello) = message {
+            hello.version -= 1;
+        }
+    });
+    let outdated = hooks(|message| {
+        if let Message::WrongVersion { speaks } = message {
+            *speaks += 1;
+        }
+    });
+    let _laggard = bench.provider(0);
+    let _upgraded = bench.provider_with(1, bench.config("p1"), rpc(&bench.base), refusing);
+    let node = bench.relay_with("trader", outdated);
+    let token = format!("Bearer {}", folder::read_token(&node.handle().config().folder).unwrap());
+    eventually(|| {
+        let (_, poll) = call(&node, "/v1/notice", &[("authorization", &token)]);
+        let is_right = ["providers", "upgraded", "silent"].iter().all(|it| poll[it] == 1);
+        if is_right { Ok(()) } else { Err(poll.to_string()) }
+    });
 }

@@ -7,7 +7,7 @@
 pub mod book;
 mod publish;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use kestrel_network::{Announcement, Network, Roster, program_version};
+use kestrel_network::{Announcement, Network, PublicKey, Roster, program_version};
 use kestrel_protocol::{Callee, Event, PeerId, ProviderId, Reason, Service};
 use kestrel_store::{Disk, Folder, map_with_retries, replace_file};
 use tokio::sync::broadcast::{self, error::RecvError};
@@ -23,7 +23,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::api::Update;
+use crate::api::{NoticePoll, Update};
 use crate::limits::{
     COMPARE_INTERVAL, NOTICE_PATIENCE, ROSTER_HANDOVER, ROSTER_SAVE_RETRY, STRANDED_AFTER,
 };
@@ -126,6 +126,7 @@ pub fn attach(setup: &mut Setup) -> Result<(), Error> {
         disk,
         state: Mutex::new(State::of(book)),
         offered: Notify::new(),
+        upgraded: Mutex::default(),
     });
 
     let mailbox = setup.mailbox(Service::Roster);
@@ -147,6 +148,8 @@ struct Keeper {
     state: Mutex<State>,
     /// Rung when the book has been offered notices.
     offered: Notify,
+    /// The providers that have said that they speak only a later version of the wire.
+    upgraded: Mutex<HashSet<PublicKey>>,
 }
 
 struct State {
@@ -274,12 +277,22 @@ impl Keeper {
         is_sound
     }
 
-    /// Gives the number that answered. A node can be synced by visits, which bring no notices.
-    async fn compare_with_providers(self: &Arc<Self>) -> usize {
-        let ids = 0..self.handle.roster().providers.len() as ProviderId;
+    /// A node can be synced by visits, which bring no notices.
+    async fn compare_with_providers(self: &Arc<Self>) -> NoticePoll {
+        let roster = self.handle.roster();
+        let ids = 0..roster.providers.len() as ProviderId;
         let calls = ids.map(|id| tokio::spawn(self.clone().compare(Callee::Provider(id))));
         let answers = join_all(calls.map(|call| timeout(NOTICE_PATIENCE, call))).await;
-        answers.iter().filter(|answer| matches!(answer, Ok(Ok(true)))).count()
+        let upgraded = self.upgraded.lock().await;
+        let mut poll = NoticePoll::default();
+        for (provider, answer) in roster.providers.iter().zip(answers) {
+            match answer {
+                Ok(Ok(true)) => poll.providers += 1,
+                _ if upgraded.contains(&provider.key) => poll.upgraded += 1,
+                _ => poll.silent += 1,
+            }
+        }
+        poll
     }
 
     /// Compares with each peer that this node dials, and again now and then, because notes can be dropped.
@@ -325,6 +338,7 @@ impl Keeper {
     }
 
     /// Asks each provider that names a later roster. They are asked side by side, since a liar may hang.
+    /// It also notes those that name a later wire, and so can't be asked.
     async fn ask_when_told(self: Arc<Self>, mut events: broadcast::Receiver<Event>) {
         let mut calls = BTreeMap::new();
         loop {
@@ -333,6 +347,10 @@ impl Keeper {
                     if calls.get(&id).is_none_or(JoinHandle::is_finished) =>
                 {
                     calls.insert(id, tokio::spawn(self.clone().compare(Callee::Provider(id))));
+                }
+                Ok(Event::NewerWire(id)) => {
+                    let key = self.handle.roster().providers.get(usize::from(id)).map(|it| it.key);
+                    self.upgraded.lock().await.extend(key);
                 }
                 Err(RecvError::Closed) => return,
                 _ => {}

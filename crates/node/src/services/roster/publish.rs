@@ -112,11 +112,11 @@ async fn publish_notice(
     )
 )]
 async fn newest_notice(State(keeper): State<Arc<Keeper>>) -> Json<NewestNotice> {
-    let providers = keeper.compare_with_providers().await;
+    let poll = keeper.compare_with_providers().await;
     let state = keeper.state.lock().await;
     let (version, serial) =
         state.book.announcement().map(|it| (it.version.to_string(), it.serial)).unzip();
-    Json(NewestNotice { version, serial, providers })
+    Json(NewestNotice { version, serial, poll })
 }
 
 fn not_saved(cause: std::io::Error) -> ApiError {
