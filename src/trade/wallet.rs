@@ -219,7 +219,7 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
     let is_empty =
         || anyhow::Ok(present.as_ref().is_some_and(|it| it.restored) && is_unused(client)?);
     ensure!(present.is_none() || is_empty()?, Error::WalletExists);
-    let text = read_words_or_backup(file)?;
+    let mut text = read_words_or_backup(file)?;
     let common =
         Restore { unlock_seconds: LOCKED, replace: present.is_some(), ..Restore::default() };
     let restore = if backup::is_one(&text) {
@@ -228,7 +228,7 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
             vault => vault?.is_encrypted(),
         };
         let passphrase = secret::passphrase_if(sealed, "The backup's passphrase: ")?;
-        Restore { backup: Some(text.to_string()), passphrase, ..common }
+        Restore { backup: Some(std::mem::take(&mut text)), passphrase, ..common }
     } else {
         let extension = extension.then(secret::extension).transpose()?;
         Seed::from_words(&text, extension.as_ref().map_or("", |text| text))?;
