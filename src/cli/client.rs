@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use kestrel_node::api::Condition;
-use kestrel_node::folder::{is_in_use, read_address, read_token};
+use kestrel_node::folder::{is_in_use, read_address, read_token, saved_token};
 use kestrel_protocol::Reason;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -83,9 +83,9 @@ impl Client {
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_global(Some(CALL_TIMEOUT));
-        let mut client = Self { agent: config.build().into(), address, token: read_token(folder) };
+        let mut client = Self { agent: config.build().into(), address, token: saved_token(folder) };
         if client.token.is_none() && is_in_use(folder) {
-            // An unknown token has the node make its file anew, if the owner has deleted or emptied that.
+            // An unknown token has the node make its file anew, if that is missing or empty.
             let _ = client
                 .agent
                 .get(client.url("/v1/session"))

@@ -1,5 +1,7 @@
 //! The data folder's lock, its copy of the network file, and the files by which commands find a running node.
 
+mod token;
+
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::net::SocketAddr;
@@ -7,10 +9,13 @@ use std::path::Path;
 
 use kestrel_network::Network;
 use kestrel_os::beacon::{self, Beacon};
+use kestrel_os::file::Readers;
 use kestrel_store::{Disk, Folder, replace_file};
 
 use crate::Error;
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
+pub(crate) use token::TokenFile;
+pub use token::{read_token, saved_token};
 
 pub const ADDRESS_FILE: &str = "api.address";
 pub const TOKEN_FILE: &str = "api.token";
@@ -18,13 +23,17 @@ pub const NETWORK_FILE: &str = "network.toml";
 pub const SETTINGS_FILE: &str = "kestrel.toml";
 /// The browser is given this private file in place of the page's link, since other accounts can read its arguments.
 pub const OPENER_FILE: &str = "page.html";
-const TOKEN_BYTES: usize = 32;
+/// An empty file, which needs no room. It takes the place of a token's file that the disk has refused.
+const STAND_IN_FILE: &str = "api.token.unsaved";
+/// The private files on which the address's beacon may rest.
+const BEACON_FILES: [&str; 2] = [STAND_IN_FILE, TOKEN_FILE];
 
 /// A data folder that no other process may open while this value lives.
 pub struct LockedFolder {
     folder: Folder,
     /// Stands in for the address file if the disk has refused that.
     beacon: Option<Beacon>,
+    token: TokenFile,
     _lock: File,
 }
 
@@ -38,7 +47,8 @@ impl LockedFolder {
         for _ in 0..LOCK_TRIES {
             match lock.try_lock() {
                 Ok(()) => {
-                    let locked = Self { folder, beacon: None, _lock: lock };
+                    let token = TokenFile::new(folder.clone());
+                    let locked = Self { folder, beacon: None, token, _lock: lock };
                     locked.withdraw_address();
                     locked.close_secrets();
                     return Ok(locked);
@@ -68,12 +78,15 @@ impl LockedFolder {
     }
 
     pub(crate) fn token_file(&self) -> TokenFile {
-        TokenFile(self.folder.clone())
+        self.token.clone()
     }
 
     pub(crate) fn announce(&mut self, api: SocketAddr) {
         if let Err(error) = write_line(&self.folder, ADDRESS_FILE, &api.to_string()) {
-            self.beacon = beacon::light(self.folder.path(), TOKEN_FILE, api.to_string()).ok();
+            let light = |file| {
+                beacon::light(self.folder.path(), file, Readers::Anyone, api.to_string()).ok()
+            };
+            self.beacon = BEACON_FILES.into_iter().find_map(light);
             if self.beacon.is_none() {
                 report(ADDRESS_FILE, error);
             }
@@ -104,7 +117,7 @@ impl LockedFolder {
     }
 
     fn withdraw_address(&self) {
-        let _ = self.folder.remove(ADDRESS_FILE);
+        let _ = [ADDRESS_FILE, STAND_IN_FILE].map(|file| self.folder.remove(file));
     }
 }
 
@@ -117,39 +130,6 @@ impl Drop for LockedFolder {
     fn drop(&mut self) {
         self.withdraw_address();
     }
-}
-
-/// Holds the secret that the wallet's routes ask for. That lasts until the file is removed or replaced.
-#[derive(Clone)]
-pub(crate) struct TokenFile(Folder);
-
-impl TokenFile {
-    pub fn token(&self) -> Result<String, Error> {
-        if let Some(token) = read_token(self.0.path()) {
-            return Ok(token);
-        }
-        let token = new_token()?;
-        write_line(&self.0, TOKEN_FILE, &token).unwrap_or_else(|error| report(TOKEN_FILE, error));
-        Ok(token)
-    }
-
-    /// The same for a node that is running. None if it must keep the token that it has, since the disk fails.
-    pub fn renewed(&self) -> Option<String> {
-        let held = match fs::read(self.0.path().join(TOKEN_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            bytes => parse_token(&bytes.ok()?),
-        };
-        held.or_else(|| new_token().ok().filter(|new| write_line(&self.0, TOKEN_FILE, new).is_ok()))
-    }
-}
-
-fn parse_token(bytes: &[u8]) -> Option<String> {
-    let token = str::from_utf8(bytes).ok()?.trim();
-    hex::decode_to_slice(token, &mut [0; TOKEN_BYTES]).is_ok().then(|| token.to_owned())
-}
-
-fn new_token() -> Result<String, Error> {
-    crate::platform::random::<TOKEN_BYTES>().map(hex::encode)
 }
 
 /// For files that the next start makes again, and that therefore need not survive a power cut.
@@ -180,12 +160,10 @@ pub fn is_in_use(folder: &Path) -> bool {
 /// Where the folder's node serves its API. An address that a crash left behind may be another node's by now.
 pub fn read_address(folder: &Path) -> Option<SocketAddr> {
     // A read-only disk keeps the file of an earlier run.
-    let address = beacon::ask(folder, TOKEN_FILE).or_else(|| read_line(folder, ADDRESS_FILE));
+    let ask = |file| beacon::ask(folder, file, Readers::Anyone);
+    let address =
+        BEACON_FILES.into_iter().find_map(ask).or_else(|| read_line(folder, ADDRESS_FILE));
     address?.parse().ok().filter(|_| is_in_use(folder))
-}
-
-pub fn read_token(folder: &Path) -> Option<String> {
-    parse_token(&fs::read(folder.join(TOKEN_FILE)).ok()?)
 }
 
 fn read_line(folder: &Path, name: &str) -> Option<String> {

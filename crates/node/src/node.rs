@@ -157,6 +157,8 @@ impl Node {
         }
         self.services.spawn(async move {
             interrupted.await;
+            #[cfg(windows)]
+            kestrel_os::restart::forgo();
             tracing::info!("stopping");
             market.wind_down().await;
         });

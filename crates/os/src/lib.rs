@@ -1,6 +1,6 @@
 //! Files, processes and terminals that behave alike on Linux, macOS and Windows.
 //!
-//! `unix.rs` and `windows.rs` have the same functions. Unsafe code is in `win32.rs` and `session.rs`, but for two
+//! `unix.rs` and `windows.rs` have the same functions. Unsafe code is in `win32.rs`, `restart.rs` and `session.rs`, but for two
 //! calls in `unix.rs` and one in `beacon/locks.rs`.
 
 pub mod beacon;
@@ -8,6 +8,9 @@ pub mod file;
 #[cfg_attr(unix, path = "login/unix.rs")]
 #[cfg_attr(windows, path = "login/windows.rs")]
 pub mod login;
+pub mod marker;
+#[cfg(windows)]
+pub mod restart;
 #[cfg(windows)]
 mod session;
 pub mod text;

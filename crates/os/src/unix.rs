@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -41,6 +41,17 @@ pub fn shut_out_others(path: &Path) -> io::Result<bool> {
         return Ok(false);
     }
     fs::set_permissions(path, fs::Permissions::from_mode(mode & !(others * 0o11))).map(|()| true)
+}
+
+/// Whether an account may speak for a folder and know its secrets: its owner, this process's, or root.
+pub(crate) fn acts_for(user: u32, folder: &Path) -> bool {
+    [0, rustix::process::geteuid().as_raw()].contains(&user)
+        || folder.metadata().is_ok_and(|folder| folder.uid() == user)
+}
+
+/// Whether such an account has made a file of the temporary folder.
+pub(crate) fn is_made_by_owner(file: &fs::Metadata, folder: &Path) -> bool {
+    acts_for(file.uid(), folder)
 }
 
 /// Renames atomically, replacing any file at `to`. [`sync_folder`] makes that durable.
@@ -179,6 +190,16 @@ impl Drop for Awake {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_other_account_acts_for_a_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let own = rustix::process::geteuid().as_raw();
+        assert_eq!(
+            [0, own, own + 1].map(|user| acts_for(user, folder.path())),
+            [true, true, false]
+        );
+    }
 
     #[test]
     fn a_sync_that_is_not_supported_is_tried_plainly_and_one_that_failed_is_not() {

@@ -62,6 +62,11 @@ pub fn shut_out_others(path: &Path) -> io::Result<bool> {
     Security::parse(&private_access_list()?)?.set_access_list(&path).map(|()| true)
 }
 
+/// Each account has a temporary folder of its own.
+pub(crate) fn is_made_by_owner(_: &fs::Metadata, _: &Path) -> bool {
+    true
+}
+
 /// It writes through, since not every file system can sync a folder.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     match win32::move_with_write_through(&wide_path(from)?, &wide_path(to)?) {

@@ -1,11 +1,12 @@
 //! Keeps what the votes have settled across restarts: the last verified block, and the noes that stand.
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_network::{PublicKey, Roster};
+use kestrel_os::marker::Marker;
 use kestrel_protocol::VoteRecord;
 use kestrel_store::{Disk, map_with_retries, replace_file};
 use serde::{Deserialize, Serialize};
@@ -33,17 +34,17 @@ fn unseal(file: &[u8]) -> Option<&[u8]> {
     (seal(contents) == file).then_some(contents)
 }
 
-/// An empty file that calls this folder's record outdated, if the folder takes no writes at all.
-fn marker(folder: &Path) -> PathBuf {
+/// Calls this folder's record outdated, if the folder takes no writes at all.
+fn marker(folder: &Path) -> Marker {
     let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
     let name = blake3::hash(folder.as_os_str().as_encoded_bytes());
-    std::env::temp_dir().join(format!("kestrel-outdated-votes-{name}"))
+    Marker::new(&folder, format!("kestrel-outdated-votes-{name}"))
 }
 
 /// As [`load`], for the disk of this folder, which may have left a marker.
 pub fn recall(disk: &dyn Disk, roster: &Roster, folder: &Path) -> VoteRecord {
     let mut record = load(disk, roster);
-    if marker(folder).exists() {
+    if marker(folder).is_set() {
         record.mark_incomplete(roster.providers.len());
     }
     record
@@ -81,7 +82,9 @@ fn read(disk: &dyn Disk, name: &str, roster: &Roster) -> io::Result<VoteRecord> 
 pub struct VoteFile {
     disk: Arc<dyn Disk>,
     keys: Vec<PublicKey>,
-    marker: PathBuf,
+    marker: Marker,
+    /// Spares most writes a search of the temporary folder.
+    may_be_marked: AtomicBool,
     waiting: Mutex<Option<VoteRecord>>,
     /// Held during a write. It keeps a record that could not be written, for the next try.
     unsaved: Mutex<Option<VoteRecord>>,
@@ -98,6 +101,7 @@ impl VoteFile {
             disk,
             keys,
             marker: marker(folder),
+            may_be_marked: true.into(),
             waiting: Mutex::default(),
             unsaved: Mutex::default(),
         })
@@ -117,14 +121,20 @@ impl VoteFile {
         let contents = Contents { version: VERSION, keys: self.keys.clone(), record };
         let bytes = serde_json::to_vec(&contents).expect("a record is plain data");
         match replace_file(&*self.disk, FILE, &seal(&bytes)) {
-            Ok(()) => drop((self.disk.remove(OUTDATED), fs::remove_file(&self.marker))),
+            Ok(()) => {
+                drop(self.disk.remove(OUTDATED));
+                if self.may_be_marked.swap(false, Relaxed) {
+                    drop(self.marker.clear());
+                }
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot save the record of the votes");
                 let renamed =
                     self.disk.rename(FILE, OUTDATED).and_then(|()| self.disk.sync_names());
                 // The file is gone already if the write before this one failed too.
                 if renamed.is_err_and(|error| error.kind() != ErrorKind::NotFound) {
-                    drop(File::create_new(&self.marker));
+                    self.may_be_marked.store(true, Relaxed);
+                    drop(self.marker.set());
                 }
                 *unsaved = Some(contents.record);
             }
@@ -161,6 +171,34 @@ mod tests {
         assert_eq!([0..0, 0..u64::MAX, 0..0].map(is_whole_after), [true, false, true]);
     }
 
+    /// The name that anyone can work out from the folder's path.
+    #[cfg(unix)]
+    fn guessed_marker(folder: &Path) -> tempfile::TempPath {
+        let hash = blake3::hash(folder.canonicalize().unwrap().as_os_str().as_encoded_bytes());
+        let path = std::env::temp_dir().join(format!("kestrel-outdated-votes-{hash}"));
+        tempfile::TempPath::try_from_path(path).unwrap()
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_link_in_the_temporary_folder_neither_forges_nor_blocks_the_marker() {
+        let wholes = ["missing", "."].map(|target| {
+            let (disk, roster, file, folder) = folder();
+            let link = guessed_marker(folder.path());
+            std::os::unix::fs::symlink(folder.path().join(target), &link).unwrap();
+            let is_whole = || recall(&*disk, &roster, folder.path()) == VoteRecord::default();
+            let at_first = is_whole();
+            disk.fail_calls(0..u64::MAX, 30);
+            *lock(&file.waiting) = Some(VoteRecord::default());
+            file.flush();
+            disk.fail_calls(0..0, 30);
+            let after_failure = is_whole();
+            file.flush();
+            [at_first, after_failure, is_whole()]
+        });
+        assert_eq!(wholes, [[true, false, true]; 2]);
+    }
+
     /// A reboot has emptied the temporary folder.
     #[test]
     #[should_panic(expected = "open bug read-only-disk-forgets-noes")]
@@ -172,7 +210,7 @@ mod tests {
         *lock(&file.waiting) = Some(VoteRecord { majority_work: 1, ..VoteRecord::default() });
         file.flush();
         disk.fail_calls(0..0, 30);
-        fs::remove_file(&file.marker).unwrap();
+        file.marker.clear().unwrap();
         let recalled = recall(&*disk, &roster, folder.path());
         assert_ne!(recalled, VoteRecord::default(), "open bug read-only-disk-forgets-noes");
     }

@@ -7,8 +7,11 @@
 use std::ffi::c_int;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::Path;
+
+use crate::file::Readers;
 
 /// No lock fills its slot, since the system would join it to the next.
 const SLOT_BYTES: libc::off_t = 256;
@@ -19,17 +22,24 @@ pub struct Beacon {
     _locked: File,
 }
 
-pub fn light(folder: &Path, private: &str, line: String) -> io::Result<Beacon> {
+fn slots(readers: Readers) -> Range<u16> {
+    match readers {
+        Readers::Anyone => 0..256,
+        Readers::Owner => 256..512,
+    }
+}
+
+pub fn light(folder: &Path, private: &str, readers: Readers, line: String) -> io::Result<Beacon> {
     let file = File::open(folder.join(private))?;
-    for (slot, byte) in (0..=u8::MAX).zip(line.bytes().chain([END])) {
+    for (slot, byte) in slots(readers).zip(line.bytes().chain([END])) {
         fcntl(&file, libc::F_SETLK, libc::F_RDLCK as _, slot, byte)?;
     }
     Ok(Beacon { _locked: file })
 }
 
-pub fn ask(folder: &Path, private: &str) -> Option<String> {
+pub fn ask(folder: &Path, private: &str, readers: Readers) -> Option<String> {
     let file = File::open(folder.join(private)).ok()?;
-    let mut line = Vec::from_iter((0..=u8::MAX).map_while(|slot| {
+    let mut line = Vec::from_iter(slots(readers).map_while(|slot| {
         let held = fcntl(&file, libc::F_GETLK, libc::F_WRLCK as _, slot, u8::MAX).ok()?;
         u8::try_from(held.l_len).ok().filter(|_| held.l_type == libc::F_RDLCK as libc::c_short)
     }));
@@ -42,7 +52,7 @@ fn fcntl(
     file: &File,
     command: c_int,
     kind: libc::c_short,
-    slot: u8,
+    slot: u16,
     length: u8,
 ) -> io::Result<libc::flock> {
     // SAFETY: a `flock` is made of integers, and both commands take a pointer to one, which they don't keep.
@@ -69,7 +79,7 @@ mod tests {
     #[test]
     fn another_process_reads_the_line_until_the_beacon_is_dropped() {
         if let Some(folder) = std::env::var_os(FOLDER) {
-            return eprint!("{:?}", ask(folder.as_ref(), "token"));
+            return eprint!("{:?}", ask(folder.as_ref(), "token", Readers::Owner));
         }
         let folder = tempfile::tempdir().unwrap();
         let heard = || {
@@ -81,7 +91,7 @@ mod tests {
         };
         File::create(folder.path().join("token")).unwrap();
         for line in ["127.0.0.1:7412", "[::1]:65535"] {
-            let beacon = light(folder.path(), "token", line.into()).unwrap();
+            let beacon = light(folder.path(), "token", Readers::Owner, line.into()).unwrap();
             assert_eq!(heard(), format!("{:?}", Some(line)));
             drop(beacon);
             assert_eq!(heard(), "None");

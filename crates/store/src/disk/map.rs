@@ -17,6 +17,11 @@ const AFTER_FAULT: &str = "KESTREL_AFTER_BUS_ERROR";
 
 static WARY: LazyLock<bool> = LazyLock::new(|| std::env::var_os(AFTER_FAULT).is_some());
 
+/// The wait before a restart. It keeps a device that fails only now and then from making the program spin.
+fn pause_s() -> u32 {
+    if *WARY { 1 } else { 0 }
+}
+
 /// Maps a whole file read-only. Processes that map one file share its pages.
 pub fn map_file(path: &Path) -> io::Result<Bytes> {
     let file = File::open(path)?;
@@ -48,12 +53,17 @@ pub fn expect_random_reads(bytes: &Bytes) {
 /// Makes the program start again in place, with the same process id and arguments, when it touches
 /// a mapped page that the device can't read or that was cut off its file. To the store that is a
 /// crash like any other. The new program reads each file through before mapping it, and so meets
-/// the page as an error.
+/// the page as an error. On Windows it is a new process.
 ///
 /// Returns whether this program is such a restart. Only a program's `main` should call it.
 pub fn restart_on_unreadable_page() -> io::Result<bool> {
     #[cfg(unix)]
     restart::arm()?;
+    #[cfg(windows)]
+    kestrel_os::restart::on_unreadable_page(
+        AFTER_FAULT,
+        std::time::Duration::from_secs(pause_s().into()),
+    )?;
     Ok(*WARY)
 }
 
@@ -74,9 +84,6 @@ mod restart {
     use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
     use super::*;
-
-    /// Keeps a device that fails only now and then from making the program spin.
-    const REPEAT_PAUSE_S: u32 = 1;
 
     static TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
@@ -112,7 +119,7 @@ mod restart {
             program: CString::new(env::current_exe()?.into_os_string().into_vec())?,
             arguments: Strings::new(env::args_os())?,
             environment: Strings::new(variables.map(|(k, v)| [k, v].join("=".as_ref())))?,
-            pause_s: if *WARY { REPEAT_PAUSE_S } else { 0 },
+            pause_s: pause_s(),
             stop_signals: kestrel_os::stop_signals(),
         };
         EXEC.get_or_init(|| exec);
