@@ -1,7 +1,7 @@
 //! Standing offers are listed, end and stay cancelled while their sellers are away.
 
-use bitcoin::Txid;
-use kestrel_basechain::Order;
+use bitcoin::{BlockHash, Txid};
+use kestrel_basechain::{Config, Order, Process};
 use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::{Activity, Addresses, State};
 use serde_json::{Value, json};
@@ -24,6 +24,39 @@ fn offers_are_still_listed_after_all_who_carry_the_book_have_restarted() {
     floor.await_listings(1);
     floor.mine(1);
     floor.newcomer("buyer").expect_book(&[(100, 100_000), (200, 300_000)], &[]);
+}
+
+#[test]
+fn offers_are_still_listed_after_the_full_node_has_lost_their_blocks_for_a_time() {
+    let mut floor = Floor::new();
+    let [mut seller] = floor.traders(["seller"]);
+    let item: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.await_handover(&item);
+    floor.await_saved("offers-", &item);
+    floor.mine(1);
+    seller.holdings();
+    // An offer that is saved later shows that the provider has had its turn to save.
+    let later: Activity = seller.run("sell 200 --for 0.003 --yes");
+    floor.await_handover(&later);
+    floor.await_saved("offers-", &later);
+    seller.stop();
+    drop(seller);
+    floor.stop_relay();
+    floor.stop_provider();
+
+    let emptied = Process::start(Config::new(floor.bench.history.clone())).unwrap();
+    let (top, old) = (floor.bench.tip().height, std::mem::replace(&mut floor.bench.base, emptied));
+    let give_back = |height: u32| {
+        let hash: BlockHash = old.client().call("getblockhash", json!([height])).unwrap();
+        let raw: String = old.client().call("getblock", json!([hash, 0])).unwrap();
+        floor.bench.base.client().call::<Value>("submitblock", json!([raw])).unwrap();
+    };
+    (floor.bench.tip().height + 1..top).for_each(give_back);
+    floor.start_provider();
+    let buyer = floor.newcomer("buyer");
+    buyer.expect_book(&[], &[]);
+    give_back(top);
+    floor.await_listings(1);
 }
 
 #[test]

@@ -129,6 +129,10 @@ impl Floor {
 
     pub fn restart_provider(&self) {
         self.stop_provider();
+        self.start_provider();
+    }
+
+    pub fn start_provider(&self) {
         let mut provider = self.provider.lock().unwrap();
         self.bench.expect_current(provider.insert(self.bench.provider(0)));
     }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use kestrel_market::Offer;
 use kestrel_node::{Handle, Market, Setup, blocking};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::BaseNode;
@@ -15,8 +16,21 @@ use crate::register::Register;
 
 /// Each offer with the last height at which it is listed, by its output.
 type Offers = BTreeMap<OutPoint, (Offer, u32)>;
-/// An output's offer, or None once that has left the book.
-type Record = (OutPoint, Option<(Offer, u32)>);
+
+#[derive(Default, PartialEq)]
+struct Saved {
+    offers: Offers,
+    /// The highest block that the provider has followed while it had offers.
+    height: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Listed(Box<Offer>, u32),
+    /// Its seller may have been told that it has ended, so no later fork must list it.
+    Gone(OutPoint),
+    Height(u32),
+}
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let (handle, market) = (setup.handle(), setup.market());
@@ -31,21 +45,26 @@ async fn run(
     market: Market,
     base: BaseNode,
     mut register: Register,
-    mut saved: Offers,
+    mut saved: Saved,
 ) {
     // These have yet to be listed in this run. Some have openings that are not mined.
-    let (mut unlisted, mut tried_at) = (saved.clone(), None);
+    let (mut unlisted, mut tried_at) = (saved.offers.clone(), None);
     loop {
         let view = handle.wait_for(|view| view.is_synced()).await;
         if tried_at.replace(view.block()) != tried_at && !unlisted.is_empty() {
             market.relist(unlisted.values().cloned().collect()).await;
-            unlisted.retain(|lot, _| !matches!(view.ledger.entry(lot), Ok(Some(_))));
-            let (base, lots) = (base.clone(), Vec::from_iter(unlisted.keys().copied()));
-            let (_, gone) = blocking(move || sort(&base, &lots)).await;
-            forget(&mut unlisted, &gone);
+            // After a power cut a full node lacks its last blocks for a time, and so their openings.
+            if view.block().height >= saved.height {
+                unlisted.retain(|lot, _| !matches!(view.ledger.entry(lot), Ok(Some(_))));
+                let (base, lots) = (base.clone(), Vec::from_iter(unlisted.keys().copied()));
+                let (_, gone) = blocking(move || sort(&base, &lots)).await;
+                forget(&mut unlisted, &gone);
+            }
         }
-        let all = unlisted.values().cloned().chain(market.standing_offers().await);
-        let all = Offers::from_iter(all.map(|listed| (listed.0.outpoint, listed)));
+        let offers = unlisted.values().cloned().chain(market.standing_offers().await);
+        let offers = Offers::from_iter(offers.map(|listed| (listed.0.outpoint, listed)));
+        let height = saved.height.max(if offers.is_empty() { 0 } else { view.block().height });
+        let all = Saved { offers, height };
         if all != saved {
             (register, saved) = blocking(move || {
                 let saved = if save(&mut register, &saved, &all).is_some() { all } else { saved };
@@ -65,22 +84,31 @@ fn forget(offers: &mut Offers, gone: &BTreeSet<OutPoint>) {
     offers.retain(|_, (offer, _)| standing.contains(&terms(offer)));
 }
 
-fn read(records: &[Vec<u8>]) -> Offers {
-    let records = records.iter().filter_map(|raw| postcard::from_bytes::<Record>(raw).ok());
-    let last = BTreeMap::from_iter(records);
-    last.into_iter().filter_map(|(lot, listed)| Some((lot, listed?))).collect()
+fn read(records: &[Vec<u8>]) -> Saved {
+    let mut saved = Saved::default();
+    for record in records.iter().filter_map(|raw| postcard::from_bytes(raw).ok()) {
+        match record {
+            Record::Listed(offer, until) => {
+                _ = saved.offers.insert(offer.outpoint, (*offer, until))
+            }
+            Record::Gone(lot) => _ = saved.offers.remove(&lot),
+            Record::Height(height) => saved.height = saved.height.max(height),
+        }
+    }
+    saved
 }
 
-/// An offer that has gone gets a record too. Its seller may have been told that it has ended, so no
-/// later fork must list it.
-fn save(register: &mut Register, saved: &Offers, all: &Offers) -> Option<()> {
-    let record = |lot: &OutPoint| {
-        postcard::to_stdvec::<Record>(&(*lot, all.get(lot).cloned())).expect("plain data encodes")
-    };
-    let gone = saved.keys().filter(|lot| !all.contains_key(lot));
-    let new = all.keys().filter(|lot| saved.get(lot) != all.get(lot));
-    register.append(&Vec::from_iter(gone.chain(new).map(record)))?;
-    register.compact(all.keys().map(record));
+fn save(register: &mut Register, saved: &Saved, all: &Saved) -> Option<()> {
+    let encode = |record: Record| postcard::to_stdvec(&record).expect("plain data encodes");
+    let listed = |(offer, until): &(Offer, u32)| Record::Listed(offer.clone().into(), *until);
+    let gone = saved.offers.keys().filter(|lot| !all.offers.contains_key(lot));
+    let new = all.offers.values().filter(|&it| saved.offers.get(&it.0.outpoint) != Some(it));
+    let changes = gone.copied().map(Record::Gone).chain(new.map(listed));
+    let height = (all.height != saved.height).then_some(Record::Height(all.height));
+    register.append(&Vec::from_iter(height.into_iter().chain(changes).map(encode)))?;
+    let kept = Vec::from_iter([None].into_iter().chain(all.offers.values().map(Some)));
+    let record = |kept: Option<_>| encode(kept.map_or(Record::Height(all.height), listed));
+    register.compact(kept.into_iter().map(record));
     Some(())
 }
 
