@@ -44,6 +44,8 @@ fn order_figures(order: &LimitOrder, tokens: Units, price: Option<Units>) -> [Op
     [Some(Units(sign * tokens.0)), price.map(|price| Units(-sign * price.0)), order.fee]
 }
 
+const CANCELLATION_REFUSED: &str = ", but providers refuse the cancellation, so it may go through";
+
 fn order_state(item: &Activity, order: &LimitOrder) -> String {
     let state =
         if item.state == State::Negotiating { "open".into() } else { item.state.to_string() };
@@ -55,7 +57,8 @@ fn order_state(item: &Activity, order: &LimitOrder) -> String {
         }
     };
     let pause = item.paused.as_ref().map(|why| format!(", but paused because {why}"));
-    format!("{state}, {traded}{}", pause.unwrap_or_default())
+    let refusal = item.refusal.as_ref().map(|_| CANCELLATION_REFUSED.into());
+    format!("{state}, {traded}{}", refusal.or(pause).unwrap_or_default())
 }
 
 fn end(ends: Option<u64>, held_by: Option<usize>) -> Option<String> {
@@ -89,7 +92,7 @@ pub fn state(item: &Activity) -> String {
                 format!("{state} at its earlier fee; providers refuse the higher one")
             }
             RefusedPart::Cancellation => {
-                format!("{state}, but providers refuse the cancellation, so it may go through")
+                format!("{state}{CANCELLATION_REFUSED}")
             }
         },
         (State::Signed, _, Some(offer)) if offer.open => "signed, open to buyers".into(),

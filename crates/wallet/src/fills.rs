@@ -112,6 +112,12 @@ impl Tally {
     pub fn left(&self) -> Tokens {
         clamped(self.left)
     }
+
+    /// What would be left if no fill had failed. None if none has.
+    pub fn left_without_returns(&self) -> Option<Tokens> {
+        let returned: i128 = self.failed.iter().map(|&(_, tokens)| i128::from(tokens)).sum();
+        (returned > 0).then(|| clamped(self.left - returned))
+    }
 }
 
 fn clamped(tokens: i128) -> Tokens {

@@ -131,7 +131,8 @@ impl Wallet {
         let fee_if_mined = self.fee_if_mined(&item).filter(|fee| Some(*fee) != item.fee);
         let order = self.limit_order(id, stock).map(Box::new);
         let ran_out = item.ran_out || self.has_lot_run_out(id);
-        Ok(api::Activity { paused, fee_if_mined, order, ran_out, ..item })
+        let refusal = self.refusal_of_order(id).or(item.refusal);
+        Ok(api::Activity { refusal, paused, fee_if_mined, order, ran_out, ..item })
     }
 
     /// An item without its `paused` and its `order`, which depend on many others.

@@ -333,6 +333,7 @@ impl Wallet {
         let Settings { quoted, quota, .. } = posted.settings;
         let (stock, room) = (funds.of_side(quoted.rate.side), self.room(posted, quota));
         let most = room.with(&Vec::from_iter(stock.iter().map(|it| it.outpoint)));
+        let most = most.min(self.uncrossed_part(posted).unwrap_or(most));
         let mut tied = tied_outputs(&room, &stock, most).unwrap_or_default();
         tied.extend(line.filter(|line| tied.iter().all(|it| it.outpoint != line.outpoint)));
         Some((most, tied))

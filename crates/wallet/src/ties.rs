@@ -62,7 +62,7 @@ impl Wallet {
     /// providers name no rival.
     pub fn has_left_open(&self, offer: &OutPoint, swap: Txid) -> bool {
         self.graph.txs.contains_key(&swap)
-            && !self.graph.spenders(offer).any(|(txid, _)| self.is_mined_or_leading(txid))
+            && !self.expects_spend_of(offer)
             && self.verdicts.cause(swap) != Some(Cause::Conflict)
     }
 

@@ -108,8 +108,12 @@ const REFUSALS = {
  * @param {LimitOrder} order
  * @returns {Description}
  */
-function describeOrder({ state, paused, ran_out: ranOut }, { tokens, traded }) {
+function describeOrder({ state, paused, refusal, ran_out: ranOut }, { tokens, traded }) {
   const progress = `It has traded ${amount(traded, "token")} of ${amount(tokens, "token")}.`;
+  if (refusal) {
+    const refused = REFUSALS[refusal.of];
+    return { ...refused, meaning: `${progress} ${refused.meaning}` };
+  }
   if (state !== "negotiating") {
     const { tone, label } = ranOut && state === "cancelled" ? RAN_OUT : STATES[state];
     const isPartial = traded !== "0" && traded !== tokens && state !== "cancelling";

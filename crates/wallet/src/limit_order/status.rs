@@ -6,7 +6,7 @@ use kestrel_messages::Cause;
 
 use super::Mandate;
 use crate::activity::{Activity, Role, is_on_offer};
-use crate::api::{self, LimitOrder, State, Units};
+use crate::api::{self, LimitOrder, Refused, RefusedPart, State, Units};
 use crate::limits::WORKING_SECONDS;
 use crate::pending::ancestry;
 use crate::quote::SharedStock;
@@ -130,6 +130,17 @@ impl Wallet {
     pub(crate) fn is_mined_or_leading(&self, txid: Txid) -> bool {
         self.view().get(txid).is_none() && !self.graph.txs[&txid].dead
             || self.view().is_leading(txid)
+    }
+
+    pub(crate) fn expects_spend_of(&self, output: &OutPoint) -> bool {
+        self.graph.spenders(output).any(|(txid, _)| self.is_mined_or_leading(txid))
+    }
+
+    /// Why providers refuse to cancel a part, which the folded history would not show.
+    pub(crate) fn refusal_of_order(&self, order: u64) -> Option<Refused> {
+        let cancelling = self.parts(order).filter(|(_, it)| it.state == Some(State::Cancelling));
+        let mut refusals = cancelling.filter_map(|(id, _)| self.figures(id).ok()?.refusal);
+        refusals.find(|refusal| refusal.of == RefusedPart::Cancellation)
     }
 
     /// An order is open while it can still trade. After that it is as far as its slowest part.

@@ -15,6 +15,8 @@ use crate::postings::{Quoted, Settings};
 
 const RESTARTED: &str = "the node has restarted, and the quote is listed again only when you resume \
     it, on the page or with `kestrel offer resume`";
+const CROSSED: &str = "a failed swap has brought it back, and its price crosses another listing of \
+    yours; change or withdraw either";
 const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
 const SHARED_STOCK: &str = "your quotes that takers would choose first need all that is free";
 const CHEAP_PARENT: &str =
@@ -51,6 +53,9 @@ impl Wallet {
             Some(NO_STAKE)
         } else {
             let least = least.min(self.tally(posted, quota).left());
+            if self.uncrossed_part(posted).is_some_and(|part| part < least) {
+                return Some(CROSSED);
+            }
             let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
             let stock = shared.funds.get_or_init(|| self.likely_stock());
             self.shortage(&posted.settings, stock, is_short)

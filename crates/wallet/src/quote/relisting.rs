@@ -1,8 +1,10 @@
 //! What an order would change among the wallet's listings, for comparing its prices with the book.
 
-use crate::api::Requote;
+use kestrel_ledger::Tokens;
+
+use crate::api::{Requote, State};
 use crate::postings::{Posted, Quoted, Settings};
-use crate::{Error, Ledger, Side, Terms, Wallet};
+use crate::{Error, Ledger, Offer, Side, Terms, Wallet};
 
 /// All that the wallet will have listed after an order.
 #[derive(Clone, Debug)]
@@ -53,6 +55,25 @@ impl Wallet {
         })
     }
 
+    /// How much of a quote may be listed, if that leaves out what failed fills have given back. The wallet's
+    /// newer listings were not compared with that amount, so it waits for as long as it would cross one.
+    pub(crate) fn uncrossed_part(&self, posted: &Posted) -> Option<Tokens> {
+        let Settings { quoted: Quoted { rate, .. }, quota, .. } = posted.settings;
+        let crosses =
+            |own: &Terms| own.side != rate.side && rate.cmp_for_taker(own.mirrored()).is_lt();
+        let untraded = self.tally(posted, quota).left_without_returns()?;
+        self.listed_without(|_| false).kept.iter().any(crosses).then_some(untraded)
+    }
+
+    /// The offers that buyers can take although they are cancelled, since that was refused or lost.
+    fn uncancelled_offers(&self) -> impl Iterator<Item = Offer> {
+        let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
+        let cancelling = items.filter(|item| item.state == Some(State::Cancelling));
+        cancelling.filter_map(|item| self.listing(item)?.1.clone()).filter(|offer| {
+            self.is_mined_or_leading(offer.outpoint.txid) && !self.expects_spend_of(&offer.outpoint)
+        })
+    }
+
     /// Keeps what is left of the wallet's standing offers, and of its other active quotes.
     pub(super) fn listed_without(&self, is_left_out: impl Fn(u64) -> bool) -> Relisting {
         let active =
@@ -61,7 +82,7 @@ impl Wallet {
             settings.quoted.rate.part(self.tally(posted, settings.quota).left())
         });
         let offers = self.open_offers().into_iter().chain(self.coming_offers());
-        let offers = offers.map(|offer| Terms {
+        let offers = offers.chain(self.uncancelled_offers()).map(|offer| Terms {
             side: Side::Sell,
             tokens: offer.tokens,
             price: offer.price,

@@ -249,7 +249,7 @@ fn the_wallets_own_ask_holds_back_only_a_rest() {
 
 impl Floor {
     /// Whether the taker would be refused a new listing on these terms.
-    fn is_crossed(&self, side: Side, tokens: u64, price: u64) -> bool {
+    pub(super) fn is_crossed(&self, side: Side, tokens: u64, price: u64) -> bool {
         let (taker, terms) = (&self.nodes[TAKER], Terms { side, tokens: Tokens(tokens), price });
         let (rows, wallet) = (BestRows::read(&taker.gossip, self.now), &taker.trader.wallet);
         matches!(rows.check(wallet, &wallet.listed_by_adding(terms)), Err(Error::Crossed(_)))

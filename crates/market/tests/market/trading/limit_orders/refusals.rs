@@ -1,6 +1,7 @@
 //! Limit orders beside swaps that providers refuse.
 
 use kestrel_wallet::Offer;
+use kestrel_wallet::api::RefusedPart;
 
 use super::*;
 
@@ -76,4 +77,52 @@ fn a_sale_lists_the_lots_of_its_preview_on_the_coin_of_a_swap_that_has_lost_a_ra
     let order = taker.wallet.activity(placed.order.unwrap().id).unwrap().order.unwrap();
     assert_eq!((rest.unwrap().lots, order.parts.len(), order.listed), (4, 4, Units(400)));
     taker.audit(&mut floor.world);
+}
+
+#[test]
+fn a_bid_is_compared_with_an_own_offer_whose_cancellation_providers_refuse() {
+    let mut floor = floor_with_bid();
+    let seller = &mut floor.nodes[TAKER].trader;
+    let (id, _) = seller.list(&mut floor.world, 100, 200_000);
+    let cancellation = seller.place(&mut floor.world, Action::Cancel(id)).txid.unwrap();
+    assert!(!floor.is_crossed(Side::Buy, 100, 300_000));
+    floor.nodes[TAKER].trader.wallet.submitted(cancellation, Some(SPIKE));
+    assert!(floor.is_crossed(Side::Buy, 100, 300_000));
+}
+
+#[test]
+fn an_order_says_that_providers_refuse_its_cancellation_for_as_long_as_they_do() {
+    let mut floor = floor_with_bid();
+    floor.place_order(TAKER, Side::Sell, limit_order(400, 8_000_000)).unwrap();
+    floor.mine();
+    floor.cancel_order();
+    let last = floor.world.sent.last().unwrap().compute_txid();
+    for verdict in [Some(SPIKE), None] {
+        floor.nodes[TAKER].trader.wallet.submitted(last, verdict);
+        let refusal = floor.own_order().refusal.map(|it| (it.of, it.reason));
+        assert_eq!(refusal, verdict.map(|it| (RefusedPart::Cancellation, it.into())));
+    }
+}
+
+#[test]
+fn what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid() {
+    for (bid_price, asks) in [(29_000, 1), (40_000, 0)] {
+        let (mut floor, _) = floor_with(&[]);
+        let order = Order { rest: None, ..limit_order(300, 30_000) };
+        let swap = floor.place_order(TAKER, Side::Buy, order).unwrap().fills.remove(0).item;
+        let terms = Terms { side: Side::Buy, tokens: Tokens(300), price: bid_price };
+        let bid = Posting { fee_budget: Some(Units(0)), ..Posting::new(terms, Tokens(10), 600) };
+        let bid = floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &bid).unwrap();
+        floor.cancel(swap.unwrap().id, None);
+        floor.mine();
+        floor.run(seconds(5.0));
+        let listed = |it: &Floor| it.nodes[RIVAL].gossip.book().rows(Side::Sell, it.now).len();
+        let paused = floor.nodes[MAKER].trader.items().remove(0).paused;
+        assert_eq!(listed(&floor), asks);
+        assert_eq!(paused.is_some_and(|why| why.contains("crosses")), asks == 0);
+        floor.nodes[MAKER].trader.place(&mut floor.world, Action::Cancel(bid));
+        floor.turn(MAKER);
+        floor.run(seconds(5.0));
+        assert_eq!(listed(&floor), 1);
+    }
 }
