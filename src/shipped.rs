@@ -45,7 +45,12 @@ fn is_taken_up(file: &Path, folder: &Path) -> anyhow::Result<bool> {
     let shipped = Network::read(file)?;
     let kept = match Network::read(&folder.join(NETWORK_FILE)) {
         Err(error) if error.is_missing() => {
-            ensure!(!holds_data(folder), "{} holds data of an unknown network", folder.display());
+            if let Some(name) = data_in(folder) {
+                anyhow::bail!(
+                    "{} holds data of an unknown network, such as {name}",
+                    folder.display()
+                );
+            }
             return Ok(true);
         }
         kept => kept?,
@@ -61,10 +66,14 @@ fn is_taken_up(file: &Path, folder: &Path) -> anyhow::Result<bool> {
     Ok(shipped == kept || (has_news(&shipped, &kept) && !has_news(&kept, &shipped)))
 }
 
-fn holds_data(folder: &Path) -> bool {
+/// A file of a ledger or a wallet. A backup is none, since a restore checks its network.
+fn data_in(folder: &Path) -> Option<String> {
     let files = folder.read_dir().into_iter().flatten().flatten();
     let mut names = files.filter_map(|file| file.file_name().into_string().ok());
-    names.any(|name| name.starts_with("wallet") || kestrel_store::is_ledger_file(&name))
+    names.find(|name| {
+        name.starts_with("wallet-") && !name.ends_with(".backup")
+            || kestrel_store::is_ledger_file(name)
+    })
 }
 
 /// Whether `file` has a later roster than `other`, a further revocation, or a later release that neither revokes.

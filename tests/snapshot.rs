@@ -306,6 +306,18 @@ fn gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since() {
     let (is_done, text) = gather(&format!("{} {agreeing}", sign("ann", pinned.block, [1; 32])));
     assert!(!is_done && text.contains("ann  differs"), "{text}");
     assert!(!gather("").0);
+
+    let (is_done, text) = gather(&agreeing);
+    assert!(!is_done && text.contains("ann  differs"), "a quoted mail has undone it: {text}");
+    std::fs::remove_file(root.join("network.toml.objections")).unwrap();
+    assert!(gather(&agreeing).0);
+
+    snapshot(root, "build --data-dir a --pin-in network.toml --undo-blocks 0").unwrap();
+    let again = Network::read(&file).unwrap().release.unwrap();
+    assert!(again.block == pinned.block && again.hash != pinned.hash);
+    assert!(!gather(&agreeing).0);
+    let anew = PROVIDERS.map(|name| sign(name, again.block, again.hash)).join(" ");
+    assert!(gather(&format!("{anew} {agreeing}")).0);
 }
 
 #[test]

@@ -13,4 +13,4 @@ A provider that says that it speaks a later wire counts towards that majority. O
 
 **Cost.** While half of the providers are out of reach, a package can be checked only with OpenSSH.
 
-**What can't be closed** is [as before](unheard-withdrawal-verifies.md): if none that answers shows the withdrawal, the node has the same bytes as if there were none. To require every answer would let one dead or lying provider bar every upgrade.
+**What can't be closed** is [as before](unheard-withdrawal-verifies.md): if none that answers shows the withdrawal, the node has the same bytes as if there were none. That includes one stale provider beside enough that claim a later wire, which gives `Good` with the warning. To require every answer would let one dead or lying provider bar every upgrade.

@@ -12,6 +12,7 @@ use kestrel_network::{Attestation, Network, Provider, PublicKey};
 use kestrel_store::Pin;
 use serde::Serialize;
 
+use super::objections::Objections;
 use crate::cli::{Context, table};
 
 const MAX_MESSAGE_MIB: u64 = 16;
@@ -58,14 +59,15 @@ pub fn gather(Args { network: path, messages }: Args, context: &Context) -> anyh
     let (pinned, before) = (super::pinned(&network, &path)?, network.signatures.clone());
     let attestations = read_all(&messages, &network)?;
     attestations.iter().for_each(|it| network.add_signature(it));
-    attestations.iter().for_each(|it| network.heed_objection(it));
+    let objections = Objections::collect(&network, &path, &attestations)?;
+    objections.heed(&mut network);
     if network.signatures != before {
         network.write(&path)?;
     }
 
     let awaited = network.yet_to_sign();
     let row = |provider: &Provider| {
-        let own = attestations.iter().filter(|it| it.key() == provider.key);
+        let own = attestations.iter().chain(&objections.all).filter(|it| it.key() == provider.key);
         let own = own.filter(|it| (it.block(), it.pin()) != (pinned.block, pinned.hash));
         // A reply may quote the signature of an earlier release.
         let answer = match own.min_by_key(|it| it.block().height.abs_diff(pinned.block.height)) {
@@ -88,6 +90,12 @@ pub fn gather(Args { network: path, messages }: Args, context: &Context) -> anyh
         providers,
     };
     context.show(&tally, describe)?;
+    if objections.all.iter().any(|it| awaited.iter().any(|provider| provider.key == it.key())) {
+        eprintln!(
+            "A differing signature counts until you delete its line from {}.",
+            objections.file.display()
+        );
+    }
     let names = Vec::from_iter(awaited.iter().map(|it| it.name.as_str())).join(", ");
     ensure!(tally.signed, "no node will use this release until it is signed by {names}");
     Ok(())

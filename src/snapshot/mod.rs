@@ -3,6 +3,7 @@
 mod attest;
 mod build;
 mod gather;
+mod objections;
 mod pins;
 mod verify;
 mod workshop;

@@ -16,6 +16,10 @@ use crate::cli::{ApiError, Client, Context, parse};
 const UNLOCK_S: u32 = 60;
 /// An order relies on no unlocking that ends sooner than this.
 const ORDER_TIME: Duration = Duration::from_secs(30);
+/// How often other orders may take the coin of a command's key, before the command gives up.
+const KEY_RENEWALS: u32 = 100;
+/// `changed` mostly means that the terms have changed, which no key mends.
+const KEY_RENEWALS_AFTER_CHANGE: u32 = 3;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("unasked").args(["yes", "dry_run"]).multiple(true))]
@@ -95,33 +99,42 @@ impl Consent {
         &self,
         client: &Client,
         path: &str,
-        previewed: Option<PreviewKey>,
+        mut previewed: Option<PreviewKey>,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        let advice = match (&self.key, previewed) {
+        let (mut renewals, mut changes) = (0, 0);
+        loop {
+            let key = self.key.clone().or(previewed.map(String::from));
+            let error = match client.order(path, key.as_deref(), body) {
+                Err(error) => error,
+                placed => return placed,
+            };
+            // Another order may have taken the key's coin since the preview, while other coins are free.
+            // Nobody else has seen this key, so after a clear refusal the same terms can have a new one.
+            let is_changed = is_refusal(&error, &Error::Changed(String::new()));
+            let is_taken = [Error::KeyUndecided("".into()), Error::KeyExpired]
+                .iter()
+                .any(|kind| is_refusal(&error, kind));
+            (renewals, changes) = (renewals + 1, changes + u32::from(is_changed));
+            let may_renew = (is_taken || is_changed)
+                && renewals <= KEY_RENEWALS
+                && changes <= KEY_RENEWALS_AFTER_CHANGE;
+            if !(may_renew && previewed.is_some_and(|key| key.names_coin())) {
+                return Err(with_doubt(error, &self.advice(previewed)));
+            }
+            previewed = new_key(client, path, body)
+                .map_err(|cause| if is_changed { error } else { cause })?;
+        }
+    }
+
+    /// What to do about an order that may have been placed.
+    fn advice(&self, previewed: Option<PreviewKey>) -> String {
+        match (&self.key, previewed) {
             (Some(_), _) => "repeat it with the same --key".into(),
             (None, Some(key)) => {
                 format!("see `kestrel history`, or repeat it with --yes --key {key}")
             }
             (None, None) => "see `kestrel history` before you repeat it".into(),
-        };
-        let key = self.key.clone().or(previewed.map(String::from));
-        let error = match client.order(path, key.as_deref(), body) {
-            Err(error) => error,
-            placed => return placed,
-        };
-        // Another order may have taken the key's coin since the preview, while other coins are free.
-        // Nobody else has seen this key, so after a clear refusal the order can do without it.
-        let may_be_the_keys =
-            [Error::KeyUndecided("".into()), Error::KeyExpired, Error::Changed(String::new())];
-        if previewed.is_some_and(|key| key.names_coin())
-            && may_be_the_keys.iter().any(|kind| is_refusal(&error, kind))
-        {
-            return self.order(client, path, None, body);
-        }
-        match error.downcast_ref().is_none_or(ApiError::may_hide_order) {
-            false => Err(error),
-            true => Err(error.context(format!("the order may have been placed, so {advice}"))),
         }
     }
 
@@ -140,6 +153,26 @@ impl Consent {
         let preview = preview?;
         confirm(&describe(&preview), self.yes)?;
         Ok(Some(preview))
+    }
+}
+
+/// The key of a new preview of an order.
+fn new_key(
+    client: &Client,
+    path: &str,
+    order: &impl Serialize,
+) -> anyhow::Result<Option<PreviewKey>> {
+    let mut order = serde_json::to_value(order)?;
+    order["dry_run"] = true.into();
+    let mut preview: serde_json::Value = client.post(path, &order)?;
+    Ok(serde_json::from_value(preview["key"].take())?)
+}
+
+/// Adds `advice` to an order's error, unless that is a clear refusal.
+pub fn with_doubt(error: anyhow::Error, advice: &str) -> anyhow::Error {
+    match error.downcast_ref().is_none_or(ApiError::may_hide_order) {
+        false => error,
+        true => error.context(format!("the order may have been placed, so {advice}")),
     }
 }
 

@@ -61,10 +61,9 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
                 read => read?,
             };
             let psbts = Texts::List(psbts.iter().map(Psbt::to_string).collect());
-            let item: Activity = client.post(
-                "/v1/wallet/signed",
-                &SignedOrder { psbts, unsigned: order, allow_crossing },
-            )?;
+            let item: Activity = client
+                .post("/v1/wallet/signed", &SignedOrder { psbts, unsigned: order, allow_crossing })
+                .map_err(|error| super::order::with_doubt(error, "submit the same PSBTs again"))?;
             show_placed(context, &item, text::item);
             Ok(())
         }

@@ -216,8 +216,11 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
         "give one file, or nothing to be asked for the words; as arguments they show to other users and stay in the shell's history"
     );
     let present = present(client);
-    let is_empty =
-        || anyhow::Ok(present.as_ref().is_some_and(|it| it.restored) && is_unused(client)?);
+    let is_empty = || {
+        anyhow::Ok(
+            present.as_ref().is_some_and(|it| it.restored) && newest(client)?.items.is_empty(),
+        )
+    };
     ensure!(present.is_none() || is_empty()?, Error::WalletExists);
     let mut text = read_words_or_backup(file)?;
     let common =
@@ -253,16 +256,24 @@ pub(super) fn read_words_or_backup(file: Option<PathBuf>) -> anyhow::Result<Zero
     Ok(printed.map_or(text, |created| words(&created).into()))
 }
 
-fn is_unused(client: &Client) -> anyhow::Result<bool> {
-    Ok(client.get::<History>("/v1/wallet/history", &[("limit", "1")])?.items.is_empty())
+fn newest(client: &Client) -> anyhow::Result<History> {
+    client.get("/v1/wallet/history", &[("limit", "1")])
 }
 
 fn await_restore(info: Info, waiting: &Waiting, client: &Client) -> anyhow::Result<Info> {
     let info = waiting.search(client, info)?;
-    if info.rescanning_from.is_none() && is_unused(client)? {
-        eprintln!(
-            "The search found nothing. If the words have a BIP39 passphrase, or it was mistyped, run `kestrel wallet extension`. To try other words, restore again."
-        );
+    if info.rescanning_from.is_none()
+        && let history = newest(client)?
+        && history.items.is_empty()
+    {
+        match history.incomplete_from {
+            Some(from) => eprintln!(
+                "Nothing has shown yet, but the search is not whole from block {from}. See `kestrel balance` later."
+            ),
+            None => eprintln!(
+                "The search found nothing. If the words have a BIP39 passphrase, or it was mistyped, run `kestrel wallet extension`. To try other words, restore again."
+            ),
+        }
     }
     Ok(info)
 }

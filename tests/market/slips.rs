@@ -1,7 +1,7 @@
 //! A trader's typos and pasted values, and a node that does not answer.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::{Ipv4Addr, TcpListener};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 
 use kestrel_wallet::api::{Addresses, History, Info};
 use serde_json::json;
@@ -47,7 +47,7 @@ fn an_order_whose_reply_is_lost_is_not_called_refused() {
     let (folder, node) =
         (tempfile::tempdir().unwrap(), TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
     let node = node.unwrap();
-    let line = format!("reattach --yes --key k --data-dir . --api {}", node.local_addr().unwrap());
+    let api = node.local_addr().unwrap();
     // The node says that its wallet is unlocked, and hangs up on everything else.
     std::thread::spawn(move || {
         for mut caller in node.incoming().flatten() {
@@ -59,7 +59,54 @@ fn an_order_whose_reply_is_lost_is_not_called_refused() {
             }
         }
     });
-    refuses(&mut programs::command(folder.path(), &line), "may have been placed");
+    let (version, lock_time) =
+        (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
+    let (input, output) = (vec![Default::default()], vec![bitcoin::TxOut::NULL]);
+    let psbt =
+        bitcoin::Psbt::from_unsigned_tx(bitcoin::Transaction { version, lock_time, input, output });
+    for order in ["reattach --yes --key k".into(), format!("psbt submit {}", psbt.unwrap())] {
+        let line = format!("{order} --data-dir . --api {api}");
+        refuses(&mut programs::command(folder.path(), &line), "may have been placed");
+    }
+}
+
+/// Passes one call on to the node, and gives its whole reply.
+fn forward(caller: &TcpStream, node: SocketAddr) -> String {
+    let mut caller = BufReader::new(caller);
+    let lines = (&mut caller).lines().map(Result::unwrap);
+    let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut node = TcpStream::connect(node).unwrap();
+    write!(node, "{}\r\nconnection: close\r\n\r\n", head.join("\r\n")).unwrap();
+    std::io::copy(&mut caller.take(length.unwrap_or(0)), &mut node).unwrap();
+    std::io::read_to_string(node).unwrap()
+}
+
+#[test]
+fn a_command_whose_keys_coin_was_taken_still_prints_a_key_for_its_lost_reply() {
+    let floor = Floor::new();
+    let [trader, other] = floor.traders(["trader", "other"]);
+    let to = other.run::<Addresses>("receive").token_address;
+    let node = kestrel_node::folder::read_address(&trader.folder()).unwrap();
+    let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let line = format!("send {to} 5 --yes --api {}", proxy.local_addr().unwrap());
+    // Another order spends every token output after the first preview, and the reply of a placed order is lost.
+    let mut rival = Some(trader.command(&format!("send {to} 900 --yes")));
+    std::thread::spawn(move || {
+        for mut caller in proxy.incoming().flatten() {
+            let reply = forward(&caller, node);
+            if let Some(mut rival) = rival.take_if(|_| reply.contains("\"agreed\"")) {
+                programs::text(rival.output().unwrap()).unwrap();
+            }
+            if !reply.contains("\"txid\"") {
+                caller.write_all(reply.as_bytes()).unwrap();
+            }
+        }
+    });
+    let said = refuses(&mut trader.command(&line), "--key kstkey1");
+    let key = said.split(|c: char| !c.is_alphanumeric()).find(|it| it.starts_with("kstkey1"));
+    trader.run::<serde_json::Value>(&format!("send {to} 5 --yes --key {}", key.unwrap()));
+    assert_eq!(trader.run::<History>("history").items.len(), 3);
 }
 
 #[test]
@@ -103,4 +150,26 @@ fn a_command_waits_for_a_node_that_has_just_woken_and_not_for_one_that_is_offlin
         });
         refuses(&mut programs::command(tempfile::tempdir().unwrap().path(), &line), complaint);
     }
+}
+
+#[test]
+fn a_restore_does_not_say_that_it_found_nothing_while_its_history_is_incomplete() {
+    let floor = Floor::new();
+    let trader = floor.newcomer("trader");
+    let words = trader.folder().join("words");
+    std::fs::write(&words, WORDS).unwrap();
+    let node = kestrel_node::folder::read_address(&trader.folder()).unwrap();
+    let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let line = format!("wallet restore --no-passphrase --api {}", proxy.local_addr().unwrap());
+    // The node replies so while providers still index the blocks before the genesis.
+    std::thread::spawn(move || {
+        for mut caller in proxy.incoming().flatten() {
+            let reply =
+                forward(&caller, node).replace("incomplete_from\":null", "incomplete_from\":   0");
+            caller.write_all(reply.as_bytes()).unwrap();
+        }
+    });
+    let said =
+        String::from_utf8(trader.command(&line).arg(words).output().unwrap().stderr).unwrap();
+    assert!(said.contains("not whole") && !said.contains("found nothing"), "{said}");
 }

@@ -502,3 +502,13 @@ fn the_page_opens_although_the_folder_takes_no_lock_log_or_link() {
     assert!(laptop.opened_page().contains(laptop.json("page")["link"].as_str().unwrap()));
     assert_eq!(fs::metadata(laptop.path("opened")).unwrap().permissions().mode() & 0o077, 0);
 }
+
+#[test]
+fn a_new_folder_that_holds_only_backups_joins_the_packages_network() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::create_dir_all(laptop.data("")).unwrap();
+    for name in ["wallet.backup", "wallet-march.backup"] {
+        fs::write(laptop.data(name), kestrel_wallet::backup::encode(&[])).unwrap();
+    }
+    assert_eq!(laptop.json("start")["started"], true);
+}

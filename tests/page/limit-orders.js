@@ -68,6 +68,48 @@ export function limitOrders(world, browser) {
     assert.equal((await newestOrder()).state, "cancelled");
   });
 
+  it("asks for the passphrase if a free cancellation needs it, and unlocks for that alone", async () => {
+    const owner = await world.trader("secret");
+    const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
+    const { id } = (await eventually(() => owner.call("/v1/market/buy", wish))).order;
+    await owner.call("/v1/wallet/lock", {});
+    await tab.close();
+    tab = await Tab.open(await browser, owner.link);
+    /** @type {string[]} */
+    const holders = [];
+    await tab.page.route("**/v1/wallet/unlock", (route) => {
+      holders.push(typeof route.request().postDataJSON().holder);
+      return route.continue();
+    });
+    // The node answers so if a fork may bring back the order's lots.
+    await tab.page.route(`**/v1/wallet/history/${id}/cancel`, (route) =>
+      route.request().postDataJSON().dry_run || holders.length > 0
+        ? route.continue()
+        : route.fulfill({ status: 403, json: { code: "locked", message: "the wallet is locked" } }),
+    );
+    await tab.press(`Limit order to buy #${id}`);
+    await tab.press("Cancel", tab.dialog);
+    await tab.press("Cancel the order");
+    await tab.sees("Passphrase (unlocks for this order)", tab.dialog);
+    await tab.dialog.getByLabel("Passphrase").fill("secret");
+    await tab.confirm("Order ended");
+    assert.deepEqual(holders, ["number"]);
+  });
+
+  it("says that providers refuse an order's cancellation", async () => {
+    const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
+    const { id } = (await eventually(() => node.call("/v1/market/buy", wish))).order;
+    await tab.press(`Limit order to buy #${id}`);
+    await tab.press("Cancel", tab.dialog);
+    await tab.page.route(`**/v1/wallet/history/${id}`, async (route) => {
+      const item = await (await route.fetch()).json();
+      const refusal = { of: "cancellation", reason: "min relay fee not met" };
+      await route.fulfill({ json: { ...item, state: "cancelling", refusal, paused: null } });
+    });
+    await tab.press("Cancel the order");
+    await tab.sees(/^Providers refuse the cancellation$/, tab.dialog);
+  });
+
   it("shows what has moved in the receipt of a cancellation", async () => {
     const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
     const { id } = (await eventually(() => node.call("/v1/market/buy", wish))).order;

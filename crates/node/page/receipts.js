@@ -60,7 +60,7 @@ function failure(items) {
 
 /** @param {Activity} item */
 function cancellationOutcome({ state, offer, order, refusal }) {
-  if (order) return state === "cancelling" ? "Cancellation sent" : "Order ended";
+  if (order && state !== "cancelling") return "Order ended";
   if (state === "conflicted") return "Another transaction ended it first";
   if (refusal?.of === "cancellation") return "Providers refuse the cancellation";
   if (state !== "confirmed" && state !== "final") return "Cancellation sent";

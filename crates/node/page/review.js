@@ -77,7 +77,8 @@ export async function review(order, onPlaced, outdated) {
   if (isAnyUnderWay() && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
   const task = new Task();
   // The owner's unlocking would list paused quotes again, at prices that may be stale. A holder's does not.
-  const isBrief = hasQuotes && plan.unlockS === undefined;
+  // It would also let a waiting limit order trade before its cancellation arrives.
+  const isBrief = (hasQuotes && plan.unlockS === undefined) || endsLimitOrder(plan);
   const holder =
     isBrief || plan.unlocksAfter ? crypto.getRandomValues(new Uint32Array(1))[0] : undefined;
   const unlockS = Math.max(isBrief ? 0 : UNLOCK_S, (plan.unlockS ?? 0) + UNLOCK_MARGIN_S);
@@ -85,6 +86,8 @@ export async function review(order, onPlaced, outdated) {
   const show = () => openDialog(title, content, subject && [subject]);
   // This tells the trader what became of the order, so it stays until that is confirmed again.
   let refusal = "";
+  // A preview with no fee does not tell whether the node must sign something for later.
+  let needsKeys = false;
   const attempt = new Attempt(title, show);
 
   const send = plan.send ?? (() => attempt.post(path, body, key));
@@ -125,6 +128,7 @@ export async function review(order, onPlaced, outdated) {
           showRefusal(`${whatChanged(plan)} ${explain(again)}`),
         );
       }
+      needsKeys ||= code === "locked";
       // The trader may have closed the dialog while waiting, and must still learn of this.
       show();
       if (code === "wrong_passphrase") throw cause;
@@ -157,11 +161,17 @@ export async function review(order, onPlaced, outdated) {
       refusal && problem(refusal, "refusal"),
       attempt.doubt(),
       feeds.wallet.error?.code === "bad_token" && note(NEEDS_LINK),
-      unsigned
+      unsigned && !needsKeys
         ? [task.problem(), submitButton(unsigned, task)]
         : consent(task, label, plan.unlockS),
     );
   show();
+}
+
+/** @param {Plan} plan */
+function endsLimitOrder({ path, subject }) {
+  const item = subject?.value;
+  return path.endsWith("/cancel") && Boolean(item?.order ?? typeof item?.part_of === "number");
 }
 
 /** Whether the wallet has a live quote. It is true too if the node does not say. */

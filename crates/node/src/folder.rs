@@ -25,8 +25,10 @@ pub const SETTINGS_FILE: &str = "kestrel.toml";
 pub const OPENER_FILE: &str = "page.html";
 /// An empty file, which needs no room. It takes the place of a token's file that the disk has refused.
 const STAND_IN_FILE: &str = "api.token.unsaved";
+/// The same for the address. Two beacons can't share a file, since on macOS they would end together.
+const ADDRESS_STAND_IN_FILE: &str = "api.address.unsaved";
 /// The private files on which the address's beacon may rest.
-const BEACON_FILES: [&str; 2] = [STAND_IN_FILE, TOKEN_FILE];
+const BEACON_FILES: [&str; 2] = [ADDRESS_STAND_IN_FILE, TOKEN_FILE];
 
 /// A data folder that no other process may open while this value lives.
 pub struct LockedFolder {
@@ -83,6 +85,7 @@ impl LockedFolder {
 
     pub(crate) fn announce(&mut self, api: SocketAddr) {
         if let Err(error) = write_line(&self.folder, ADDRESS_FILE, &api.to_string()) {
+            drop(self.folder.create(ADDRESS_STAND_IN_FILE));
             let light = |file| {
                 beacon::light(self.folder.path(), file, Readers::Anyone, api.to_string()).ok()
             };
@@ -117,7 +120,8 @@ impl LockedFolder {
     }
 
     fn withdraw_address(&self) {
-        let _ = [ADDRESS_FILE, STAND_IN_FILE].map(|file| self.folder.remove(file));
+        let _ = [ADDRESS_FILE, ADDRESS_STAND_IN_FILE, STAND_IN_FILE]
+            .map(|file| self.folder.remove(file));
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A folder can have one beacon for each kind of [`Readers`](crate::file::Readers). That for its owner may hold a secret.
 //! Both sides also name a file in the folder that only its owner can open, for the systems that use locks.
+//! Each beacon needs its own.
 
 pub use system::{Beacon, ask, light};
 

@@ -7,7 +7,6 @@
 use std::ffi::c_int;
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
@@ -22,24 +21,17 @@ pub struct Beacon {
     _locked: File,
 }
 
-fn slots(readers: Readers) -> Range<u16> {
-    match readers {
-        Readers::Anyone => 0..256,
-        Readers::Owner => 256..512,
-    }
-}
-
-pub fn light(folder: &Path, private: &str, readers: Readers, line: String) -> io::Result<Beacon> {
+pub fn light(folder: &Path, private: &str, _: Readers, line: String) -> io::Result<Beacon> {
     let file = File::open(folder.join(private))?;
-    for (slot, byte) in slots(readers).zip(line.bytes().chain([END])) {
+    for (slot, byte) in (0..=u8::MAX).zip(line.bytes().chain([END])) {
         fcntl(&file, libc::F_SETLK, libc::F_RDLCK as _, slot, byte)?;
     }
     Ok(Beacon { _locked: file })
 }
 
-pub fn ask(folder: &Path, private: &str, readers: Readers) -> Option<String> {
+pub fn ask(folder: &Path, private: &str, _: Readers) -> Option<String> {
     let file = File::open(folder.join(private)).ok()?;
-    let mut line = Vec::from_iter(slots(readers).map_while(|slot| {
+    let mut line = Vec::from_iter((0..=u8::MAX).map_while(|slot| {
         let held = fcntl(&file, libc::F_GETLK, libc::F_WRLCK as _, slot, u8::MAX).ok()?;
         u8::try_from(held.l_len).ok().filter(|_| held.l_type == libc::F_RDLCK as libc::c_short)
     }));
@@ -52,7 +44,7 @@ fn fcntl(
     file: &File,
     command: c_int,
     kind: libc::c_short,
-    slot: u16,
+    slot: u8,
     length: u8,
 ) -> io::Result<libc::flock> {
     // SAFETY: a `flock` is made of integers, and both commands take a pointer to one, which they don't keep.

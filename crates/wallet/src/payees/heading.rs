@@ -17,16 +17,20 @@ const AMOUNT_WORDS: &str = "amount amounts amt value sum total quantity qty pay 
 const REMARKS: &str = "january february march april may june july august september october november \
     december final draft revised";
 const ADDRESS_WORDS: &str = "address addr to payee recipient";
+/// These may also begin a title.
+const PAYEE_WORDS: &str =
+    "wallet account destination receiver adresse adres dirección indirizzo empfänger";
+/// A title that begins with one of these states the unit.
+const UNIT_WORDS: &str = "unit units currency";
 const NOTE_WORDS: &str = "name names label note notes memo comment comments description reference ref \
     invoice email payee recipient employee customer date id nom nombre notiz verwendungszweck";
 /// These may stand beside those, as in `Invoice no.`
 const NOTE_QUALIFIERS: &str = "no nr number first last full e mail order due payment";
 /// A title is free text, so it is only searched for what other wallets and accounts count in.
 const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lites photons bits milli micro \
-    thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \
+    thousands thousandths percent cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \
     dollar pound pounds sterling yen yuan peso pesos franc francs rupee rupees ruble rubles roubles zloty krona kronor \
     krone kroner lira reais naira baht doge dogecoin ether \u{fffd}";
-const CURRENCY_SIGNS: [char; 6] = ['$', '€', '£', '¥', '￡', '￥'];
 const OPENING_BRACKETS: [char; 6] = ['(', '[', '{', '【', '〔', '〖'];
 const CLOSING_BRACKETS: [char; 6] = [')', ']', '}', '】', '〕', '〗'];
 
@@ -78,10 +82,17 @@ pub(super) struct Heading {
 
 impl Heading {
     /// Of the numbered `lines`, the last that has columns names them, and the others are titles. The
-    /// payees' lines begin with `indent` empty cells.
-    pub fn read(lines: &[(&str, usize)], indent: usize) -> Result<Self, Error> {
+    /// payees' lines begin with `indent` empty cells, and `is_spaced` says that only spaces part theirs.
+    pub fn read(lines: &[(&str, usize)], indent: usize, is_spaced: bool) -> Result<Self, Error> {
         let mut heading = Self::default();
         let columns = lines.iter().rev().find_map(|&(line, at)| Some((columns(line, indent)?, at)));
+        let spaced = || {
+            lines
+                .last()
+                .filter(|_| is_spaced)
+                .and_then(|&(line, at)| Some((spaced_columns(line)?, at)))
+        };
+        let columns = columns.or_else(spaced);
         for &(line, number) in lines {
             match &columns {
                 // A cell with a line break hides its second half from the column's check.
@@ -149,6 +160,13 @@ impl Heading {
             depth =
                 if part.ends_with(OPENING_BRACKETS) { depth + 1 } else { depth.saturating_sub(1) };
         }
+        let all = words(&title);
+        if all.windows(2).any(|pair| pair[0] == "base" && lists("unit units", &pair[1])) {
+            return Err(title);
+        }
+        if let Some((_, unit)) = all.split_first().filter(|(first, _)| lists(UNIT_WORDS, first)) {
+            self.stated.read_unit(&unit.join(" "))?;
+        }
         let mut follows_in = false;
         for word in title.split(parts_words).filter(|word| !word.is_empty()) {
             let (small, parts) = (word.to_lowercase(), words(word));
@@ -180,7 +198,9 @@ fn is_other_unit(word: &str) -> bool {
         |unit| word.strip_suffix(unit).is_some_and(|it: &str| !it.is_empty() && !it.contains(' '));
     COIN_UNITS.split(' ').chain(["kst"]).any(is_prefixed) && !lists(COIN_UNITS, word)
         || lists(OTHER_UNITS, word)
-        || word.contains(CURRENCY_SIGNS)
+        || word.contains(
+            |c| matches!(c, '$' | '¢'..='¥' | '฿' | '₠'..='\u{20cf}' | '￠' | '￡' | '￥' | '￦'),
+        )
 }
 
 /// Every word counts, since `currency_id` and `Asset Name` are no notes.
@@ -205,6 +225,16 @@ fn columns(line: &str, indent: usize) -> Option<(char, Vec<String>)> {
         }
     };
     (!words(cells.get(1)?).is_empty()).then_some((separator.unwrap_or(' '), cells))
+}
+
+/// The same for the line above payees whose cells only spaces part. One with no sign of columns is a title.
+fn spaced_columns(line: &str) -> Option<(char, Vec<String>)> {
+    let line = trim_paste(line);
+    let names_payee = |(first, _): &(&str, _)| lists(PAYEE_WORDS, &first.to_lowercase());
+    let (first, rest) = line.split_once("  ").or(line.split_once(' ').filter(names_payee))?;
+    let rest =
+        rest.split_whitespace().skip_while(|word| lists(ADDRESS_WORDS, &word.to_lowercase()));
+    Some((' ', vec![first.into(), Vec::from_iter(rest).join(" ")]))
 }
 
 /// In small letters. A capital begins a word, as in `amountUSD` but not `LiteCoin`, and a currency's sign is one.

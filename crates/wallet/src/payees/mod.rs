@@ -31,7 +31,9 @@ impl Network {
             return Err(on_line(first_number, Error::BadRequest(cause.into())));
         }
         let indent = first.chars().take_while(|c| SEPARATORS.contains(c)).filter(|&c| c != ' ');
-        let heading = Heading::read(top, indent.count())?;
+        let rest = first.trim_matches(SEPARATORS).trim_start_matches(|c| !SEPARATORS.contains(&c));
+        let is_spaced = !rest.trim_start_matches(' ').starts_with(SEPARATORS);
+        let heading = Heading::read(top, indent.count(), is_spaced)?;
         let read = |&(line, number): &(&str, _)| {
             let line = trim_paste(line.trim_matches(SEPARATORS));
             self.read_payee(line, &heading).map_err(|cause| on_line(number, cause))

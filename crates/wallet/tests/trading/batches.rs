@@ -533,6 +533,37 @@ fn wide_brackets_and_letters_hide_no_unit() {
 }
 
 #[test]
+fn a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit() {
+    let (world, mut payer) = exchange();
+    let coin = payer.wallet.receive(false).coin_address;
+    let is_paid = |top: &&str| world.network.read_payees(&format!("{top}\n{coin}    20")).is_ok();
+    let units = [
+        "Wallet    Base units",
+        "Account    Percent",
+        "Adresse    sat",
+        "Wallet    ₹",
+        "Who  Kč",
+        "Wallet sat",
+        "Unit: sat",
+        "Unit,sat\nto,amount",
+        "Currency;Kč\nto;amount",
+        "Amounts are base units",
+        "Payouts ₽",
+    ];
+    assert_eq!(Vec::from_iter(units.into_iter().filter(is_paid)), [""; 0]);
+    for top in [
+        "Wallet    Amount",
+        "Wallet address    Amount (LTC)",
+        "Wallet address amount",
+        "Staff payouts",
+        "Currency: LTC",
+    ] {
+        assert!(is_paid(&top), "{top}");
+    }
+    world.network.read_payees(&format!("Wallet  payouts\n{coin}, 20")).unwrap();
+}
+
+#[test]
 fn a_heading_with_and_or_allows_both_assets() {
     let (world, mut payer) = exchange();
     let to = payer.wallet.receive(false);

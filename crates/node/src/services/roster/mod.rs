@@ -283,11 +283,14 @@ impl Keeper {
         let ids = 0..roster.providers.len() as ProviderId;
         let calls = ids.map(|id| tokio::spawn(self.clone().compare(Callee::Provider(id))));
         let answers = join_all(calls.map(|call| timeout(NOTICE_PATIENCE, call))).await;
-        let upgraded = self.upgraded.lock().await;
+        let mut upgraded = self.upgraded.lock().await;
         let mut poll = NoticePoll::default();
         for (provider, answer) in roster.providers.iter().zip(answers) {
             match answer {
-                Ok(Ok(true)) => poll.providers += 1,
+                Ok(Ok(true)) => {
+                    upgraded.remove(&provider.key);
+                    poll.providers += 1;
+                }
                 _ if upgraded.contains(&provider.key) => poll.upgraded += 1,
                 _ => poll.silent += 1,
             }
