@@ -29,6 +29,13 @@ At first a no belonged to a statement, and the next statement replaced it. But a
 | Drop a no once it is spent | Built first. A restart then took a relayed copy of it for a new one |
 | Keep the dissenter's tip beside its noes, to measure the lead | The file would change with every statement. The lead is measured against the best chain without the block instead |
 
+## The other side
+
+Four rules asked whether the dissenters' chain was alive, and each looked at other tips. A stale or missing tip made a live chain look dead. They now share one *rival*, which is the best chain without the disputed block, whoever has signed it.
+A no saves its rival's work, up to the branch's own, so the file changes only while the disputed branch grows.
+
+A stranger with a twentieth of the hash power can now keep frozen providers from being barred. Liars could always do that by signing its blocks.
+
 ## A lost record
 
 | Option | Verdict |

@@ -5,13 +5,14 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;
 
-use super::dissent::{is_alive, rival};
+use super::dissent::narrow;
+use super::rival::{Rival, lead_from};
 use super::roster::Roster;
 use super::vote::is_blocking;
 use super::watch::Watch;
 use crate::ProviderId;
 use crate::limits::{ASK_DIRECTLY, DECISIVE_LEAD, MAX_LAG, MINER_CLOCK_SLACK};
-use crate::sync::tree::{Tree, distance, lead};
+use crate::sync::tree::{Tree, distance};
 
 pub(crate) struct Choice {
     /// The best undisputed header.
@@ -65,25 +66,27 @@ impl Choice {
 struct Dissent {
     provider: ProviderId,
     block: BlockId,
-    /// The best chain that the dissenter accepts.
-    rival: Chain,
-    /// Blocks by which the branch leads that chain.
+    rival: Rival,
+    /// Blocks by which the branch leads the dissenter's tip, or the rival if that tip is unknown.
     lead: u32,
 }
 
 /// Each provider's dissent from this branch, out of the blocks that `named` gives for it.
 fn dissents_from<'a, Blocks: Iterator<Item = BlockId>>(
     branch: &Chain,
+    tree: &Tree,
     roster: &'a Roster,
     named: impl Fn(&'a Watch) -> Blocks,
 ) -> Vec<Dissent> {
     let dissents = roster.iter().filter_map(|(provider, watch)| {
         let blocks = named(watch).filter(|block| branch.contains(*block));
         let block = blocks.min_by_key(|block| (!watch.record.has_say_on(*block), *block))?;
-        let rival = rival(block, watch.tip.as_ref(), branch)?.clone();
-        let lead = lead(branch, &rival, DECISIVE_LEAD);
+        let kept = watch.noes.as_ref().and_then(|noes| noes.rival_of(block));
+        let rival = Rival::find(block, branch, tree.tips().iter().chain(&watch.tip), kept)?;
+        let own_work = watch.tip.as_ref().map_or(rival.work, |tip| narrow(tip.work()));
+        let lead = lead_from(block, branch, own_work, DECISIVE_LEAD);
         // A short lead stops no node, and work cannot be faked, so a barred provider has that much say.
-        let counts = lead <= MAX_LAG || !watch.record.is_barred() || is_alive(&rival, branch);
+        let counts = lead <= MAX_LAG || !watch.record.is_barred() || rival.is_alive(branch);
         counts.then_some(Dissent { provider, block, lead, rival })
     });
     dissents.collect()
@@ -95,8 +98,9 @@ fn dissenters(dissents: &[Dissent]) -> ProviderSet {
 
 /// Counts the blocks that half of the voters hold back, which may cost them their say. Those that
 /// only withhold their votes are counted too, or they could stop a node for good.
-fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
-    let mut dissents = dissents_from(branch, roster, |watch| {
+pub(super) fn count_conflict(tree: &Tree, roster: &mut Roster, now: Duration) {
+    let branch = tree.heaviest();
+    let mut dissents = dissents_from(branch, tree, roster, |watch| {
         let lacks = watch.noes.iter().filter(|_| watch.is_absent()).flat_map(|noes| noes.lacks());
         watch.live_dissents(now).chain(watch.inquiry.dissent()).chain(lacks)
     });
@@ -114,9 +118,7 @@ fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
         return;
     }
     dissents.retain(|dissent| dissent.lead > MAX_LAG);
-    let rivals = dissents.iter().map(|dissent| &dissent.rival);
-    let Some(rival) = rivals.max_by_key(|rival| rival.work()) else { return };
-    for &Dissent { provider, block, .. } in &dissents {
+    for Dissent { provider, block, rival, .. } in dissents {
         roster[provider].record.count_conflict(provider, block, branch, rival);
     }
 }
@@ -139,13 +141,12 @@ pub(crate) fn choose(
     now: Duration,
     polled: Option<&Chain>,
 ) -> Choice {
-    count_conflict(tree.heaviest(), roster, now);
     let mut choice = Choice::undisputed(applied.clone());
     let mut candidates: Vec<&Chain> = Vec::new();
     let mut conflict_work = None;
     let mut dissenting = Vec::new();
     for branch in tree.tips() {
-        let dissents = dissents_from(branch, roster, |watch| watch.live_dissents(now));
+        let dissents = dissents_from(branch, tree, roster, |watch| watch.live_dissents(now));
         let against_branch = dissenters(&dissents);
         let half_may_dissent = !dissents.is_empty() && could_be_half(&dissents, roster, now);
         let mut end = branch.height();

@@ -3,9 +3,9 @@
 use kestrel_chain::{BlockId, Chain, Work};
 use serde::{Deserialize, Serialize};
 
+use super::rival::{Rival, lead_over};
 use crate::ProviderId;
 use crate::limits::{CLEAN_RECORD_BLOCKS, DEAD_BRANCH_BLOCKS, DEAD_BRANCH_RATIO, MAX_LAG};
-use crate::sync::tree::lead;
 
 /// The blocks that a node has spent in conflict on one provider's word, across its dissents. A node
 /// keeps this across restarts, or liars could hold up any laptop that is never on for 100 blocks.
@@ -39,8 +39,8 @@ pub(super) fn narrow(work: Work) -> u128 {
 }
 
 impl Gain {
-    fn add(&mut self, base: &Chain, tip: &Chain) {
-        let (from, to) = (self.counted_to.max(narrow(base.work())), narrow(tip.work()));
+    fn add(&mut self, from: u128, to: u128) {
+        let from = self.counted_to.max(from);
         if to > from {
             (self.total, self.counted_to) = (self.total.saturating_add(to - from), to);
         }
@@ -52,39 +52,18 @@ fn has_lost(block: BlockId, best: &Chain) -> bool {
     best.ancestor(block.height).is_some_and(|other| other.hash() != block.hash)
 }
 
-/// The best chain that a dissenter from `block` accepts, if that block is on `branch`. One that is merely
-/// behind does not add to the branch's lead.
-pub(super) fn rival<'a>(
-    block: BlockId,
-    tip: Option<&'a Chain>,
-    branch: &'a Chain,
-) -> Option<&'a Chain> {
-    let parent = branch.ancestor(block.height).filter(|it| it.id() == block)?.parent()?;
-    tip.into_iter().chain([parent]).max_by_key(|chain| chain.work())
-}
-
-/// Whether miners build `rival` too, with enough work since it left `branch` to count as alive.
-pub(super) fn is_alive(rival: &Chain, branch: &Chain) -> bool {
-    rival.fork_point(branch).is_some_and(|fork| {
-        let gain = |tip: &Chain| narrow(tip.work() - fork.work());
-        gain(rival).saturating_mul(DEAD_BRANCH_RATIO) >= gain(branch)
-    })
-}
-
 impl ConflictRecord {
-    fn count(&mut self, disputed: BlockId, branch: &Chain, rival: &Chain) {
+    fn count(&mut self, disputed: BlockId, branch: &Chain, rival: Rival) {
         // Blocks from before the node looked count too, so that a new node need not sit them out.
-        let in_conflict = lead(branch, rival, DEAD_BRANCH_BLOCKS + MAX_LAG).saturating_sub(MAX_LAG);
+        let in_conflict =
+            lead_over(branch, rival.work, DEAD_BRANCH_BLOCKS + MAX_LAG).saturating_sub(MAX_LAG);
         let is_new = |block: &&Chain| narrow(block.work()) > self.branch.counted_to;
         let new = branch.iter().take(in_conflict as usize).take_while(is_new).count() as u32;
         let Some(base) = branch.ancestor(branch.height() - new).filter(|_| new > 0) else { return };
         (self.disputed, self.blocks) = (disputed, self.blocks.saturating_add(new));
-        self.branch.add(base, branch);
-        // A dissenter gains nothing by moving along the disputed branch itself. In a long dispute
-        // the fork point leaves memory, and all that is left of the rival is then its own.
-        if let Some(base) = rival.fork_point(branch).or(rival.ancestor(rival.root_height())) {
-            self.own_side.add(base, rival);
-        }
+        self.branch.add(narrow(base.work()), narrow(branch.work()));
+        // A dissenter gains nothing by moving along the disputed branch itself.
+        self.own_side.add(rival.shared, rival.work);
         if self.blocks < DEAD_BRANCH_BLOCKS {
             return;
         }
@@ -98,7 +77,8 @@ impl ConflictRecord {
 
     fn restore(&mut self, target: &Chain, heaviest: &Chain) {
         self.barred_until.take_if(|until| target.height() >= *until);
-        if has_lost(self.disputed, heaviest) {
+        // After a start, the node may just lack the headers of the branch that it has counted.
+        if has_lost(self.disputed, heaviest) && narrow(heaviest.work()) >= self.branch.counted_to {
             (self.blocks, self.branch.total, self.own_side.total) = (0, 0, 0);
             self.barred_until = None;
         }
@@ -138,13 +118,13 @@ impl Record {
     }
 
     /// Counts the new blocks of `branch` towards the conflict over `disputed`, and bars the provider
-    /// if its side is dead. `rival` is the best chain that the dissenters accept.
+    /// if its side is dead.
     pub fn count_conflict(
         &mut self,
         provider: ProviderId,
         disputed: BlockId,
         branch: &Chain,
-        rival: &Chain,
+        rival: Rival,
     ) {
         self.conflicts.get_or_insert_with(|| {
             let (blocks, branch, own_side, barred_until, times_barred) = Default::default();

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use kestrel_chain::Chain;
 
-use super::dissent::rival;
+use super::dissent::narrow;
+use super::rival::lead_from;
 use crate::limits::{CLEAN_RECORD_BLOCKS, FALSE_LACKS, FALSE_REJECTIONS, KEPT_DISSENTS, MAX_LAG};
-use crate::sync::tree::lead;
 use crate::{Dissent, Ground, Statement};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,10 +95,11 @@ impl FalseDissents {
             if has_signed && is_older && tip.id() == latest.claim.block {
                 *fate = Fate::Retracted;
             } else if *fate != Fate::Retracted {
-                let Some(rival) = rival(block, (!has_signed).then_some(tip), heaviest) else {
+                if !heaviest.contains(block) {
                     return false;
-                };
-                let is_outweighed = lead(heaviest, rival, MAX_LAG + 1) > MAX_LAG;
+                }
+                let work = if has_signed { 0 } else { narrow(tip.work()) };
+                let is_outweighed = lead_from(block, heaviest, work, MAX_LAG + 1) > MAX_LAG;
                 *fate = if is_outweighed { Fate::Outweighed } else { Fate::Open };
             }
             heaviest.height() < block.height.saturating_add(CLEAN_RECORD_BLOCKS)

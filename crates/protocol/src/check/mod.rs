@@ -26,6 +26,7 @@ mod noes;
 mod proofs;
 mod record;
 mod reports;
+mod rival;
 mod roll_call;
 pub(crate) mod roster;
 mod round;
@@ -47,7 +48,7 @@ use kestrel_poll::ProviderSet;
 pub use self::age::RecentBlock;
 use self::age::TipAge;
 use self::audit::Audit;
-use self::choice::{Choice, choose};
+use self::choice::{Choice, choose, count_conflict};
 use self::contact::Contact;
 pub(crate) use self::dispute::Question;
 pub use self::dissent::ConflictRecord;
@@ -589,9 +590,13 @@ impl CrossCheck {
         }
         self.roster.review_majority_work(now);
         let is_confirmed = self.showing.confirmed().is_some();
-        self.roster.review_noes(now, view.tree, self.showing.block(), is_confirmed);
+        self.roster.review_noes(view, self.showing.block(), is_confirmed);
         // The end of a round changes who has a vote, and may let work overrule a dissent.
         let (choice, wanted) = loop {
+            // In a tip round, the dissenters' headers may still be on their way.
+            if self.rounds.knows_tip() {
+                count_conflict(view.tree, &mut self.roster, now);
+            }
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
             self.roster.assess(now, &mut self.alarm, &choice, applied);
             let (vote, asked) = (self.vote(now, &choice), self.rounds.asked());

@@ -9,11 +9,12 @@
 use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
-use super::dissent::{is_alive, rival};
+use super::dissent::narrow;
+use super::rival::{Rival, lead_over};
 use super::roster::Roster;
 use crate::limits::{DEAD_BRANCH_BLOCKS, KEPT_NOES, MAX_LAG};
-use crate::sync::tree::{Tree, lead};
-use crate::{Dissent, Ground, ProviderId};
+use crate::sync::tree::Tree;
+use crate::{Claim, Dissent, Ground, ProviderId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Noes {
@@ -36,6 +37,12 @@ struct No {
     majority: Vec<ProviderId>,
     /// It has done all that a no can do. It is kept, so that a relayed copy of it is no news.
     is_spent: bool,
+    /// The best fork that the node has seen without the block. A restart keeps only the ledger's headers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rival: Option<Rival>,
+    /// The run of the provider that said it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    boot: Option<u32>,
 }
 
 impl Noes {
@@ -59,8 +66,17 @@ impl Noes {
         self.standing().filter(|no| no.ground.is_none()).map(|no| no.block)
     }
 
-    /// Takes a no from a statement of this time. A full list gives up its weakest and oldest.
-    pub(super) fn add(&mut self, block: BlockId, ground: Option<Ground>, time_ms: u64) {
+    pub(super) fn rival_of(&self, block: BlockId) -> Option<Rival> {
+        self.list.iter().find(|no| no.block == block)?.rival
+    }
+
+    /// Whether a signature on `tip` would take back a no of another boot than this.
+    pub(super) fn contradict_across_boots(&self, tip: &Chain, boot: u32) -> bool {
+        self.list.iter().any(|no| no.boot.is_some_and(|it| it != boot) && tip.contains(no.block))
+    }
+
+    /// Takes a no from this claim, or one that the node may have lost. A full list gives up its weakest and oldest.
+    pub(super) fn add(&mut self, block: BlockId, ground: Option<Ground>, claim: Option<&Claim>) {
         match self.list.iter_mut().find(|no| no.block == block) {
             Some(known) if known.ground >= ground => return,
             Some(known) => known.ground = ground,
@@ -70,11 +86,12 @@ impl Noes {
                 if let Some(at) = weakest.filter(|_| self.list.len() >= KEPT_NOES) {
                     self.list.remove(at);
                 }
-                let (is_outvoted, majority, is_spent) = Default::default();
-                self.list.push(No { block, ground, is_outvoted, majority, is_spent });
+                let (is_outvoted, majority, is_spent, rival) = Default::default();
+                let boot = claim.map(|claim| claim.boot);
+                self.list.push(No { block, ground, is_outvoted, majority, is_spent, rival, boot });
             }
         }
-        self.time_ms = time_ms.max(self.time_ms);
+        self.time_ms = claim.map_or(0, |claim| claim.time_ms).max(self.time_ms);
     }
 
     /// The provider signs `tip`.
@@ -88,8 +105,16 @@ impl Noes {
     }
 
     /// Notes which of the blocks have won, and works out which noes are spent.
-    pub(super) fn review(&mut self, tree: &Tree, roster: &Roster, confirmed: Option<&Chain>) {
-        for No { block, is_outvoted, majority, is_spent: spent, .. } in &mut self.list {
+    pub(super) fn review(
+        &mut self,
+        tree: &Tree,
+        roster: &Roster,
+        shown: &Chain,
+        is_confirmed: bool,
+    ) {
+        let won_work = narrow(shown.work()).max(roster.majority_work);
+        for No { block, is_outvoted, majority, is_spent: spent, rival: kept, .. } in &mut self.list
+        {
             majority.retain(|it| roster[*it].tip.is_none() || roster[*it].has_signed(*block));
             if !roster.is_majority(majority.len()) {
                 let signers = roster.signers(*block).with(majority.drain(..).collect());
@@ -97,8 +122,17 @@ impl Noes {
                     majority.extend(signers.iter());
                 }
             }
-            *is_outvoted |= confirmed.is_some_and(|it| it.contains(*block));
-            *spent = is_spent(*block, *is_outvoted || !majority.is_empty(), tree);
+            *is_outvoted |= is_confirmed && shown.contains(*block);
+            *spent = false;
+            if let Some(branch) = tree.tips().iter().find(|tip| tip.contains(*block))
+                && let Some(rival) = Rival::find(*block, branch, tree.tips(), *kept)
+            {
+                let has_won = *is_outvoted || !majority.is_empty();
+                *spent = is_spent(branch, rival, has_won.then_some(won_work));
+                // A rival that is ahead becomes the ledger's chain, and need not change the record at each block.
+                let work = rival.work.min(narrow(branch.work())).max(kept.map_or(0, |it| it.work));
+                *kept = Some(Rival { work, ..rival }).filter(|it| it.is_fork());
+            }
         }
     }
 
@@ -114,19 +148,28 @@ impl Noes {
     }
 }
 
-/// Whether a no to this block has done all that a no can do.
+/// Whether a no to a block of `branch` has done all that a no can do.
 ///
-/// That is so once the block has won and leads by 3. It is also so where a dissenter that is heard would
-/// be barred, or liars could stop a node for good by falling silent. The lead is over the best chain without
-/// the block, since a silent provider may have followed that.
-fn is_spent(block: BlockId, has_won: bool, tree: &Tree) -> bool {
-    let heaviest = |with_block| tree.tips().iter().find(|tip| tip.contains(block) == with_block);
-    let Some(branch) = heaviest(true) else { return false };
-    rival(block, heaviest(false), branch).is_some_and(|rival| match has_won {
-        true => lead(branch, rival, MAX_LAG + 1) > MAX_LAG,
-        false => {
-            let enough = DEAD_BRANCH_BLOCKS + MAX_LAG;
-            lead(branch, rival, enough) == enough && !is_alive(rival, branch)
-        }
-    })
+/// That is so once the block has won and leads by 3. Against a fork, only the blocks up to `won_work` count, or
+/// withheld ones could end the noes of a tie's losers. It is also so where a dissenter that is heard would
+/// be barred, or liars could stop a node for good by falling silent.
+fn is_spent(branch: &Chain, rival: Rival, won_work: Option<u128>) -> bool {
+    let enough = DEAD_BRANCH_BLOCKS + MAX_LAG;
+    let won =
+        won_work.and_then(|work| if rival.is_fork() { up_to(branch, work) } else { Some(branch) });
+    won.is_some_and(|won| lead_over(won, rival.work, MAX_LAG + 1) > MAX_LAG)
+        || lead_over(branch, rival.work, enough) == enough && !rival.is_alive(branch)
+}
+
+/// The highest block of `branch` that has no more than this work.
+fn up_to(mut branch: &Chain, work: u128) -> Option<&Chain> {
+    let is_above = |block: &&Chain| narrow(block.work()) > work;
+    if !is_above(&branch) {
+        return Some(branch);
+    }
+    for step in (0..u32::BITS).rev().map(|power| 1 << power) {
+        let lower = branch.height().checked_sub(step).and_then(|height| branch.ancestor(height));
+        branch = lower.filter(is_above).unwrap_or(branch);
+    }
+    branch.parent()
 }

@@ -7,13 +7,15 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;
 
+use super::View;
 use super::choice::Choice;
 use super::dissent::narrow;
 use super::growth::Growth;
 use super::noes::Noes;
 use super::watch::Watch;
 use crate::limits::{
-    FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, OUT_OF_TOUCH, PAROLE, SILENCE,
+    FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_HEADERS, MAX_LAG, OUT_OF_TOUCH, PAROLE,
+    SILENCE,
 };
 use crate::sync::tree::{Tree, distance, lead};
 use crate::timing::Alarm;
@@ -190,17 +192,13 @@ impl Roster {
 
     /// Notes what each provider has said no to, and what has become of that. `is_confirmed` says that
     /// the `shown` block has won a vote.
-    pub(super) fn review_noes(
-        &mut self,
-        now: Duration,
-        tree: &Tree,
-        shown: &Chain,
-        is_confirmed: bool,
-    ) {
+    pub(super) fn review_noes(&mut self, view: &View, shown: &Chain, is_confirmed: bool) {
+        let (now, tree) = (view.now.elapsed, view.tree);
         let most_work = self.tips().map(Chain::work).max();
         for provider in self.ids() {
             let watch = &self[provider];
-            let has_objected = watch.noes.is_some() || watch.named_dissents().next().is_some();
+            let has_objected =
+                watch.noes.is_some() || watch.latest.iter().any(|it| !it.claim.dissents.is_empty());
             if !has_objected && watch.tip.as_ref().map(Chain::work) == most_work {
                 continue;
             }
@@ -209,9 +207,9 @@ impl Roster {
             noes.lost_by.take_if(|_| watch.is_placed(now) && !watch.owes_header(now));
             let lost_by = noes.lost_by;
             let lost = |branch| lost_by.and_then(|time| self.lost_noes(branch, shown, time));
-            tree.tips().iter().filter_map(lost).flatten().for_each(|it| noes.add(it, None, 0));
-            self.note_latest(watch, &mut noes);
-            noes.review(tree, self, is_confirmed.then_some(shown));
+            tree.tips().iter().filter_map(lost).flatten().for_each(|it| noes.add(it, None, None));
+            self.note_latest(watch, &mut noes, &view.replay.tip);
+            noes.review(tree, self, shown, is_confirmed);
             if lost(tree.heaviest()).is_some_and(|[_, last]| noes.blocks().all(|it| it != last)) {
                 noes.lost_by = None;
             }
@@ -219,12 +217,17 @@ impl Roster {
         }
     }
 
-    /// Does nothing until the node has the header of a block that this provider has signed.
-    fn note_latest(&self, watch: &Watch, noes: &mut Noes) {
-        let Some((latest, tip)) = watch.latest.as_ref().zip(watch.tip.as_ref()) else { return };
-        let time_ms = latest.claim.time_ms;
+    fn note_latest(&self, watch: &Watch, noes: &mut Noes, applied: &Chain) {
+        let Some(claim) = watch.latest.as_ref().map(|latest| &latest.claim) else { return };
+        let Some(tip) = &watch.tip else {
+            // A liar that proves no tip can't be barred or discounted. So its dissents count only where the
+            // node is itself too far behind to have that header.
+            let reach = applied.height() + MAX_HEADERS as u32;
+            let far = claim.dissents.iter().filter(|it| it.block().height > reach);
+            return far.for_each(|it| noes.add(it.block(), Some(it.ground), Some(claim)));
+        };
         noes.take_back(tip);
-        watch.named_dissents().for_each(|it| noes.add(it.block(), Some(it.ground), time_ms));
+        watch.named_dissents().for_each(|it| noes.add(it.block(), Some(it.ground), Some(claim)));
         if watch.inquiry.has_waived() {
             return noes.waive_lacks();
         }
@@ -233,7 +236,7 @@ impl Roster {
         for branch in known.filter(|it| it.work() > tip.work() && watch.unresolved_since.is_none())
         {
             let first = branch.fork_point(tip).and_then(|fork| branch.ancestor(fork.height() + 1));
-            first.into_iter().for_each(|block| noes.add(block.id(), None, time_ms));
+            first.into_iter().for_each(|block| noes.add(block.id(), None, Some(claim)));
         }
     }
 
@@ -315,7 +318,8 @@ impl Roster {
             else {
                 continue;
             };
-            if let Some(tip) = tree.find(latest.claim.block) {
+            let tip = tree.find(latest.claim.block);
+            if let Some(tip) = tip.filter(|tip| !watch.may_predate_a_no(&latest.claim, tip)) {
                 (watch.tip, watch.early_tip) = (Some(tip.clone()), None);
                 (watch.unresolved_since, watch.failed_to_prove) = (None, false);
                 resolved.push(provider);

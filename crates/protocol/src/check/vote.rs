@@ -148,13 +148,14 @@ impl Vote<'_> {
         if matter { laggards } else { ProviderSet::default() }
     }
 
-    /// The highest block up to `winner` that no provider holds back by lacking it. One no holds a block that
-    /// most of the roster have not signed, until two lie on it. A dissent does so by cutting the target.
+    /// The highest block up to `winner` that no provider holds back. One no holds a block that
+    /// most of the roster have not signed, until two lie on it. That goes for a dissent too, unless it is discounted.
     fn unheld(&self, winner: Option<u32>, waived: ProviderSet) -> Option<u32> {
         let holders = self.roster.iter().filter(|(provider, watch)| {
             !waived.contains(*provider)
                 && watch.blamed.is_none()
-                && !watch.dissents().any(|block| self.target.contains(block))
+                && !(watch.dissents().any(|block| self.target.contains(block))
+                    && watch.is_discounted_on(self.target))
         });
         let noes = holders.filter_map(|(_, watch)| watch.no_to(self.target));
         let Some(held) = noes.filter(|height| height + MAX_LAG > self.target.height()).min() else {

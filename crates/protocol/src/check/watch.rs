@@ -282,6 +282,13 @@ impl Watch {
         self.anchor.is_some_and(|anchor| anchor.boot == claim.boot)
     }
 
+    /// Whether this claim of `tip` may be older than a no that it would take back. A clock can be set between
+    /// two boots, so their times say nothing of their order.
+    pub(super) fn may_predate_a_no(&self, claim: &Claim, tip: &Chain) -> bool {
+        !self.can_date(claim)
+            && self.noes.iter().any(|it| it.contradict_across_boots(tip, claim.boot))
+    }
+
     fn signed_at(&self, claim: &Claim) -> Option<Duration> {
         self.anchor.filter(|_| self.can_date(claim))?.signed_at(claim.time_ms)
     }

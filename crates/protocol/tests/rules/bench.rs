@@ -172,6 +172,12 @@ impl Bench {
         self.settle();
     }
 
+    /// The same with only so many headers below its tip.
+    pub fn resume_with_headers(&mut self, count: u32) {
+        self.applied = self.applied.trimmed(count);
+        self.resume();
+    }
+
     pub fn sleep(&mut self, seconds: u64) {
         self.now += Duration::from_secs(seconds);
         self.give(Input::Woke);

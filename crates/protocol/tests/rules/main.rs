@@ -22,6 +22,7 @@ mod proven;
 mod provider;
 mod reach;
 mod recovery;
+mod rivals;
 mod rounds;
 mod serving;
 mod shares;
