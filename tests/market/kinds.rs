@@ -129,6 +129,39 @@ fn a_repeat_with_a_previews_key_may_name_other_fees_or_another_limit() {
 }
 
 #[test]
+fn so_may_that_of_a_ladder_a_change_or_a_limit_orders_cancellation() {
+    let floor = Floor::new();
+    let [trader] = floor.traders(["trader"]);
+    let limit = json!({"tokens": "10", "limit": "10000", "rest": {}});
+    let order = trader.post::<Value>("/v1/market/buy", limit)["order"]["id"].take();
+    let bid = json!({"side": "buy", "tokens": "10", "price": "10000"});
+    let quote = trader.post::<Value>("/v1/market/quotes", bid.clone())["id"].take();
+    let orders = [
+        ("/v1/market/quotes/ladder".into(), json!({"quotes": [bid]}), "least_fee_rate"),
+        (
+            format!("/v1/market/quotes/{quote}/change"),
+            json!({"tokens": "10", "price": "9000"}),
+            "least_fee_rate",
+        ),
+        (format!("/v1/wallet/history/{order}/cancel"), json!({}), "fee_rate"),
+    ];
+    let codes = orders.map(|(path, body, fee): (String, _, _)| {
+        let post = |key: Option<&str>, field: &str, value: Value| {
+            let mut body = body.clone();
+            body[field] = value;
+            trader.post_with_key::<Value>(&path, key, body)
+        };
+        let preview = post(None, "dry_run", json!(true));
+        [preview["key"].as_str().unwrap(), &path].map(|key| {
+            assert_eq!(post(Some(key), fee, json!(2))["code"], Value::Null);
+            post(Some(key), fee, json!(3))["code"].take()
+        })
+    });
+    // A bare key stands for the whole request.
+    assert_eq!(codes, [(); 3].map(|()| [Value::Null, json!("key_reused")]));
+}
+
+#[test]
 fn a_node_that_has_just_lost_its_providers_trades_and_lists_nothing() {
     let floor = Floor::new();
     let [maker, trader] = floor.traders(["maker", "trader"]);

@@ -110,6 +110,14 @@ impl Wallet {
         self.activity(id)
     }
 
+    /// Which form of a request `key` stands for. A preview's key holds at any fees, but earlier releases
+    /// saved it with them.
+    pub fn request_under<R: Serialize>(&self, key: Option<&str>, whole: R, without_fees: R) -> R {
+        let is_saved_whole =
+            |key| self.requests.done.get(key).is_some_and(|it| it.0 == fingerprint(&whole));
+        if key.is_none_or(|key| is_bare(key) || is_saved_whole(key)) { whole } else { without_fees }
+    }
+
     /// The item that this file has for an idempotency key.
     pub fn served(
         &self,

@@ -155,7 +155,7 @@ impl Wallet {
         time: u64,
         order: &Order,
     ) -> Result<Outcome, Error> {
-        let (key, request) = (order.key.as_deref(), (order.action.tidied(), order.fee_rate));
+        let (key, action) = (order.key.as_deref(), order.action.tidied());
         if let Some(id) = self.item_of_key(order)? {
             if let Some((batch, key)) = self.batch_elsewhere(order)?.zip(key)
                 && !self.batches.contains(&batch)
@@ -167,6 +167,7 @@ impl Wallet {
         }
         let outcome = self.place_tagged(ledger, time, order, key)?;
         if let Outcome::Placed(item) = &outcome {
+            let request = self.request_under(key, (&action, order.fee_rate), (&action, None));
             self.remember(key, &request, item.id);
         }
         Ok(outcome)
@@ -186,9 +187,9 @@ impl Wallet {
         if let Some(id) = self.item_sent_under(key) {
             return self.waiting.require_same_action(key, &action).map(|()| Some(id));
         }
-        let recall = |action: &Action| match order.dry_run {
-            true => self.served(key, &(action, order.fee_rate)),
-            false => self.recall(key, &(action, order.fee_rate)),
+        let recall = |action: &Action| {
+            let request = self.request_under(key, (action, order.fee_rate), (action, None));
+            if order.dry_run { self.served(key, &request) } else { self.recall(key, &request) }
         };
         // A saved key may stand for the address as it was typed.
         let own = recall(&action).or_else(|_| recall(&order.action))?;

@@ -40,7 +40,7 @@ async fn set_ladder(
 
 impl Quoting for Ladder {
     fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
-        Ok(wallet.served(Some(key), &self.identity())?.is_some())
+        Ok(wallet.served(Some(key), &self.identity_under(wallet, Some(key)))?.is_some())
     }
 
     fn plan(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Relisting, Error> {

@@ -106,7 +106,9 @@ struct Change {
 
 impl Quoting for Change {
     fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
-        Ok(wallet.served(Some(key), &(self.id, self.to.identity()))?.is_some())
+        Ok(wallet
+            .served(Some(key), &(self.id, self.to.identity_under(wallet, Some(key))))?
+            .is_some())
     }
 
     fn plan(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Relisting, Error> {
@@ -119,7 +121,7 @@ impl Quoting for Change {
 
     fn place(&self, wallet: &mut Wallet, (ledger, time): Moment, key: Option<&str>) -> Placed {
         let change = |wallet: &mut Wallet| wallet.requote(ledger, time, self.id, &self.to);
-        Ok(vec![wallet.once(key, &(self.id, self.to.identity()), change)?])
+        Ok(vec![wallet.once(key, &(self.id, self.to.identity_under(wallet, key)), change)?])
     }
 }
 

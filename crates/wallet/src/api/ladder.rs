@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Activity, Preview, Units};
-use crate::Side;
+use crate::{Side, Wallet};
 
 /// The live quotes that are to take the place of the wallet's ladder. Its other quotes stay as they are.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -31,8 +31,9 @@ pub struct Ladder {
 
 impl Ladder {
     /// What makes a repeat with the same key the same change. Wallets keep its hash for good.
-    pub fn identity(&self) -> impl Serialize {
-        ("ladder", &self.quotes, self.seconds, self.least_fee_rate, self.fee_budget)
+    pub fn identity_under(&self, wallet: &Wallet, key: Option<&str>) -> impl Serialize + use<'_> {
+        let with = |rate, budget| ("ladder", &self.quotes, self.seconds, rate, budget);
+        wallet.request_under(key, with(self.least_fee_rate, self.fee_budget), with(None, None))
     }
 }
 

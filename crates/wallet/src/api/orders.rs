@@ -123,6 +123,15 @@ impl Requote {
     pub fn identity(&self) -> impl Serialize + use<> {
         Self { fills: None, allow_crossing: false, dry_run: false, ..self.clone() }
     }
+
+    pub fn identity_under(
+        &self,
+        wallet: &crate::Wallet,
+        key: Option<&str>,
+    ) -> impl Serialize + use<> {
+        let without_fees = Self { least_fee_rate: None, fee_budget: None, ..self.clone() };
+        wallet.request_under(key, self.identity(), without_fees.identity())
+    }
 }
 
 /// The body of an order that needs no terms.

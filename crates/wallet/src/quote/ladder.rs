@@ -161,14 +161,15 @@ impl Wallet {
         if PreviewKey::binding_of(key).is_some() {
             return Err(Error::KeyReused);
         }
-        if self.recall(key, &ladder.identity())?.is_none() {
+        let request = ladder.identity_under(self, key);
+        if self.recall(key, &request)?.is_none() {
             let plan = self.plan_ladder(ledger, time, ladder)?;
             if !plan.rungs.is_empty() {
                 self.check_unlocked()?;
             }
             match self.replace_rungs(time, plan) {
-                Some(item) => self.remember(key, &ladder.identity(), item),
-                None => self.remember_without_item(key, &ladder.identity()),
+                Some(item) => self.remember(key, &request, item),
+                None => self.remember_without_item(key, &request),
             }
         }
         let items = self.rungs(time).into_iter().map(|(_, posted)| posted.item);
