@@ -6,7 +6,7 @@ use kestrel_chain::{BlockId, Bundle, Leaf, TokenBlock, Tx};
 use kestrel_ledger::{Delta, Payload, SpendProof, Tokens};
 
 use crate::entries::{Held, Seen};
-use crate::graph::Moved;
+use crate::graph::{Known, Moved};
 use crate::keys::{Branch, Extent, Keychain, OutputKey};
 use crate::limits::FINAL_DEPTH;
 use crate::record::Record;
@@ -42,7 +42,7 @@ impl Wallet {
                 if known.is_some_and(|known| *known != moved) {
                     self.record(Record::Doubted { txid });
                 }
-            } else if known != Some(&moved) {
+            } else if known != Some(&moved) || self.provenance.is_suspect(txid) {
                 self.record(Record::Moved { txid, moved });
             }
             if !self.graph.holds(block, txid) {
@@ -176,11 +176,15 @@ impl Wallet {
     /// Drops what a replay told of a transaction, if that was before one of its keys was derived.
     fn forget_partial_reading(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
-        let paid = self.keys.paid_by(&known.tx);
-        let keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
-        if known.moved.is_some() && !{ keys }.all(|key| known.moved_with.covers(key)) {
+        if known.moved.is_some() && self.was_read_in_part(known) {
             self.graph.txs[&txid].moved = None;
         }
+    }
+
+    pub(crate) fn was_read_in_part(&self, known: &Known) -> bool {
+        let paid = self.keys.paid_by(&known.tx);
+        let mut keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
+        !keys.all(|key| known.moved_with.covers(key))
     }
 
     pub(crate) fn may_hold_tokens(&self, outpoint: &OutPoint) -> bool {

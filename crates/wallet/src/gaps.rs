@@ -20,6 +20,7 @@ impl Wallet {
         if !is_due || !self.has_entries_at_tip() {
             return;
         }
+        self.restore_suspect_amounts();
         let gap = self.find_gap();
         self.search.reviewed(gap);
         self.reviewed = subject;

@@ -307,12 +307,16 @@ impl Wallet {
                     true => self.keys.mark_paid_before_genesis(&known.tx, txid),
                     false => self.keys.mark_paid(&known.tx, (!known.was_mined).then_some(txid)),
                 }
-                self.drop_suspect_amounts(txid);
                 self.note_unreplayed(txid);
                 self.verdicts.end_refusal(txid);
                 self.graph.note_mined(block, time, txid, proof);
+                self.hide_suspect_amounts(txid);
             }
-            Record::Placed { block, on_chain } => self.graph.place(block, on_chain),
+            Record::Placed { block, on_chain } => {
+                self.graph.place(block, on_chain);
+                let txids = self.graph.blocks[&block].txids.clone();
+                txids.into_iter().for_each(|txid| self.hide_suspect_amounts(txid));
+            }
             Record::Followed(position) => self.search.load_position(position),
             Record::Weighed(work) => self.search.load_work(bitcoin::Work::from_le_bytes(work)),
             Record::Reviewed(findings) => self.search.load_findings(findings, self.graph.txs.len()),

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_ledger::{Delta, Tokens};
-use kestrel_wallet::{Ledger, Mandate, Releases, Side, Terms, Ties};
+use bitcoin::OutPoint;
+use kestrel_ledger::{Delta, Tokens, View};
+use kestrel_wallet::{Action, Ledger, Mandate, Releases, Side, Terms, Ties};
 
+use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::quotes::swap;
-use crate::steps::{deposit, wait};
-use crate::trader::{TOKENS, Trader, market, send};
+use crate::steps::{deposit, fork, wait};
+use crate::trader::{TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
 const FALSE: [u8; 32] = [1; 32];
@@ -103,9 +105,131 @@ fn revoke_under_limit_order(spends: bool) {
         maker.place(&mut world, send(&taker.wallet.receive(false).token_address, TOKENS + 100));
     }
     wait(&mut world, &mut maker, 7);
+    misread_payment(&mut world, &mut maker, |delta| *delta = Delta::default());
     start(&mut maker, &world, &[CORRECTED], &[FALSE]);
     maker.sync(&mut world);
     let order = maker.wallet.activity(ties.order.unwrap()).unwrap().order.unwrap();
     assert_eq!((order.traded.0, order.resting.0, order.unplaced.0), (100, 400, 0));
     assert_eq!(maker.wallet.working_orders().len(), 1);
+}
+
+fn amounts(trader: &Trader) -> Vec<Option<i128>> {
+    trader.items().iter().map(|item| item.tokens.map(|it| it.0)).collect()
+}
+
+/// Gives the history's amounts before and after a revocation. The trader has paid twice, bought, and then
+/// paid all but `kept`. Without a `release`, the file is as 0.5.0 left it.
+fn revoke_after_trades(release: Option<[u8; 32]>, kept: u64) -> [Vec<Option<i128>>; 2] {
+    let (mut world, mut seller, _) = market();
+    let mut trader = Trader::new(&mut world, 3);
+    release.into_iter().for_each(|pin| start(&mut trader, &world, &[pin], &[]));
+    trader.sync(&mut world);
+    world.pay(&trader.wallet.receive(false).token_script, 546, 1_000);
+    deposit(&mut world, &mut trader, 500_000);
+    let to = seller.wallet.receive(false).token_address;
+    seller.sync(&mut world);
+    seller.place(&mut world, sell(100, 9_000));
+    wait(&mut world, &mut seller, 1);
+    let take = Action::Take(seller.wallet.open_offers().remove(0));
+    for action in [send(&to, 10), send(&to, 20), take, send(&to, 1_070 - kept)] {
+        wait(&mut world, &mut trader, 1);
+        trader.place(&mut world, action);
+    }
+    wait(&mut world, &mut trader, 10);
+    let before = amounts(&trader);
+    for _ in 0..2 {
+        start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+        trader.sync(&mut world);
+    }
+    [before, amounts(&trader)]
+}
+
+#[test]
+fn a_revocation_erases_no_amounts_that_the_new_ledger_bears_out() {
+    for (release, kept) in [(None, 20), (None, 0), (Some(FALSE), 20)] {
+        let [before, after] = revoke_after_trades(release, kept);
+        assert!(before.iter().all(Option::is_some));
+        assert_eq!(after, before, "{release:?}, {kept}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug upgrade-erases-token-amounts")]
+fn nor_those_of_tokens_that_are_gone_if_the_release_was_pinned_and_never_used() {
+    let [before, after] = revoke_after_trades(Some(FALSE), 0);
+    assert_eq!(after, before, "open bug upgrade-erases-token-amounts");
+}
+
+#[test]
+fn orders_that_a_fork_unmines_after_a_revocation_count_as_they_were_signed() {
+    for is_contradicted in [false, true] {
+        let (mut world, mut trader, mut payee) = market();
+        if is_contradicted {
+            misread_payment(&mut world, &mut trader, |delta| *delta = Delta::default());
+            trader.sync(&mut world);
+        }
+        trader.place(&mut world, send(&payee.wallet.receive(false).token_address, 10));
+        let offer = trader.place(&mut world, sell(50, 9_000)).id;
+        wait(&mut world, &mut trader, 2);
+        start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+        trader.sync(&mut world);
+        fork(&mut world, &mut trader, 2, Vec::new());
+        for _ in 0..2 {
+            let tokens = trader.balance(&world).tokens;
+            assert_eq!((tokens.pending.0, tokens.offered.0), (-10, 50), "{is_contradicted}");
+            start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+            trader.sync(&mut world);
+        }
+        trader.place(&mut world, Action::Cancel(offer));
+        wait(&mut world, &mut trader, 2);
+        assert_eq!(amounts(&trader)[..2], [Some(-50), Some(-10)]);
+    }
+}
+
+/// What an upgraded wallet says of 300 tokens that only a false ledger gave it, after the revocation.
+fn phantom_receipt(is_passed_on: bool) -> Option<i128> {
+    let (mut world, mut trader, mut other) = market();
+    let mut entry = world.shown().entry(&Cheat::new(&trader).tokens(&world)).unwrap();
+    entry.amount = Tokens(300);
+    let steps = [
+        (Cheat::new(&other), entry.owner.script().into()),
+        (Cheat::new(&trader), other.wallet.receive(false).token_script),
+    ];
+    let mut phantom: Option<OutPoint> = None;
+    for (payer, to) in &steps[..1 + usize::from(is_passed_on)] {
+        let coin = payer.coin(&world);
+        let change = output(900_000, &prevout(&world, coin).script_pubkey);
+        let outputs = vec![output(546, to), payload(&[(0, 300)], 2), change];
+        let void =
+            payer.sign(&world, build(&Vec::from_iter(phantom.into_iter().chain([coin])), outputs));
+        let mut delta = Delta::default();
+        let rows = if phantom.is_some() { &mut delta.spent } else { &mut delta.created };
+        rows.push((*phantom.get_or_insert(OutPoint::new(void.compute_txid(), 0)), entry));
+        world.note_sent(void.clone());
+        world.mine_only(vec![void]);
+        let shown = world.shown();
+        trader.wallet.observe(shown.block(), &shown.at.bundle, &delta);
+        trader.wallet.follow(&shown);
+    }
+    let received = |trader: &Trader| {
+        let item = trader.items().into_iter().find(|it| it.txid == phantom.map(|it| it.txid));
+        item.unwrap().tokens.map(|it| it.0)
+    };
+    world.mine(10);
+    trader.skip(&world);
+    assert_eq!(received(&trader), Some(300));
+    start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+    trader.sync(&mut world);
+    received(&trader)
+}
+
+#[test]
+fn tokens_that_only_a_false_release_gave_leave_an_upgraded_history() {
+    assert_eq!(phantom_receipt(false), Some(0));
+}
+
+#[test]
+#[should_panic(expected = "open bug revoked-release-stays-in-history")]
+fn so_do_such_tokens_that_were_all_passed_on() {
+    assert_ne!(phantom_receipt(true), Some(300), "open bug revoked-release-stays-in-history");
 }
