@@ -268,9 +268,11 @@ impl Wallet {
     /// The item of a transaction that this wallet has placed, or that its signer has had mined.
     fn item_that_placed(&self, txid: bitcoin::Txid) -> Option<u64> {
         let known = self.graph.txs.get(&txid)?;
-        known
-            .activity
-            .filter(|_| known.made.is_some() || known.block.is_some() && self.spends_own(known))
+        // If a fork has removed it, the signatures of its waiting order can bring it back.
+        let waits =
+            self.waiting.with_transaction(&txid).iter().any(|&it| self.waiting.get(it).is_ok());
+        let was_sent = known.block.is_some() || known.was_mined && !known.dead && waits;
+        known.activity.filter(|_| known.made.is_some() || was_sent && self.spends_own(known))
     }
 
     /// Places unsigned order `number` with the signatures in `psbts`, and gives its item.

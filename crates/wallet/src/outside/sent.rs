@@ -1,14 +1,19 @@
 //! Orders that their signer has sent itself. The chain shows such an order's transaction without its
 //! signatures, which the wallet gets only if the PSBTs are submitted as well.
 
+use std::collections::BTreeMap;
+
 use bitcoin::Txid;
+use kestrel_ledger::{Payload, Tokens};
 
 use super::Prepared;
+use crate::amounts::Amounts;
 use crate::graph::{Made, Moved};
 use crate::idempotency::is_bare;
 use crate::order::Item;
 use crate::plan::Plan;
 use crate::record::Record;
+use crate::versions::amounts;
 use crate::{Error, Offer, Order, Wallet};
 
 impl Wallet {
@@ -62,9 +67,10 @@ impl Wallet {
         let prevouts = funded.psbt.inputs.iter().filter_map(|input| input.witness_utxo.clone());
         let made = Made { prevouts: prevouts.collect(), fee: funded.fee, change: funded.change };
         let tx = self.sign_inputs(&funded.psbt, &made.prevouts)?;
-        // The gate has passed it, so it moves no tokens unless it has a payload.
-        if known.moved.is_none() && tx.output.iter().all(|to| !to.script_pubkey.is_op_return()) {
-            self.record(Record::Moved { txid, moved: Moved::default() });
+        if known.moved.is_none() {
+            // Without its amounts, no balance could count it after a fork.
+            let Some(moved) = self.moved_as_planned(txid) else { return Ok(()) };
+            self.record(Record::Moved { txid, moved });
         }
         self.record(Record::Transaction { tx, made: Some(made) });
         if self.graph.open.contains(&txid) {
@@ -72,6 +78,29 @@ impl Wallet {
             self.unsettle_open();
         }
         Ok(())
+    }
+
+    /// What such an order does, where no replay has shown it. The gate has passed it, so its payload
+    /// holds, and spells out all the tokens that it spends.
+    fn moved_as_planned(&self, txid: Txid) -> Option<Moved> {
+        let (known, mut known_amounts) = (&self.graph.txs[&txid], Amounts::of(self));
+        if Payload::from_transaction(&known.tx).is_err() {
+            return Some(Moved::default());
+        }
+        let mut held = BTreeMap::new();
+        for at in known.spends().chain(known.outpoints(txid)) {
+            let Some(key) = self.own_key(&at) else { continue };
+            let or_claimed = match key.branch.is_coin() {
+                true => Some(Tokens::ZERO),
+                false => known_amounts.claimed(&at),
+            };
+            held.insert(at, known_amounts.on(&at).or(or_claimed)?);
+        }
+        held.retain(|_, tokens| *tokens > Tokens::ZERO);
+        let moved = Moved::of(&known.tx, txid, &held, &held);
+        let spent: u128 = moved.spent.iter().map(|(_, it)| u128::from(it.0)).sum();
+        let named = amounts(known).iter().map(|(_, it)| u128::from(it.0)).sum();
+        (spent == if self.is_all_own(known) { named } else { 0 }).then_some(moved)
     }
 
     /// Whether a block has an order, and the wallet needs nothing more from its signer. An open offer

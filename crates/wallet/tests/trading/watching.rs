@@ -706,3 +706,45 @@ fn a_backup_does_not_wait_for_the_signature_of_an_offer_that_has_ended() {
     wait(&mut world, &mut backup, 1);
     assert_eq!(backup.wallet.unsigned_orders(&world.shown(), NOW).unwrap().orders, []);
 }
+
+/// A signer sends a payment and an offer's opening, and a fork drops them again.
+fn submit_around_a_fork(is_replayed: bool, is_late: bool) {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    world.pay(&watcher.wallet.receive(true).token_script, 546, 500);
+    deposit(&mut world, &mut watcher, COIN);
+    let to = other.wallet.receive(true);
+    let orders = [send(&to.token_address, 10), sell(50, 9_000)].map(|action| {
+        let key = crate::orders::preview(&mut watcher, &world, action.clone()).unwrap().key;
+        watcher.signed(&world, Order { key: key.map(String::from), ..action.into() })
+    });
+    orders.iter().for_each(|psbts| _ = world.send(finished(&psbts[0])).unwrap());
+    world.mine(1);
+    if !is_replayed {
+        watcher.skip(&world);
+    }
+    for is_after_fork in [false, true] {
+        if is_after_fork {
+            world.reorganise(1, Vec::new());
+            world.base.forget_pending();
+        }
+        watcher.sync(&mut world);
+        if is_after_fork == is_late {
+            orders.iter().for_each(|psbts| _ = watcher.submit(&mut world, psbts).unwrap());
+        }
+    }
+    let tokens = watcher.balance(&world).tokens;
+    assert_eq!((tokens.pending.0, tokens.offered.0), (-10, 50));
+    wait(&mut world, &mut watcher, 1);
+    assert_eq!((world.payments_to(&to.token_script), watcher.wallet.open_offers().len()), (1, 1));
+    watcher.audit(&mut world);
+}
+
+#[test]
+fn signatures_that_come_after_a_fork_get_the_order_sent_and_the_offer_listed() {
+    [true, false].into_iter().for_each(|is_replayed| submit_around_a_fork(is_replayed, true));
+}
+
+#[test]
+fn a_signers_orders_that_only_the_search_found_count_after_a_fork() {
+    submit_around_a_fork(false, false);
+}
