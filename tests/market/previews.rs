@@ -215,7 +215,7 @@ fn a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price() {
 fn a_bump_spares_the_coin_that_another_copy_is_paying_with() {
     for key in [None, Some("faster")] {
         let floor = Floor::new();
-        let (payer, copy) = (floor.newcomer("payer"), floor.newcomer("copy"));
+        let (payer, mut copy) = (floor.newcomer("payer"), floor.newcomer("copy"));
         payer.run::<Value>("wallet create --no-passphrase");
         let own: Addresses = payer.run("receive");
         let coin = |sats| Payment { script: own.coin_script.clone(), sats, tokens: 0 };
@@ -229,6 +229,9 @@ fn a_bump_spares_the_coin_that_another_copy_is_paying_with() {
         let pay = |amount| format!("send {} {amount} --fee-rate 2 --yes", own.coin_address);
         let slow: Activity = payer.run(&pay("0.00098"));
         let rent: Activity = copy.run(&pay("0.0015"));
+        // A stop waits until the provider has answered for the payment, and so lists it.
+        copy.stop();
+        copy.start();
         floor.await_mempool(2);
         let path = format!("/v1/wallet/history/{}/bump", slow.id);
         let fast: Activity = payer.post_with_key(&path, key, json!({ "fee_rate": 50 }));
