@@ -717,7 +717,7 @@ fn submit_around_a_fork(is_replayed: bool, is_late: bool) {
         let key = crate::orders::preview(&mut watcher, &world, action.clone()).unwrap().key;
         watcher.signed(&world, Order { key: key.map(String::from), ..action.into() })
     });
-    orders.iter().for_each(|psbts| _ = world.send(finished(&psbts[0])).unwrap());
+    orders.iter().for_each(|psbts| world.send(finished(&psbts[0])).unwrap());
     world.mine(1);
     if !is_replayed {
         watcher.skip(&world);
