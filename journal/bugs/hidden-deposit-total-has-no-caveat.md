@@ -10,7 +10,7 @@ One provider hid a deposit while the other two were down. After 45 s, `kestrel b
 
 **Fixed in part.** The command and the page call such a total unsure, and say why. The page also puts a badge beside the figure. `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` and `tests/page/odd-replies.js` cover that.
 
-**What remains.** The total is still given, and can be wrong. That is the first limit of promise 1. It also holds if the only honest provider is stuck, and takes over 45 s for an answer or four minutes in all.
+**What remains.** The total is still given, and can be wrong. That is the first limit of promise 1, and it includes the blocks before the genesis. It also holds if the only honest provider is stuck, and takes over 45 s for an answer or four minutes in all.
 
 **The argument against a fix.** Take two worlds. In one, a provider is dead, the others are honest, and a block pays the wallet nothing. In the other, the honest provider is cut off, and the others leave a payment out of that block's filter.
 Only the whole block tells them apart. The manual promises a total after 45 s in the first world, so the node gives it in the second too, unless it reads every block while any provider is away.
@@ -27,5 +27,17 @@ Only the whole block tells them apart. The manual promises a total after 45 s in
 The argument holds while a total is promised after 45 s. Tried: sampling whole blocks, which misses one hidden payment, and checking filters against headers, which commit to none.
 Excusing a provider that is heard and signs no index was not justified, and [is gone](rebuilding-provider-lets-liars-hide.md).
 
-**Left to try.** Another reader upheld the argument only for long searches and metered lines. A short search could read whole blocks while most providers are unheard. That breaks no promise, and closes the case as it was found.
-It would send the whole fleet to the few providers that are left in an outage, and has not been built or measured.
+## What failed
+
+Another reader upheld the argument only for long searches and metered lines, since a short search could read whole blocks while most providers are unheard.
+[That was built](../attempts/whole-blocks-in-an-outage.patch), and passed this bug's test. It was then run once in the model, with 2,000 nodes, 11 of 14 providers stopped and no liar. The patch has the scenario.
+
+| The wait for both totals after a block | Without it | With it |
+|---|---|---|
+| Median | 0.55 s | 86 s |
+| Waits that had not ended with the run, of 6,000 | 0 | 1,746 |
+
+Better pacing would not save it. At 4 MB/s each, three providers can give a block of 0.3 MB to about 2,500 wallets before the next, and the fleet has 200,000.
+So an ordinary outage would hold nearly every base-coin total for as long as it lasted, where the manual promises 45 s. Giving the total when no block comes would let a liar simply withhold it. The cure was not kept.
+
+**Left to try.** Relays could pass whole blocks on during such an outage, as they do filters. That is a new service of the swarm, and still leaves the bug whenever the liars are most.

@@ -68,7 +68,9 @@ pub(crate) const LAPSE_PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const WHOLE_BLOCK_CALLS: u32 = 4;
 /// The further time that it gets for older blocks, in which one that has restarted makes its tries.
 pub(crate) const INDEX_PATIENCE: Duration = Duration::from_secs(45);
-/// One that is building its index gets the first time instead, and the second for each block that it lacks.
+/// If it is building its index, that grows by the first time for each block that it lacks, up to the second.
+/// Each such block adds the third besides.
+pub(crate) const SLOW_BLOCK_INDEXING_TIME: Duration = Duration::from_millis(600);
 pub(crate) const BUILDING_PATIENCE: Duration = Duration::from_secs(300);
 pub(crate) const BLOCK_INDEXING_TIME: Duration = Duration::from_millis(20);
 /// A search of more blocks is *long*. They are 18 hours', or about 300 MB if they are read whole.

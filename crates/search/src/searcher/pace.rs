@@ -16,8 +16,8 @@ use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::limits::{
     BLOCK_INDEXING_TIME, BUILDING_PATIENCE, COMMITMENT_DEPTHS, INDEX_PATIENCE, LAPSE_PATIENCE,
-    LEAST_PATIENCE, MOST_WHOLE_BLOCKS, REPORT_PATIENCE, SILENT_PATIENCE, STAND_IN_PATIENCE,
-    WHOLE_BLOCK_PATIENCE,
+    LEAST_PATIENCE, MOST_WHOLE_BLOCKS, REPORT_PATIENCE, SILENT_PATIENCE, SLOW_BLOCK_INDEXING_TIME,
+    STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
 };
 
 #[derive(Default)]
@@ -97,7 +97,9 @@ fn is_current(commitment: &Commitment, tip: u32, context: &Context) -> bool {
 fn time_to_index(context: &Context) -> Duration {
     match context.listed().commitment.map(|it| it.first.saturating_sub(context.cursor() + 1)) {
         Some(lacked @ 1..) => {
-            BUILDING_PATIENCE + BLOCK_INDEXING_TIME * lacked.min(blocks_left(context))
+            let lacked = lacked.min(blocks_left(context));
+            (INDEX_PATIENCE + SLOW_BLOCK_INDEXING_TIME * lacked).min(BUILDING_PATIENCE)
+                + BLOCK_INDEXING_TIME * lacked
         }
         _ if is_long(context) => LAPSE_PATIENCE,
         _ => INDEX_PATIENCE,

@@ -384,6 +384,18 @@ fn a_provider_that_ignores_the_older_blocks_holds_a_total_for_a_minute_at_most()
 
 #[test]
 fn every_total_is_right_after_random_payments_on_both_sides_of_the_genesis() {
+    restore_after_random_payments(200, |_, _| {});
+}
+
+#[test]
+fn every_total_is_right_after_random_payments_while_the_honest_provider_is_no_help() {
+    restore_after_random_payments(600, |_, honest| *honest = without_older_index());
+    restore_after_random_payments(600, |world, honest| {
+        *honest = signing(world, [failing()]).providers.remove(0)
+    });
+}
+
+fn restore_after_random_payments(seconds: u32, hinder: fn(&World, &mut Provider)) {
     for seed in 0..seed_count() {
         let (mut draw, (mut world, mut lost)) = (draws(seed), paid(1));
         let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
@@ -411,6 +423,7 @@ fn every_total_is_right_after_random_payments_on_both_sides_of_the_genesis() {
                 }
             })
         }));
+        hinder(&world, &mut line.providers[0]);
         line.providers.rotate_left(draw(3) as usize);
         let mut found = lost.restored_unsynced(&world, 0);
         for _ in 0..draw(4) {
@@ -419,8 +432,8 @@ fn every_total_is_right_after_random_payments_on_both_sides_of_the_genesis() {
             found.restart(&world);
             line.begin_anew();
         }
-        pass(&mut line, &world, &mut found, ALL, 200);
-        assert!(is_current(&world, &mut found));
+        pass(&mut line, &world, &mut found, ALL, seconds);
+        assert!(is_current(&world, &mut found), "seed {seed}");
         Truth::of(&world, &found).check_searched(&world, &mut found);
     }
 }

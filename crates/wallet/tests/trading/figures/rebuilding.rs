@@ -91,6 +91,13 @@ fn a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most() {
 }
 
 #[test]
+fn a_provider_that_lacks_few_blocks_holds_a_total_for_four_minutes_at_most() {
+    let (world, mut trader) = missed(false, 120);
+    pass(&mut beside_a_builder(&world, hider, 1), &world, &mut trader, ALL, 240);
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
 fn a_provider_without_its_index_keeps_its_say_on_new_blocks() {
     let (mut world, mut trader) = missed(false, 1_100);
     let mut line = beside_a_builder(&world, hider, 0);
