@@ -16,7 +16,7 @@ The aim is that one provider costs a wallet at most 10 minutes and 10 MB. [The m
 | Is a provider excused in a short search? | No. Up to 1,024 blocks are read whole, which keeps promise 1 and misses the 10 MB | Yes, and after 16 whole blocks at the tip. That was built first, and testers showed wrong totals beside a busy honest provider |
 | What becomes of a provider that defaults in a long one? | It keeps its say, and its blocks are read whole, as in 0.5.0 | It is excused. That was built first, met the aim, and [gave wrong totals](bugs/long-search-can-excuse-honest-provider.md). The total stays unknown and no block is read, which would let one liar hold every wallet that had slept for 18 hours |
 | And of one that signs no index? | The same, after time to build one | It counts as pruned after two minutes, and signs no ledger hash meanwhile. That was built first, and [let liars hide a payment](bugs/rebuilding-provider-lets-liars-hide.md) |
-| How long may a build take? | Five minutes, and 20 ms for each block. The rate is a guess | As long as it makes progress, which a liar can pretend to for days |
+| How long may a build take? | Five minutes, or less if it lacks under 425 blocks, and 20 ms for each block. The rate is a guess | As long as it makes progress, which a liar can pretend to for days |
 | Whose steps clear a debt? | Those against the same rival | Any, so [two liars held hearings with each other](bugs/two-liars-prolong-a-hearing.md) |
 | Does a total go back when a provider returns? | Yes, as before, for a bounded time | It stays until a hit is proven. A wrong total would then outlast the honest provider's return |
 

@@ -8,7 +8,7 @@ A provider returned after 500 blocks and rebuilt its index. Idle wallets each do
 
 **Cause.** Whole blocks stood in for up to 1,024 blocks of any provider without a commitment.
 
-**Fixed in part.** A provider that is building its index gets six to seven minutes, and a second for each 50 blocks that it lacks. `no_block_is_read_whole_while_a_provider_builds_its_index_in_time` shows that.
+**Fixed in part.** A provider that is building its index gets up to seven minutes, and a second for each 50 blocks that it lacks. `no_block_is_read_whole_while_a_provider_builds_its_index_in_time` shows that.
 
 **What remains.** A slower build still has blocks read whole. Waiting without end would let one liar hold every total, and [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
 

@@ -11,5 +11,8 @@ A provider lacked its index, paused until it had just lapsed, and ran again for 
 **Fixed in part.** A stopwatch counts the time for which a provider has held the figures. It stands during a lapse, and starts again only once the provider has been searched up to the tip. [Hearings](../hearings.md) has the rule and its cost.
 `a_provider_that_keeps_lapsing_and_returning_holds_no_total` shows that the wait ends.
 
-**What remains.** The case as found still misses its limit of 240 s: the total was old for 277 of 285 s. A provider that is building its index now gets six to seven minutes, so that [an honest rebuild costs no whole blocks](index-rebuild-sends-wallets-for-blocks.md).
-That bug's case allows no whole block within 241 s, so no one patience passes both.
+The case as found then still missed its limit of 240 s, because a provider that was building its index got six to seven minutes, however few blocks it lacked. That time now grows with those blocks, and the case passes.
+`a_provider_that_lacks_few_blocks_holds_a_total_for_four_minutes_at_most` shows that. In return, a search of under 425 blocks is read whole sooner beside a very slow rebuild.
+
+**What remains.** Past about 120 blocks the wait can be over 240 s, and at 500 it is six to seven minutes, so that [an honest rebuild costs no whole blocks](index-rebuild-sends-wallets-for-blocks.md).
+That bug's case allows no whole block of 500 within 241 s, so no one patience passes both at that size.

@@ -9,3 +9,4 @@ The words held only coin from before the genesis, and the provider was still ind
 **Cause.** The command did not look at the history's `incomplete_from`.
 
 **Fix.** While that is set, it says that the search is not whole.
+The page adds "so far" while the wallet has a gap, which no test covers.

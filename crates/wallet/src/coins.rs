@@ -200,7 +200,14 @@ impl Coins {
                 is_disputed: is_disputed(&outpoint),
                 may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
             };
-            let line = if is_ripe { Line::Spendable } else { Line::Maturing };
+            let line = match is_ripe {
+                false => Line::Maturing,
+                // The search of those blocks finds all payments first, and their spends afterwards.
+                true if coin.height < wallet.network.genesis_height && !wallet.older.is_seen() => {
+                    Line::Waiting
+                }
+                true => Line::Spendable,
+            };
             coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
         }
         let is_search_over = matches!(coverage.gap, Some(Gap::Pruned { .. })) && !is_searching;

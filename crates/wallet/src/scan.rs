@@ -24,14 +24,14 @@ impl Wallet {
         self.search.rescan(from_height.max(self.network.genesis_height));
         self.entries.distrust_seen();
         if from_height <= self.network.genesis_height {
-            self.repeat_older();
+            self.repeat_older(self.older.for_rescan());
         }
     }
 
     /// Has every provider searched again over the blocks before the genesis.
-    fn repeat_older(&mut self) {
-        if self.older != OlderFindings::default() {
-            self.record(Record::SearchedOlder(OlderFindings::default()));
+    fn repeat_older(&mut self, kept: OlderFindings) {
+        if self.older != kept {
+            self.record(Record::SearchedOlder(kept));
         }
     }
 
@@ -165,7 +165,7 @@ impl Wallet {
         if !self.graph.blocks[&block].placed {
             self.record(Record::Placed { block, on_chain: true });
         }
-        self.repeat_older();
+        self.repeat_older(OlderFindings::default());
         if self.keys.watched_extent() != watched
             || self.graph.coins.values().any(|coin| coin.height == block.height)
         {

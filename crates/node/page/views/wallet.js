@@ -212,7 +212,8 @@ function retry(info) {
   };
   return card(
     "Nothing found",
-    info.rescanning_from !== null && "so far; the search may yet find base coin",
+    (info.rescanning_from !== null || info.gaps.length > 0) &&
+      "so far; the search may yet find base coin",
     h(
       "p",
       {},

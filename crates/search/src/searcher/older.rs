@@ -39,9 +39,11 @@ pub struct OlderFindings {
     searched: BTreeSet<ProviderKey>,
     /// Those that have said that they lack some of the blocks.
     pruned: BTreeSet<ProviderKey>,
+    /// Most of the providers that answer have been searched.
+    is_seen: bool,
     /// The figures wait for no other.
     is_whole: bool,
-    /// They did not before a provider joined or returned.
+    /// That has been so, though a provider may have joined or returned since.
     pub(super) was_whole: bool,
     /// The height up to which the blocks have been read whole, if that has begun, and whether it has ended.
     pub(super) read_below: Option<u32>,
@@ -49,6 +51,15 @@ pub struct OlderFindings {
 }
 
 impl OlderFindings {
+    /// What a rescan leaves. It brings no coin, so that which was found stays spendable.
+    pub fn for_rescan(&self) -> Self {
+        Self { is_seen: self.is_seen, ..Self::default() }
+    }
+
+    pub fn is_seen(&self) -> bool {
+        self.is_seen
+    }
+
     pub fn is_whole(&self) -> bool {
         self.is_whole
     }
@@ -198,7 +209,7 @@ impl UnderWay {
     /// blocks are to wait.
     fn conclude(&mut self, context: &mut Context) -> bool {
         let (findings, holds_coin) = (findings(context), context.wallet.holds_older_coin());
-        let (mut awaited, mut is_any_prompt) = (Vec::new(), false);
+        let (mut awaited, mut prompt) = (Vec::new(), 0);
         for provider in &context.situation.providers {
             let lane = self.lanes.entry(provider.key).or_default();
             if findings.is_whole || findings.has_searched(&provider.key) {
@@ -221,16 +232,21 @@ impl UnderWay {
             }
             if has_more && has_time {
                 awaited.push(provider.key);
-                is_any_prompt |= lane.failures == 0
-                    && (provider.heard_at.is_some() || findings.searched.is_empty());
+                prompt += usize::from(
+                    lane.failures == 0
+                        && !lane.patience.has_run_out(LAGGARD_PATIENCE)
+                        && (provider.heard_at.is_some() || findings.searched.is_empty()),
+                );
             }
         }
         let is_whole = awaited.is_empty() && !findings.searched.is_empty();
-        if is_whole != findings.is_whole {
-            context.wallet.note_older(OlderFindings { is_whole, was_whole: true, ..findings });
+        let is_seen = findings.is_seen || findings.searched.len() > prompt;
+        if (is_seen, is_whole) != (findings.is_seen, findings.is_whole) {
+            let was_whole = findings.was_whole || is_whole;
+            context.wallet.note_older(OlderFindings { is_seen, is_whole, was_whole, ..findings });
         }
         context.wallet.progress_mut().awaited_for_older = awaited;
-        is_any_prompt
+        prompt > 0
             && context.wallet.progress().rescanning_from().is_some()
             && context.waits_until(self.began + SEARCH_GRACE)
     }

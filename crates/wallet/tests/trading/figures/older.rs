@@ -130,6 +130,48 @@ fn liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks() {
     }
 }
 
+#[test]
+fn older_coin_is_not_spendable_before_providers_have_been_asked_for_its_spend() {
+    for liars in [0, 1] {
+        let (mut world, mut lost) = paid(1);
+        let paid_at = world.height() - 1;
+        let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
+        lost.sync(&mut world);
+        lost.place(&mut world, Action::Send { to, amount: None });
+        world.mine(1);
+        launch(&mut world);
+        world.pay(&lost.wallet.receive(true).coin_script, 7_000, 0);
+        world.mine(1);
+        let mut line = Line::to([Provider { delay: 4 * SECOND, ..Provider::honest() }]);
+        line.providers.extend((0..liars).map(|_| showing_only(paid_at)));
+        line.providers.extend([(); 2].map(|()| without_older_index()));
+        let mut found = lost.restored_unsynced(&world, 0);
+        let spendable = (0..40).map(|_| {
+            listen(&mut line, &world, &mut found, 1);
+            found.wallet.balance_of_known_keys(&world.shown()).unwrap().coin.spendable
+        });
+        assert_eq!(spendable.max(), Some(Units(7_000)), "{liars}");
+    }
+}
+
+#[test]
+fn older_coin_is_spendable_while_its_total_waits_for_providers_that_fail_or_hang() {
+    let (world, mut found) = restored_after(1_100);
+    let mut line = Line::to([Provider::honest(), without_older_index(), hanging()]);
+    pass(&mut line, &world, &mut found, ALL, 30);
+    let coin = found.wallet.balance_of_known_keys(&world.shown()).unwrap().coin;
+    assert_eq!((coin.total, coin.spendable), (None, Units(50_000)));
+}
+
+#[test]
+fn older_coin_stays_spendable_after_a_rescan_beside_pruned_providers() {
+    let (mut world, mut found) = restored_after(3);
+    found.sync(&mut world);
+    found.wallet.rescan(0);
+    pass(&mut Line::to([(); 3].map(|()| Provider::pruned(4))), &world, &mut found, ALL, 30);
+    assert_eq!(found.balance(&world).coin.spendable, Units(50_000));
+}
+
 fn beside_a_silent_provider() -> Line {
     Line::to([Provider::honest(), Provider::honest(), without_older_index()])
 }
