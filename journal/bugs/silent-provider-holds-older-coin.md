@@ -12,7 +12,7 @@ A wallet with coin from before the genesis had no base-coin total while a provid
 If none can, the wallet reads the blocks whole, as `a_silent_provider_holds_no_total_with_older_coin` shows.
 
 **What remains.** A provider may answer nothing, and commit to none of those blocks or to false ones. Since the fix of [K7](K7.md), it then holds the total of every restored wallet, and moving older coin no longer ends that.
-For a million blocks the wallet waits 28 hours of one run, and then reads 300 GB. It reads no more than 1,024 on a metered line, or for a provider that has joined or returned, and waits until that one answers or the maintainer drops it.
+For a million blocks the wallet waits 28 hours of running time, and then reads 300 GB. It reads no more than 1,024 on a metered line, or for a provider that has joined or returned, and waits until that one answers or the maintainer drops it.
 An honest provider that is still indexing sends the same, so [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
 
 **Left to try.** Those blocks never change, so the network file could pin their parts' roots, signed like a release. Any one provider could then prove a whole search. That changes what providers sign for a release, and has not been built.

@@ -45,6 +45,8 @@ pub struct OlderFindings {
     is_whole: bool,
     /// That has been so, though a provider may have joined or returned since.
     pub(super) was_whole: bool,
+    /// How long the wallet has put off reading the blocks whole.
+    pub(super) waited: Duration,
     /// The height up to which the blocks have been read whole, if that has begun, and whether it has ended.
     pub(super) read_below: Option<u32>,
     pub(super) is_read: bool,

@@ -14,14 +14,15 @@ use super::older_headers::OlderHeaders;
 use super::patience::Patience;
 use super::{Context, doubled};
 use crate::limits::{
-    MOST_WHOLE_BLOCKS, OLDER_BLOCK_PATIENCE, OLDER_PATIENCE, SEARCH_BACKOFF, SLOW_HELPER,
-    WHOLE_BLOCK_CALLS,
+    IDLE_SEARCH, MOST_WHOLE_BLOCKS, OLDER_BLOCK_PATIENCE, OLDER_PATIENCE, SEARCH_BACKOFF,
+    SLOW_HELPER, WHOLE_BLOCK_CALLS,
 };
 use crate::query::Query;
 
 #[derive(Default)]
 pub(super) struct OlderBlocks {
-    /// It runs while some provider has been searched, and the figures wait for another.
+    /// It runs while some provider has been searched, and the figures wait for another. Its time
+    /// goes to the wallet's file now and then, since few laptops run for the whole wait.
     patience: Patience,
     /// Some while blocks are being read.
     place: Option<Place>,
@@ -54,12 +55,17 @@ impl OlderBlocks {
 
     pub fn advance(&mut self, blocks: &Range<u32>, headers: &OlderHeaders, context: &mut Context) {
         self.take_answers(blocks, headers, context);
-        let (findings, helpers) = (findings(context), helpers(context));
+        let (mut findings, helpers) = (findings(context), helpers(context));
         match findings.is_whole() || helpers.is_empty() {
             true => self.patience.stop(),
             false => self.patience.run(context.situation, &mut context.shared.calls),
         }
-        if !self.is_due(blocks, &findings, context) {
+        let time_left = self.time_left(blocks, &findings, context);
+        if time_left != Some(Duration::ZERO) {
+            if time_left.is_some() && self.patience.total() >= IDLE_SEARCH {
+                findings.waited += std::mem::take(&mut self.patience).total();
+                context.wallet.note_older(findings);
+            }
             self.place = None;
             return drop_calls(context);
         }
@@ -79,14 +85,22 @@ impl OlderBlocks {
         }
     }
 
-    /// Every restored wallet goes back at once for a provider that joins or returns, so none reads many then.
-    fn is_due(&self, blocks: &Range<u32>, findings: &OlderFindings, context: &Context) -> bool {
+    /// Until the blocks are read, or None if they are not to be. Every restored wallet goes back at once
+    /// for a provider that joins or returns, so none reads many then.
+    fn time_left(
+        &self,
+        blocks: &Range<u32>,
+        findings: &OlderFindings,
+        context: &Context,
+    ) -> Option<Duration> {
         let left = blocks.end.saturating_sub(findings.read_below.unwrap_or(blocks.start));
-        let has_waited = self.patience.total() >= OLDER_PATIENCE + OLDER_BLOCK_PATIENCE * left;
-        !findings.is_whole()
+        let wait = findings
+            .read_below
+            .map_or(OLDER_PATIENCE + OLDER_BLOCK_PATIENCE * left, |_| Duration::ZERO);
+        let may_read = !findings.is_whole()
             && !findings.is_read
-            && (has_waited || findings.read_below.is_some())
-            && (left <= MOST_WHOLE_BLOCKS || !context.situation.is_metered && !findings.was_whole)
+            && (left <= MOST_WHOLE_BLOCKS || !context.situation.is_metered && !findings.was_whole);
+        may_read.then(|| wait.saturating_sub(findings.waited + self.patience.total()))
     }
 
     /// A block that has come early waits for those before it.

@@ -276,6 +276,18 @@ fn many_older_blocks_are_read_only_after_time_to_index_them_and_a_restart_keeps_
 }
 
 #[test]
+fn a_restart_keeps_the_time_that_older_blocks_have_waited() {
+    let (world, mut found) = restored_after(6_000);
+    for (seconds, reads) in [(620, false), (60, true)] {
+        let mut line = beside_a_silent_provider();
+        listen(&mut line, &world, &mut found, seconds);
+        assert_eq!(whole_blocks(&line) > 0, reads);
+        found.save();
+        found.restart(&world);
+    }
+}
+
+#[test]
 fn a_provider_that_returns_is_awaited_for_older_blocks_and_has_no_long_past_read_whole() {
     let (world, mut found) = restored_after(1_100);
     let mut line = Line::to([hider(), hider(), without_older_index()]);
@@ -412,7 +424,7 @@ fn there_is_no_total_until_a_provider_has_the_older_blocks() {
 }
 
 #[test]
-fn a_provider_that_ignores_the_older_blocks_holds_a_total_for_a_minute_at_most() {
+fn a_provider_that_ignores_a_few_older_blocks_holds_a_total_for_a_minute_at_most() {
     for (third, heard, unheard, (world, mut found)) in [
         (without_older_index(), ALL, 0, without_older_coin()),
         (failing(), &[0, 1], 1, restored_after(3)),
