@@ -6,6 +6,7 @@ use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::{Activity, Addresses, State};
 use serde_json::{Value, json};
 
+use crate::bench::eventually;
 use crate::floor::Floor;
 
 #[test]
@@ -24,6 +25,46 @@ fn offers_are_still_listed_after_all_who_carry_the_book_have_restarted() {
     floor.await_listings(1);
     floor.mine(1);
     floor.newcomer("buyer").expect_book(&[(100, 100_000), (200, 300_000)], &[]);
+}
+
+fn copy_block(from: &Process, to: &Process, height: u32) {
+    let hash: BlockHash = from.client().call("getblockhash", json!([height])).unwrap();
+    let raw: String = from.client().call("getblock", json!([hash, 0])).unwrap();
+    to.client().call::<Value>("submitblock", json!([raw])).unwrap();
+}
+
+#[test]
+fn a_running_provider_keeps_its_offers_while_its_full_node_regains_many_blocks() {
+    let mut floor = Floor::new();
+    let [mut seller] = floor.traders(["seller"]);
+    let flushed = floor.bench.tip().height;
+    floor.bench.mine(Order::extend(20, Load::EMPTY));
+    seller.holdings();
+    let item: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.mine(1);
+    floor.await_listings(1);
+    floor.await_saved("offers-", &item);
+    seller.holdings();
+    floor.await_saved("offers-", &seller.run("sell 200 --for 0.003 --yes"));
+    seller.stop();
+    drop(seller);
+    floor.stop_relay();
+
+    let (config, top) = (Config::new(floor.bench.history.clone()), floor.bench.tip().height);
+    let (peer, listen) = (Process::start(config.clone()).unwrap(), floor.bench.base.address());
+    let first = peer.client().call::<u32>("getblockcount", json!([])).unwrap() + 1;
+    (first..=top).for_each(|height| copy_block(&floor.bench.base, &peer, height));
+    floor.bench.base = peer;
+    let config = Config { listen, ..config };
+    let emptied = eventually(|| Process::start(config.clone()).map_err(|error| error.to_string()));
+    let peer = std::mem::replace(&mut floor.bench.base, emptied);
+    for height in first..=top {
+        copy_block(&peer, &floor.bench.base, height);
+        if height >= flushed {
+            floor.await_provider();
+        }
+    }
+    floor.await_listings(1);
 }
 
 #[test]
@@ -46,11 +87,7 @@ fn offers_are_still_listed_after_the_full_node_has_lost_their_blocks_for_a_time(
 
     let emptied = Process::start(Config::new(floor.bench.history.clone())).unwrap();
     let (top, old) = (floor.bench.tip().height, std::mem::replace(&mut floor.bench.base, emptied));
-    let give_back = |height: u32| {
-        let hash: BlockHash = old.client().call("getblockhash", json!([height])).unwrap();
-        let raw: String = old.client().call("getblock", json!([hash, 0])).unwrap();
-        floor.bench.base.client().call::<Value>("submitblock", json!([raw])).unwrap();
-    };
+    let give_back = |height| copy_block(&old, &floor.bench.base, height);
     (floor.bench.tip().height + 1..top).for_each(give_back);
     floor.start_provider();
     let buyer = floor.newcomer("buyer");

@@ -133,8 +133,12 @@ impl Floor {
     }
 
     pub fn start_provider(&self) {
-        let mut provider = self.provider.lock().unwrap();
-        self.bench.expect_current(provider.insert(self.bench.provider(0)));
+        *self.provider.lock().unwrap() = Some(self.bench.provider(0));
+        self.await_provider();
+    }
+
+    pub fn await_provider(&self) {
+        self.bench.expect_current(self.provider.lock().unwrap().as_ref().unwrap());
     }
 
     /// Leaves the provider as the only node that carries the book.

@@ -356,6 +356,8 @@ impl Book {
     /// Checks every listing against another block. It looks only at the ledger there, so no missed
     /// block or reorganisation can leave the book wrong.
     pub(crate) fn follow(&mut self, ledger: &dyn Ledger, now: Duration) {
+        // A chain that has gone back may return an entry in any block up to its former height.
+        let highest = self.height.max(ledger.block().height);
         self.height = ledger.block().height;
         self.version += 1;
         let changes: Vec<_> = (self.held.iter())
@@ -372,7 +374,7 @@ impl Book {
             if let Some(mut held) = self.remove(&outpoint).filter(|_| keep) {
                 held.stake =
                     entry.map_or(0, |entry| (entry.amount.0 / u64::from(held.slots)).max(1));
-                held.dormant_since = entry.is_none().then_some((self.height, now));
+                held.dormant_since = entry.is_none().then_some((highest, now));
                 self.insert(held);
             }
         }
