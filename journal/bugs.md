@@ -1,51 +1,50 @@
 # Bugs
 
-The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
 | K13 | open | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | K4 | open | [K4.md](bugs/K4.md) | `crates/wallet/tests/trading/upgrading.rs::a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin`, `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had` and `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses`. `a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_left_it_nothing_else` is expected to fail |
-| K7 | open | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/older.rs::no_total_lacks_older_coin_while_the_only_honest_provider_indexes_those_blocks` |
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
+| catch-up-drops-heard-dissents | open | [catch-up-drops-heard-dissents.md](bugs/catch-up-drops-heard-dissents.md) | `crates/protocol/tests/rules/rivals.rs::a_dissent_that_is_heard_early_in_a_long_catch_up_stands`, `crates/protocol/tests/rules/rivals.rs::so_does_one_whose_provider_is_lost_before_it_gives_a_few_headers` |
 | cheap-offer-is-cancelled-anew-below-usual-rate | open | [cheap-offer-is-cancelled-anew-below-usual-rate.md](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate` |
-| copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` and `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked`. `a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail |
+| copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` and `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked`, and `tests/market/previews.rs::a_bump_spares_the_coin_that_another_copy_is_paying_with`. `crates/wallet/tests/trading/repeats.rs::a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail |
 | dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
+| deep-dissent-bars-live-majority | open | [deep-dissent-bars-live-majority.md](bugs/deep-dissent-bars-live-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory` |
 | disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice` is expected to fail |
-| evicted-opening-is-never-listed | open | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/open-bugs/evicted-opening-is-never-listed.py` |
+| evicted-opening-is-never-listed | open | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/market/providers.rs::a_provider_that_restarts_while_openings_are_out_of_its_mempool_lists_their_offers` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
+| fast-miners-hold-fast-node | open | [fast-miners-hold-fast-node.md](bugs/fast-miners-hold-fast-node.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it` |
 | fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
 | fleet-that-wakes-together-takes-over-a-minute | open | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
-| fork-beside-copy-makes-order-unsafe | open | [fork-beside-copy-makes-order-unsafe.md](bugs/fork-beside-copy-makes-order-unsafe.md) | `crates/wallet/tests/trading/random_copies.rs::a_fork_beside_a_restored_copy_gets_no_payment_refused_as_unsafe` |
-| fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say` |
+| fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::nor_does_it_if_a_provider_that_has_answered_hangs_up_first` |
 | frozen-loser-unsyncs-every-node | open | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | image-repeats-in-order-and-pays-twice | open | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_that_repeats_two_unshown_orders_pays_each_once` is expected to fail |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
-| late-copy-calls-cancelled-offer-sold | open | [late-copy-calls-cancelled-offer-sold.md](bugs/late-copy-calls-cancelled-offer-sold.md) | `crates/wallet/tests/trading/random.rs::a_copy_whose_search_began_late_calls_no_cancelled_offer_sold` |
-| lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `tests/open-bugs/lone-fast-provider-ages-new-block.py` |
-| new-order-crosses-hidden-offer | open | [new-order-crosses-hidden-offer.md](bugs/new-order-crosses-hidden-offer.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled` |
+| lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced` |
 | read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
-| refused-swap-spoils-limit-preview | open | [refused-swap-spoils-limit-preview.md](bugs/refused-swap-spoils-limit-preview.md) | `tests/open-bugs/refused-swap-spoils-limit-preview.py` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | restore-believes-lookalike-transfer | open | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
 | returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
-| second-lap-restore-repeats-awaited-address | open | [second-lap-restore-repeats-awaited-address.md](bugs/second-lap-restore-repeats-awaited-address.md) | `crates/wallet/tests/trading/succession.rs::a_copy_repeats_no_unpaid_address_of_a_later_lap_before_the_last_paid_one`. `a_disk_image_repeats_no_unpaid_address_of_a_later_lap` and `a_restore_repeats_no_address_though_invoices_were_paid_a_lap_late` are expected to fail |
+| revoked-release-stays-in-history | open | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`. `so_do_such_tokens_that_were_all_passed_on` is expected to fail |
+| second-lap-restore-repeats-awaited-address | open | [second-lap-restore-repeats-awaited-address.md](bugs/second-lap-restore-repeats-awaited-address.md) | `crates/wallet/tests/trading/succession.rs::a_copy_repeats_no_unpaid_address_of_a_later_lap_before_the_last_paid_one` and `a_restore_repeats_no_address_though_invoices_were_paid_a_lap_late`. `a_disk_image_repeats_no_unpaid_address_of_a_later_lap` is expected to fail |
 | silent-liar-delays-restored-tokens | open | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers` |
 | silent-provider-costs-whole-blocks | open | [silent-provider-costs-whole-blocks.md](bugs/silent-provider-costs-whole-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole` |
-| silent-provider-holds-older-coin | open | [silent-provider-holds-older-coin.md](bugs/silent-provider-holds-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_holds_no_total_with_older_coin` |
+| silent-provider-holds-older-coin | open | [silent-provider-holds-older-coin.md](bugs/silent-provider-holds-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total` |
 | slow-dials-cannot-outvote-a-no | open | [slow-dials-cannot-outvote-a-no.md](bugs/slow-dials-cannot-outvote-a-no.md) | `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial` |
-| spike-moves-order-to-dearer-row | open | [spike-moves-order-to-dearer-row.md](bugs/spike-moves-order-to-dearer-row.md) | `tests/open-bugs/spike-moves-order-to-dearer-row.py` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
-| stale-provider-verifies-withdrawn-release | open | [stale-provider-verifies-withdrawn-release.md](bugs/stale-provider-verifies-withdrawn-release.md) | `tests/open-bugs/stale-provider-verifies-withdrawn-release.py` |
-| token-replaced-on-full-disk | open | [token-replaced-on-full-disk.md](bugs/token-replaced-on-full-disk.md) | `tests/open-bugs/token-replaced-on-full-disk.py`, which is run by hand, since it mounts a disk |
+| tie-spends-noes-to-withheld-block | open | [tie-spends-noes-to-withheld-block.md](bugs/tie-spends-noes-to-withheld-block.md) | `crates/protocol/tests/rules/rivals.rs::blocks_that_have_not_won_spend_no_no_of_a_ties_losers`, `crates/protocol/tests/rules/rivals.rs::nor_do_they_spend_the_noes_of_providers_that_were_a_block_behind` |
 | trailing-liars-keep-node-synced | open | [trailing-liars-keep-node-synced.md](bugs/trailing-liars-keep-node-synced.md) | `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started` |
 | unwaiting-order-replaces-lost-one | open | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/repeats.rs::a_migration_leaves_out_what_another_copy_is_paying_with`. `a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail |
+| upgrade-erases-token-amounts | open | [upgrade-erases-token-amounts.md](bugs/upgrade-erases-token-amounts.md) | `crates/wallet/tests/trading/revoked.rs::a_revocation_erases_no_amounts_that_the_new_ledger_bears_out`. `nor_those_of_tokens_that_are_gone_if_the_release_was_pinned_and_never_used` is expected to fail |
 | very-deep-fork-swamps-providers | open | [very-deep-fork-swamps-providers.md](bugs/very-deep-fork-swamps-providers.md) | `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K11 | no fix possible | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
@@ -56,7 +55,6 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults/liars.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults/liars.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
-| N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_with_it` |
 | absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
 | cut-preview-key-pays-twice | no fix possible | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it`. `a_disk_image_pays_nothing_for_a_few_letters_from_the_middle_of_that_key` is expected to fail |
@@ -134,6 +132,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | K3 | fixed | [K3.md](bugs/K3.md) | `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | K5 | fixed | [K5.md](bugs/K5.md) | `crates/wallet/tests/trading/restoring.rs::amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay` |
 | K6 | fixed | [K6.md](bugs/K6.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
+| K7 | fixed | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/older.rs::no_total_lacks_older_coin_while_the_only_honest_provider_indexes_those_blocks` |
 | N1 | fixed | [N1.md](bugs/N1.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
 | N10 | fixed | [N10.md](bugs/N10.md) | `crates/wallet/tests/trading/guesses.rs::tokens_are_not_called_a_receipt_before_the_search_has_shown_who_paid` |
 | N11 | fixed | [N11.md](bugs/N11.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_payment_to_an_offers_key_is_never_listed_as_an_offer_though_a_provider_is_dead` |
@@ -168,6 +167,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | adopted-version-adds-its-fee-to-the-price | fixed | [adopted-version-adds-its-fee-to-the-price.md](bugs/adopted-version-adds-its-fee-to-the-price.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
 | almost-lapsed-liar-holds-search | fixed | [almost-lapsed-liar-holds-search.md](bugs/almost-lapsed-liar-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_is_always_about_to_lapse_holds_no_search` |
 | altered-amount-keeps-offer-unlisted | fixed | [altered-amount-keeps-offer-unlisted.md](bugs/altered-amount-keeps-offer-unlisted.md) | `crates/market/tests/market/trading/faults/listings.rs::a_copy_with_another_amount_does_not_keep_providers_from_listing_an_offer` |
+| and-or-heading-is-refused | fixed | [and-or-heading-is-refused.md](bugs/and-or-heading-is-refused.md) | `crates/wallet/tests/trading/batches.rs::a_heading_with_and_or_allows_both_assets` |
 | archive-builds-on-false-release | fixed | [archive-builds-on-false-release.md](bugs/archive-builds-on-false-release.md) | `tests/snapshot.rs::a_node_builds_on_no_release_that_it_only_holds` |
 | archive-falls-back-on-release | fixed | [archive-falls-back-on-release.md](bugs/archive-falls-back-on-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_that_loses_its_tables_starts_from_the_genesis_again`, `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that` |
 | archive-moves-onto-undone-release | fixed | [archive-moves-onto-undone-release.md](bugs/archive-moves-onto-undone-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_does_not_move_onto_an_undone_release` |
@@ -186,6 +186,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | backup-awaits-signer-for-ended-offer | fixed | [backup-awaits-signer-for-ended-offer.md](bugs/backup-awaits-signer-for-ended-offer.md) | `crates/wallet/tests/trading/watching.rs::a_backup_does_not_wait_for_the_signature_of_an_offer_that_has_ended` |
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
+| backup-in-new-folder-stops-first-start | fixed | [backup-in-new-folder-stops-first-start.md](bugs/backup-in-new-folder-stops-first-start.md) | `tests/operator/installed.rs::a_new_folder_that_holds_only_backups_joins_the_packages_network` |
 | backup-to-latin1-folder-panics | fixed | [backup-to-latin1-folder-panics.md](bugs/backup-to-latin1-folder-panics.md) | `tests/market/seeds.rs::a_backup_is_written_under_a_name_that_is_not_utf8` |
 | bare-event-number-misses-events | fixed | [bare-event-number-misses-events.md](bugs/bare-event-number-misses-events.md) | `tests/market/providers.rs::a_disk_image_resumes_no_stream_after_an_event_that_it_has_lost` |
 | bare-key-is-changed-for-ever | fixed | [bare-key-is-changed-for-ever.md](bugs/bare-key-is-changed-for-ever.md) | `crates/wallet/tests/trading/repeats.rs::an_order_whose_preview_lacked_its_bare_key_is_placed_as_agreed` |
@@ -195,6 +196,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | batch-blanks-restored-amounts | fixed | [batch-blanks-restored-amounts.md](bugs/batch-blanks-restored-amounts.md) | `crates/wallet/tests/trading/batches.rs::two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
 | beaten-taker-pays-beside-a-fork | fixed | [beaten-taker-pays-beside-a-fork.md](bugs/beaten-taker-pays-beside-a-fork.md) | `crates/market/tests/market/live.rs::a_share_under_a_lowered_amount_conflicts_with_the_older_ones_that_could_use_it_up` |
+| bid-crosses-own-uncancelled-offer | fixed | [bid-crosses-own-uncancelled-offer.md](bugs/bid-crosses-own-uncancelled-offer.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_bid_is_compared_with_an_own_offer_whose_cancellation_providers_refuse` |
 | big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups` |
 | block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
@@ -236,6 +238,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | cancelled-payment-is-sent-again | fixed | [cancelled-payment-is-sent-again.md](bugs/cancelled-payment-is-sent-again.md) | `crates/wallet/tests/trading/ancestors.rs::a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit` |
 | cancelling-a-payment-reopens-an-offer | fixed | [cancelling-a-payment-reopens-an-offer.md](bugs/cancelling-a-payment-reopens-an-offer.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation`, `crates/wallet/tests/trading/random_payments.rs::no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused` |
 | cancels-key-stops-another-item | fixed | [cancels-key-stops-another-item.md](bugs/cancels-key-stops-another-item.md) | `crates/wallet/tests/trading/preview_keys.rs::the_key_of_an_amendment_leaves_another_payment_that_has_its_id_and_coin_in_a_copy` |
+| cancels-repeat-reads-key-reused | fixed | [cancels-repeat-reads-key-reused.md](bugs/cancels-repeat-reads-key-reused.md) | `tests/market/kinds.rs::so_may_that_of_a_ladder_a_change_or_a_limit_orders_cancellation` |
 | candidate-is-signed-as-release | fixed | [candidate-is-signed-as-release.md](bugs/candidate-is-signed-as-release.md) | `tests/operator/downloads.rs::a_leftover_candidate_is_not_signed_as_the_release` |
 | candidate-outranks-its-release | fixed | [candidate-outranks-its-release.md](bugs/candidate-outranks-its-release.md) | `tests/operator/downloads.rs::dpkg_ranks_a_candidate_below_its_release` |
 | capped-sweep-refused-after-upgrade | fixed | [capped-sweep-refused-after-upgrade.md](bugs/capped-sweep-refused-after-upgrade.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
@@ -251,6 +254,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | clock-put-right-hides-quote | fixed | [clock-put-right-hides-quote.md](bugs/clock-put-right-hides-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_maker_that_restarts_with_its_clock_set_back_replaces_its_old_sheet` |
 | clock-set-back-prolongs-quote | fixed | [clock-set-back-prolongs-quote.md](bugs/clock-set-back-prolongs-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_clock_that_is_set_back_neither_prolongs_a_quote_nor_ends_it`, `crates/market/tests/market/trading/restarts.rs::a_share_lapses_during_a_pause_that_only_the_wall_clock_counts`, `crates/node/src/wallet/unlocking.rs::a_timed_unlocking_ends_once_either_clock_has_counted_its_time` |
 | clock-step-ends-day-quote | fixed | [clock-step-ends-day-quote.md](bugs/clock-step-ends-day-quote.md) | `crates/wallet/tests/trading/changes.rs::a_quote_for_a_day_outlasts_a_small_step_back_of_the_clock` |
+| close-race-bars-silent-dissenters | fixed | [close-race-bars-silent-dissenters.md](bugs/close-race-bars-silent-dissenters.md) | `crates/protocol/tests/rules/rivals.rs::a_close_race_bars_no_silent_dissenter`, `crates/protocol/tests/rules/rivals.rs::a_liar_that_dissents_from_a_later_block_gets_no_live_chain_barred` |
 | closed-terminal-abandons-swaps | fixed | [closed-terminal-abandons-swaps.md](bugs/closed-terminal-abandons-swaps.md) | `tests/operator/terminal.rs::a_closed_terminal_stops_a_node_cleanly` |
 | coin-list-reads-as-trade | fixed | [coin-list-reads-as-trade.md](bugs/coin-list-reads-as-trade.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
 | comma-in-title-hides-unit | fixed | [comma-in-title-hides-unit.md](bugs/comma-in-title-hides-unit.md) | `crates/wallet/tests/trading/batches.rs::no_part_of_a_heading_hides_the_unit_that_another_names` |
@@ -322,6 +326,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | down-provider-delays-every-wake | fixed | [down-provider-delays-every-wake.md](bugs/down-provider-delays-every-wake.md) | `lab/model/tests/bad_days.rs::a_provider_that_has_long_been_down_holds_no_balance_for_long` |
 | downloading-full-node-refuses-swaps | fixed | [downloading-full-node-refuses-swaps.md](bugs/downloading-full-node-refuses-swaps.md) | `crates/provider/tests/together/refusals.rs::providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one` |
 | draw-buys-a-short-lot | fixed | [draw-buys-a-short-lot.md](bugs/draw-buys-a-short-lot.md) | `crates/market/tests/market/shortlists.rs::the_draw_takes_no_smaller_lot_that_would_leave_the_order_short` |
+| dropped-amounts-falsify-pending | fixed | [dropped-amounts-falsify-pending.md](bugs/dropped-amounts-falsify-pending.md) | `crates/wallet/tests/trading/revoked.rs::orders_that_a_fork_unmines_after_a_revocation_count_as_they_were_signed` |
 | dropped-calls-are-not-repeated | fixed | [dropped-calls-are-not-repeated.md](bugs/dropped-calls-are-not-repeated.md) | `crates/protocol/tests/rules/outages.rs::a_slow_provider_has_a_whole_round_after_the_line_drops_or_the_node_moves`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_makes_them_again` |
 | dropped-list-cannot-be-bumped | fixed | [dropped-list-cannot-be-bumped.md](bugs/dropped-list-cannot-be-bumped.md) | `crates/wallet/tests/trading/list_fees.rs::a_bump_of_any_part_brings_back_a_list_that_mempools_have_dropped` |
 | dropped-provider-counts-as-holder | fixed | [dropped-provider-counts-as-holder.md](bugs/dropped-provider-counts-as-holder.md) | `crates/market/tests/market/trading/handover.rs::a_new_roster_gets_the_endings_at_once_and_a_dropped_provider_no_longer_counts` |
@@ -389,6 +394,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | follower-cancels-unasked | fixed | [follower-cancels-unasked.md](bugs/follower-cancels-unasked.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool` |
 | follower-ends-the-makers-quote | fixed | [follower-ends-the-makers-quote.md](bugs/follower-ends-the-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone` |
 | follower-keeps-dead-deposit | fixed | [follower-keeps-dead-deposit.md](bugs/follower-keeps-dead-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it` |
+| fork-beside-copy-makes-order-unsafe | fixed | [fork-beside-copy-makes-order-unsafe.md](bugs/fork-beside-copy-makes-order-unsafe.md) | `crates/wallet/tests/trading/random_copies.rs::a_fork_beside_a_restored_copy_gets_no_payment_refused_as_unsafe` |
 | fork-calls-pooled-purchase-unknown | fixed | [fork-calls-pooled-purchase-unknown.md](bugs/fork-calls-pooled-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_the_key_of_a_purchase_whose_offer_a_fork_has_put_back_in_the_mempool` |
 | fork-freezes-busy-makers-wallet | fixed | [fork-freezes-busy-makers-wallet.md](bugs/fork-freezes-busy-makers-wallet.md) | `crates/wallet/tests/trading/work.rs::a_fork_under_a_busy_maker_costs_each_call_no_more_than_its_swaps` |
 | fork-gives-deposit-to-next-payer | fixed | [fork-gives-deposit-to-next-payer.md](bugs/fork-gives-deposit-to-next-payer.md) | `crates/wallet/tests/trading/addresses.rs::an_address_stays_with_its_payer_while_a_deposit_that_a_fork_has_delayed_is_not_final` |
@@ -424,6 +430,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | full-rpc-queue-drops-provider | fixed | [full-rpc-queue-drops-provider.md](bugs/full-rpc-queue-drops-provider.md) | `crates/provider/tests/rpc.rs::a_call_that_a_full_queue_turned_away_is_made_again` |
 | gap-between-splits-carries-a-block | fixed | [gap-between-splits-carries-a-block.md](bugs/gap-between-splits-carries-a-block.md) | `crates/protocol/tests/rules/splits.rs::no_gap_between_two_splits_carries_a_branch` |
 | gap-tokens-wait-for-a-block | fixed | [gap-tokens-wait-for-a-block.md](bugs/gap-tokens-wait-for-a-block.md) | `crates/wallet/tests/trading/figures/pruned.rs::tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block` |
+| gather-forgets-objection | fixed | [gather-forgets-objection.md](bugs/gather-forgets-objection.md) | `tests/snapshot.rs::gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since` |
 | gather-hides-differing-signature | fixed | [gather-hides-differing-signature.md](bugs/gather-hides-differing-signature.md) | `tests/snapshot.rs::gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since` |
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
 | genesis-reads-as-purchase | fixed | [genesis-reads-as-purchase.md](bugs/genesis-reads-as-purchase.md) | `tests/launch/older_coin.rs::a_restore_counts_and_trades_coin_from_before_the_genesis` |
@@ -478,6 +485,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | large-spend-leaves-offer-listed | fixed | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown`, `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | late-archive-lacks-older-blocks | fixed | [late-archive-lacks-older-blocks.md](bugs/late-archive-lacks-older-blocks.md) | `tests/operator/archives.rs::a_lite_node_that_becomes_an_archive_late_gets_the_older_blocks` |
 | late-commitment-doubles-liars-time | fixed | [late-commitment-doubles-liars-time.md](bugs/late-commitment-doubles-liars-time.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_commits_late_and_draws_out_its_hearing_holds_no_restore` |
+| late-copy-calls-cancelled-offer-sold | fixed | [late-copy-calls-cancelled-offer-sold.md](bugs/late-copy-calls-cancelled-offer-sold.md) | `crates/wallet/tests/trading/random.rs::a_copy_whose_search_began_late_calls_no_cancelled_offer_sold` |
 | late-first-key-gets-short-wait | fixed | [late-first-key-gets-short-wait.md](bugs/late-first-key-gets-short-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | late-objection-undoes-shown-blocks | fixed | [late-objection-undoes-shown-blocks.md](bugs/late-objection-undoes-shown-blocks.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_by_naming_it_just_before_the_deadline` |
 | late-old-coin-skips-pruned-provider | fixed | [late-old-coin-skips-pruned-provider.md](bugs/late-old-coin-skips-pruned-provider.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late` |
@@ -485,6 +493,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | late-remined-payment-announced-reorged | fixed | [late-remined-payment-announced-reorged.md](bugs/late-remined-payment-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_removed` |
 | late-report-revives-lag | fixed | [late-report-revives-lag.md](bugs/late-report-revives-lag.md) | `crates/protocol/tests/rules/monitors.rs::a_late_report_revives_no_time_for_a_lag_that_the_node_has_seen_end` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
+| late-signatures-are-thrown-away | fixed | [late-signatures-are-thrown-away.md](bugs/late-signatures-are-thrown-away.md) | `crates/wallet/tests/trading/watching.rs::signatures_that_come_after_a_fork_get_the_order_sent_and_the_offer_listed` |
 | later-failures-count-as-obstruction | fixed | [later-failures-count-as-obstruction.md](bugs/later-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_stay_unknown_while_the_honest_provider_fails_and_liars_give_no_block` |
 | later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
@@ -509,6 +518,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | list-drops-decimal-comma | fixed | [list-drops-decimal-comma.md](bugs/list-drops-decimal-comma.md) | `crates/wallet/tests/trading/batches.rs::a_decimal_comma_is_never_taken_for_a_separator` |
 | list-hides-payees-labels | fixed | [list-hides-payees-labels.md](bugs/list-hides-payees-labels.md) | `crates/wallet/tests/trading/labels.rs::a_list_shows_its_payees_labels` |
 | list-ignores-unit-in-heading | fixed | [list-ignores-unit-in-heading.md](bugs/list-ignores-unit-in-heading.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
+| list-leaves-ended-order-running | fixed | [list-leaves-ended-order-running.md](bugs/list-leaves-ended-order-running.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_or_a_list_ends_the_limit_order_that_its_preview_calls_ended` |
 | list-past-largest-supply-panics | fixed | [list-past-largest-supply-panics.md](bugs/list-past-largest-supply-panics.md) | `crates/wallet/tests/trading/batches.rs::a_list_whose_sum_passes_the_largest_supply_is_refused` |
 | listing-crosses-restaking-maker | fixed | [listing-crosses-restaking-maker.md](bugs/listing-crosses-restaking-maker.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_maker_whose_stake_the_last_block_has_spent_still_counts_against_a_new_bid` |
 | live-rest-cannot-be-taken | fixed | [live-rest-cannot-be-taken.md](bugs/live-rest-cannot-be-taken.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_is_listed_for_what_one_swap_can_bring_beside_the_coin_of_its_line` |
@@ -561,6 +571,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | moved-endings-are-lost | fixed | [moved-endings-are-lost.md](bugs/moved-endings-are-lost.md) | `crates/provider/src/register.rs::files_that_are_copied_onto_another_folder_add_to_its_records` |
 | moves-within-wallet-look-alike | fixed | [moves-within-wallet-look-alike.md](bugs/moves-within-wallet-look-alike.md) | `crates/wallet/tests/trading/telling.rs::splits_merges_and_children_say_what_they_are_for` |
 | network-tests-fail-by-chance | fixed | [network-tests-fail-by-chance.md](bugs/network-tests-fail-by-chance.md) | None, since the faults were in the tests. Repeat `cargo test --test routers` and the runner's `line` tests on a saturated machine |
+| new-order-crosses-hidden-offer | fixed | [new-order-crosses-hidden-offer.md](bugs/new-order-crosses-hidden-offer.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled` |
 | new-program-asks-for-its-own-release | fixed | [new-program-asks-for-its-own-release.md](bugs/new-program-asks-for-its-own-release.md) | `tests/operator/releases.rs::a_release_whose_signatures_came_from_other_nodes_counts_as_installed` |
 | new-provider-goes-unasked | fixed | [new-provider-goes-unasked.md](bugs/new-provider-goes-unasked.md) | `crates/provider/tests/together/release/signatures.rs::a_node_starts_from_a_signed_release_with_no_word_from_any_provider` |
 | new-provider-is-never-searched | fixed | [new-provider-is-never-searched.md](bugs/new-provider-is-never-searched.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid` |
@@ -592,7 +603,9 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | old-refusal-returns-with-fork | fixed | [old-refusal-returns-with-fork.md](bugs/old-refusal-returns-with-fork.md) | `crates/wallet/tests/trading/quotes.rs::a_fork_brings_back_no_refusal_of_a_fill_that_was_mined_since` |
 | old-revocation-ends-limit-orders | fixed | [old-revocation-ends-limit-orders.md](bugs/old-revocation-ends-limit-orders.md) | `crates/wallet/tests/trading/revoked.rs::a_limit_order_keeps_its_rest_and_its_bound_when_its_amounts_go` |
 | old-roster-believes-dropped-provider | fixed | [old-roster-believes-dropped-provider.md](bugs/old-roster-believes-dropped-provider.md) | `crates/protocol/tests/rules/stale_minority.rs::a_dropped_provider_is_not_believed_beside_those_that_answer_under_a_newer_roster` |
+| old-split-spends-noes | fixed | [old-split-spends-noes.md](bugs/old-split-spends-noes.md) | `crates/protocol/tests/rules/rivals.rs::a_chain_stays_alive_when_its_fork_has_left_memory` |
 | old-stamps-end-restored-quotes | fixed | [old-stamps-end-restored-quotes.md](bugs/old-stamps-end-restored-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
+| old-statement-takes-back-no | fixed | [old-statement-takes-back-no.md](bugs/old-statement-takes-back-no.md) | `crates/protocol/tests/rules/rivals.rs::only_a_statement_that_is_known_to_be_later_takes_back_a_no_of_another_boot` |
 | old-tips-vouch-after-a-wake | fixed | [old-tips-vouch-after-a-wake.md](bugs/old-tips-vouch-after-a-wake.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_owe_their_headers_make_no_majority_with_a_stale_minority`, `crates/protocol/tests/rules/stale_minority.rs::a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_the_sleep` |
 | old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
 | old-verdict-returns-with-late-signatures | fixed | [old-verdict-returns-with-late-signatures.md](bugs/old-verdict-returns-with-late-signatures.md) | `crates/provider/tests/together/release/audits.rs::nor_does_it_once_that_release_has_waited_for_its_signatures` |
@@ -600,6 +613,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | older-payment-credited-to-new-payer | fixed | [older-payment-credited-to-new-payer.md](bugs/older-payment-credited-to-new-payer.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since` |
 | older-payment-frees-unpaid-invoice | fixed | [older-payment-frees-unpaid-invoice.md](bugs/older-payment-frees-unpaid-invoice.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_frees_no_address_that_awaits_its_payer` |
 | older-transfers-read-as-kst | fixed | [older-transfers-read-as-kst.md](bugs/older-transfers-read-as-kst.md) | `crates/wallet/tests/trading/figures/older.rs::an_earlier_tokens_transfers_move_no_tokens_and_open_no_offer` |
+| once-late-provider-holds-no-block | fixed | [once-late-provider-holds-no-block.md](bugs/once-late-provider-holds-no-block.md) | `crates/protocol/tests/rules/rivals.rs::a_provider_that_was_overruled_still_holds_a_minoritys_block` |
 | one-block-frees-lists-payees | fixed | [one-block-frees-lists-payees.md](bugs/one-block-frees-lists-payees.md) | `crates/wallet/tests/trading/batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` |
 | one-dissent-stops-bare-keys | fixed | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `crates/wallet/tests/trading/repeats.rs::a_key_is_checked_against_the_blocks_that_a_dissent_holds`, `crates/wallet/tests/trading/repeats.rs::strangers_tags_that_fill_every_list_hold_up_no_key` |
 | one-dissenter-stops-all-signing | fixed | [one-dissenter-stops-all-signing.md](bugs/one-dissenter-stops-all-signing.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back` |
@@ -614,6 +628,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |
 | order-cancel-overpays-its-preview | fixed | [order-cancel-overpays-its-preview.md](bugs/order-cancel-overpays-its-preview.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_pays_what_its_preview_said_and_not_for_a_cheap_payment_that_waits` |
 | order-cancel-refuses-after-paying | fixed | [order-cancel-refuses-after-paying.md](bugs/order-cancel-refuses-after-paying.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::in_a_fee_spike_each_lot_that_no_coin_can_pay_for_is_cancelled_with_its_whole_reserve` |
+| order-hides-refused-cancellation | fixed | [order-hides-refused-cancellation.md](bugs/order-hides-refused-cancellation.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_says_that_providers_refuse_its_cancellation_for_as_long_as_they_do` |
 | order-in-doubt-leaves-no-trace | fixed | [order-in-doubt-leaves-no-trace.md](bugs/order-in-doubt-leaves-no-trace.md) | `tests/page/consent.js` |
 | order-is-half-cancelled | fixed | [order-is-half-cancelled.md](bugs/order-is-half-cancelled.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_whose_lots_rest_on_a_replaced_swap_is_cancelled_whole` |
 | order-lists-ordered-terms | fixed | [order-lists-ordered-terms.md](bugs/order-lists-ordered-terms.md) | `tests/launch/limit_orders.rs::lots_sell_and_end_while_their_seller_is_away` |
@@ -638,6 +653,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | own-sold-lot-blocks-bids | fixed | [own-sold-lot-blocks-bids.md](bugs/own-sold-lot-blocks-bids.md) | `tests/market/crossing.rs::a_makers_own_offer_that_is_taken_does_not_block_its_bid` |
 | own-spare-reads-as-refusal | fixed | [own-spare-reads-as-refusal.md](bugs/own-spare-reads-as-refusal.md) | `crates/market/tests/market/trading/handover.rs::a_cancellation_does_not_read_as_refused_while_its_spare_is_in_the_mempool` |
 | padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_filters_is_asked_once` |
+| page-cannot-cancel-locked-order | fixed | [page-cannot-cancel-locked-order.md](bugs/page-cannot-cancel-locked-order.md) | `tests/page/limit-orders.js`, "asks for the passphrase if a free cancellation needs it, and unlocks for that alone" |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
@@ -660,6 +676,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | plain-serial-hides-mweb-payment | fixed | [plain-serial-hides-mweb-payment.md](bugs/plain-serial-hides-mweb-payment.md) | `crates/chain/src/block.rs::a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data` |
 | planted-faults-go-stale | fixed | [planted-faults-go-stale.md](bugs/planted-faults-go-stale.md) | None, since the faults were in the checks. Run `scripts/planted-faults.sh` |
 | postdated-dissents-are-never-false | fixed | [postdated-dissents-are-never-false.md](bugs/postdated-dissents-are-never-false.md) | `crates/protocol/tests/rules/false_dissents.rs::a_liar_that_postdates_the_evidence_of_its_dissents_is_discounted_all_the_same` |
+| power-cut-drops-saved-offers | fixed | [power-cut-drops-saved-offers.md](bugs/power-cut-drops-saved-offers.md) | `tests/market/absence.rs::offers_are_still_listed_after_the_full_node_has_lost_their_blocks_for_a_time`, `tests/market/absence.rs::a_running_provider_keeps_its_offers_while_its_full_node_regains_many_blocks` |
 | pre-upgrade-copy-pays-twice | fixed | [pre-upgrade-copy-pays-twice.md](bugs/pre-upgrade-copy-pays-twice.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | preview-offers-what-the-wallet-has-taken | fixed | [preview-offers-what-the-wallet-has-taken.md](bugs/preview-offers-what-the-wallet-has-taken.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_preview_passes_over_an_offer_that_the_wallet_has_taken_though_providers_refuse_that` |
 | preview-uses-up-long-wait | fixed | [preview-uses-up-long-wait.md](bugs/preview-uses-up-long-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
@@ -737,6 +754,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | refused-purchase-reads-free | fixed | [refused-purchase-reads-free.md](bugs/refused-purchase-reads-free.md) | `crates/market/tests/market/trading/losers.rs::a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay` |
 | refused-roster-is-passed-on | fixed | [refused-roster-is-passed-on.md](bugs/refused-roster-is-passed-on.md) | `crates/provider/tests/together/roster.rs::a_refused_roster_is_not_kept_and_a_huge_one_is_too_large` |
 | refused-swap-reads-unsigned | fixed | [refused-swap-reads-unsigned.md](bugs/refused-swap-reads-unsigned.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_swap_that_providers_refuse_reads_as_its_complete_version` |
+| refused-swap-spoils-limit-preview | fixed | [refused-swap-spoils-limit-preview.md](bugs/refused-swap-spoils-limit-preview.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_sale_lists_the_lots_of_its_preview_on_the_coin_of_a_swap_that_has_lost_a_race` |
 | regulars-deposit-loses-last-addresses | fixed | [regulars-deposit-loses-last-addresses.md](bugs/regulars-deposit-loses-last-addresses.md) | `crates/wallet/tests/trading/addresses.rs::an_early_payers_deposit_costs_none_of_the_last_addresses` |
 | relays-ask-for-addenda-in-a-circle | fixed | [relays-ask-for-addenda-in-a-circle.md](bugs/relays-ask-for-addenda-in-a-circle.md) | `lab/model/tests/bad_days.rs::base_coin_is_counted_at_the_shown_block_while_a_dissent_holds_back_the_next` |
 | relays-wait-for-each-others-book | fixed | [relays-wait-for-each-others-book.md](bugs/relays-wait-for-each-others-book.md) | `crates/market/tests/market/spreading.rs::relays_that_look_together_know_an_empty_book_at_once` |
@@ -774,12 +792,18 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | restart-ends-tokens-wait-for-slow-archive | fixed | [restart-ends-tokens-wait-for-slow-archive.md](bugs/restart-ends-tokens-wait-for-slow-archive.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_wait_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
 | restart-hides-refusal-from-cancel | fixed | [restart-hides-refusal-from-cancel.md](bugs/restart-hides-refusal-from-cancel.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_just_after_a_start_reaches_a_refused_purchase` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
+| restart-inflates-lead | fixed | [restart-inflates-lead.md](bugs/restart-inflates-lead.md) | `crates/protocol/tests/rules/rivals.rs::no_restart_lengthens_a_lead` |
 | restart-replays-newest-blocks-from-proof | fixed | [restart-replays-newest-blocks-from-proof.md](bugs/restart-replays-newest-blocks-from-proof.md) | `crates/worker/tests/runs/main.rs::a_restart_takes_by_proof_only_the_blocks_that_lie_deep_enough_under_logged_ones` |
 | restart-returns-to-longer-dead-branch | fixed | [restart-returns-to-longer-dead-branch.md](bugs/restart-returns-to-longer-dead-branch.md) | `crates/store/tests/store/bundle_log.rs::a_restart_prefers_a_heavier_branch_to_a_longer_one` |
 | restart-revives-outvoted-no | fixed | [restart-revives-outvoted-no.md](bugs/restart-revives-outvoted-no.md) | `crates/protocol/tests/rules/noes.rs::no_restart_revives_a_no_that_has_been_outvoted` |
+| restart-spends-noes-of-live-chain | fixed | [restart-spends-noes-of-live-chain.md](bugs/restart-spends-noes-of-live-chain.md) | `crates/protocol/tests/rules/rivals.rs::no_restart_spends_the_noes_of_a_live_chain` |
+| restart-voids-barred-dissents | fixed | [restart-voids-barred-dissents.md](bugs/restart-voids-barred-dissents.md) | `crates/protocol/tests/rules/rivals.rs::no_restart_voids_the_dissents_of_barred_providers_whose_chain_is_alive` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
+| restarts-defeat-the-bar | fixed | [restarts-defeat-the-bar.md](bugs/restarts-defeat-the-bar.md) | `crates/protocol/tests/rules/rivals.rs::restarts_on_the_losing_block_do_not_put_off_the_bar` |
 | restore-misses-coin-before-genesis | fixed | [restore-misses-coin-before-genesis.md](bugs/restore-misses-coin-before-genesis.md) | `tests/launch/older_coin.rs::a_restore_counts_and_trades_coin_from_before_the_genesis`, `crates/wallet/tests/trading/figures/older.rs::a_restore_counts_coin_from_before_the_genesis_and_can_spend_it` |
+| restore-pays-with-spent-older-coin | fixed | [restore-pays-with-spent-older-coin.md](bugs/restore-pays-with-spent-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::older_coin_is_not_spendable_before_providers_have_been_asked_for_its_spend` |
 | restore-reads-remainder-as-zero | fixed | [restore-reads-remainder-as-zero.md](bugs/restore-reads-remainder-as-zero.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_remainder_on_a_change_key_is_not_restored_as_zero` |
+| restore-says-nothing-found-too-early | fixed | [restore-says-nothing-found-too-early.md](bugs/restore-says-nothing-found-too-early.md) | `tests/market/slips.rs::a_restore_does_not_say_that_it_found_nothing_while_its_history_is_incomplete` |
 | restored-bumped-merge-reads-conflicted | fixed | [restored-bumped-merge-reads-conflicted.md](bugs/restored-bumped-merge-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
 | restored-bumped-payment-reads-conflicted | fixed | [restored-bumped-payment-reads-conflicted.md](bugs/restored-bumped-payment-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
 | restored-copy-misses-own-rows | fixed | [restored-copy-misses-own-rows.md](bugs/restored-copy-misses-own-rows.md) | `crates/market/tests/market/trading/faults/listings.rs::a_restored_wallet_knows_its_bid_on_any_of_its_coins` |
@@ -794,9 +818,11 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | resumed-order-trusts-shortlists | fixed | [resumed-order-trusts-shortlists.md](bugs/resumed-order-trusts-shortlists.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_over_a_lot_that_is_too_large_for_the_shortlists`, `crates/market/tests/market/trading/limit_orders/checks.rs::peers_that_withhold_the_book_keep_no_rest_from_being_listed` |
 | resumed-quotes-cross-each-other | fixed | [resumed-quotes-cross-each-other.md](bugs/resumed-quotes-cross-each-other.md) | `tests/market/crossing.rs::quotes_that_are_resumed_together_are_compared_with_each_other` |
 | retracted-rejection-hides-later-ones | fixed | [retracted-rejection-hides-later-ones.md](bugs/retracted-rejection-hides-later-ones.md) | `crates/protocol/tests/rules/false_dissents.rs::a_rejection_that_the_full_node_has_taken_back_hides_no_later_one` |
+| retried-command-has-no-key | fixed | [retried-command-has-no-key.md](bugs/retried-command-has-no-key.md) | `tests/market/slips.rs::a_command_whose_keys_coin_was_taken_still_prints_a_key_for_its_lost_reply` |
 | returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | returned-provider-hides-pause | fixed | [returned-provider-hides-pause.md](bugs/returned-provider-hides-pause.md) | `crates/protocol/tests/rules/pauses.rs::a_provider_that_was_down_before_a_pause_does_not_hide_it` |
 | returned-provider-left-unasked | fixed | [returned-provider-left-unasked.md](bugs/returned-provider-left-unasked.md) | `crates/protocol/tests/rules/crowds.rs::a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat` |
+| returned-quote-crosses-own-bid | fixed | [returned-quote-crosses-own-bid.md](bugs/returned-quote-crosses-own-bid.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid` |
 | returning-provider-ends-quotes | fixed | [returning-provider-ends-quotes.md](bugs/returning-provider-ends-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
 | returning-providers-abstain-on-every-block | fixed | [returning-providers-abstain-on-every-block.md](bugs/returning-providers-abstain-on-every-block.md) | `crates/protocol/tests/rules/noes.rs::absent_providers_that_return_with_a_new_block_do_not_abstain_while_its_header_comes` |
 | returning-relay-forgets-restaking-sheet | fixed | [returning-relay-forgets-restaking-sheet.md](bugs/returning-relay-forgets-restaking-sheet.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them` |
@@ -808,7 +834,6 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | revived-swap-is-silent-beside-a-lost-rival | fixed | [revived-swap-is-silent-beside-a-lost-rival.md](bugs/revived-swap-is-silent-beside-a-lost-rival.md) | `crates/wallet/tests/trading/random.rs::a_swap_that_a_fork_has_revived_says_so_if_providers_lack_its_rival` |
 | revocation-makes-order-read-untraded | fixed | [revocation-makes-order-read-untraded.md](bugs/revocation-makes-order-read-untraded.md) | `crates/wallet/tests/trading/revoked.rs::a_limit_order_counts_what_it_has_bought_and_spent_when_its_amounts_go` |
 | revoked-archive-is-signed-as-correction | fixed | [revoked-archive-is-signed-as-correction.md](bugs/revoked-archive-is-signed-as-correction.md) | `tests/operator/downloads.rs::a_package_from_before_a_revocation_is_not_signed_as_the_correction` |
-| revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
 | roster-change-collapses-fleet | fixed | [roster-change-collapses-fleet.md](bugs/roster-change-collapses-fleet.md) | `crates/protocol/tests/rules/gate.rs::a_new_roster_costs_no_dial` |
@@ -823,6 +848,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | saved-acceptance-silences-stop | fixed | [saved-acceptance-silences-stop.md](bugs/saved-acceptance-silences-stop.md) | `crates/wallet/tests/trading/quotes.rs::an_acceptance_that_has_ended_a_refusal_counts_in_no_later_run` |
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
+| searched-signers-order-falsifies-pending | fixed | [searched-signers-order-falsifies-pending.md](bugs/searched-signers-order-falsifies-pending.md) | `crates/wallet/tests/trading/watching.rs::a_signers_orders_that_only_the_search_found_count_after_a_fork` |
 | second-autostart-drops-the-proxy | fixed | [second-autostart-drops-the-proxy.md](bugs/second-autostart-drops-the-proxy.md) | `tests/operator/installed.rs::a_second_autostart_keeps_the_settings_file_of_the_first` |
 | second-dropped-transfer-cannot-be-cancelled | fixed | [second-dropped-transfer-cannot-be-cancelled.md](bugs/second-dropped-transfer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/dropped.rs::the_second_of_two_chained_transfers_can_be_cancelled_alone` |
 | second-move-is-not-learnt | fixed | [second-move-is-not-learnt.md](bugs/second-move-is-not-learnt.md) | `crates/node/src/services/roster/book.rs::a_provider_moves_only_itself_only_forward_and_not_too_often` |
@@ -871,13 +897,16 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | small-rows-hide-crossed-bid | fixed | [small-rows-hide-crossed-bid.md](bugs/small-rows-hide-crossed-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_ladder_of_small_bids_hides_a_large_one_from_a_new_ask` |
 | snapshot-after-damage-is-lost | fixed | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash`, `crates/store/tests/store/damage.rs::a_snapshot_that_the_store_goes_back_to_has_no_unread_damage` |
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
+| spaced-heading-skips-unit-check | fixed | [spaced-heading-skips-unit-check.md](bugs/spaced-heading-skips-unit-check.md) | `crates/wallet/tests/trading/batches.rs::a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
+| spike-moves-order-to-dearer-row | fixed | [spike-moves-order-to-dearer-row.md](bugs/spike-moves-order-to-dearer-row.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_whose_swaps_a_fee_spike_has_dropped_takes_no_dearer_row` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order` |
 | spoilt-ending-keeps-offer-open | fixed | [spoilt-ending-keeps-offer-open.md](bugs/spoilt-ending-keeps-offer-open.md) | `crates/wallet/tests/trading/endings.rs::no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach` |
 | stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |
 | stale-fee-estimate | fixed | [stale-fee-estimate.md](bugs/stale-fee-estimate.md) | `crates/wallet/tests/trading/figures/totals.rs::a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median` |
 | stale-minority-is-believed | fixed | [stale-minority-is-believed.md](bugs/stale-minority-is-believed.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks`, `crates/protocol/tests/rules/stale_minority.rs::a_frozen_liar_gains_nothing_against_the_monitors_by_rejecting_the_next_block`, `crates/protocol/tests/rules/stale_minority.rs::a_provider_that_trails_and_still_moves_is_believed_only_once_it_has_caught_up` |
 | stale-provider-lets-cut-off-node-sign | fixed | [stale-provider-lets-cut-off-node-sign.md](bugs/stale-provider-lets-cut-off-node-sign.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign` |
+| stale-provider-verifies-withdrawn-release | fixed | [stale-provider-verifies-withdrawn-release.md](bugs/stale-provider-verifies-withdrawn-release.md) | `tests/operator/downloads.rs::a_minority_that_missed_a_withdrawal_gets_no_release_called_good`, `crates/provider/tests/together/roster.rs::a_poll_for_notices_tells_providers_with_a_later_wire_from_silent_ones` |
 | stale-psbt-pays-twice | fixed | [stale-psbt-pays-twice.md](bugs/stale-psbt-pays-twice.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_whose_psbt_has_gone_stale_pays_once_if_its_signer_sends_that` |
 | stale-refusal-hides-bumped-payment | fixed | [stale-refusal-hides-bumped-payment.md](bugs/stale-refusal-hides-bumped-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back` |
 | stalled-circuit-is-never-left | fixed | [stalled-circuit-is-never-left.md](bugs/stalled-circuit-is-never-left.md) | `crates/node/src/net/proxy.rs::a_call_that_is_given_up_leaves_its_circuit` |
@@ -905,10 +934,12 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | stopped-payment-is-paid-twice | fixed | [stopped-payment-is-paid-twice.md](bugs/stopped-payment-is-paid-twice.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_that_has_read_cancelled_is_never_sent_again_and_can_be_cancelled`, `crates/wallet/tests/trading/cancelling.rs::a_purchase_that_has_read_conflicted_is_not_sent_again` |
 | stopped-purchase-reads-as-refused | fixed | [stopped-purchase-reads-as-refused.md](bugs/stopped-purchase-reads-as-refused.md) | `crates/market/tests/market/trading/restarts.rs::a_stop_waits_for_the_swap_that_an_order_has_signed_and_the_order_signs_no_other` |
 | stranded-coin-cannot-be-spent | fixed | [stranded-coin-cannot-be-spent.md](bugs/stranded-coin-cannot-be-spent.md) | `crates/wallet/tests/trading/outputs.rs::base_coin_that_was_sent_to_a_token_key_is_freed_by_a_merge` |
+| stranger-takes-votes-marker | fixed | [stranger-takes-votes-marker.md](bugs/stranger-takes-votes-marker.md) | `crates/node/src/driver/votes.rs::a_link_in_the_temporary_folder_neither_forges_nor_blocks_the_marker`, `crates/os/src/unix.rs::no_other_account_acts_for_a_folder` |
 | strangers-copy-makes-purchase-final | fixed | [strangers-copy-makes-purchase-final.md](bugs/strangers-copy-makes-purchase-final.md) | `crates/wallet/tests/trading/versions.rs::a_sellers_copy_of_a_purchase_is_no_version_of_it` |
 | strangers-make-backup-impossible | fixed | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet`, `src/trade/secret.rs::a_backup_of_any_size_is_read` |
 | stray-provider-key-stops-wallets-start | fixed | [stray-provider-key-stops-wallets-start.md](bugs/stray-provider-key-stops-wallets-start.md) | `tests/operator/installed.rs::a_wallet_starts_although_its_folder_has_a_providers_key` |
 | stuck-provider-is-excused | fixed | [stuck-provider-is-excused.md](bugs/stuck-provider-is-excused.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_admits_to_lacking_a_block_is_stale`, `crates/protocol/tests/rules/stale_minority.rs::a_stuck_providers_dissent_does_not_excuse_a_frozen_one` |
+| submit-hides-doubt | fixed | [submit-hides-doubt.md](bugs/submit-hides-doubt.md) | `tests/market/slips.rs::an_order_whose_reply_is_lost_is_not_called_refused` |
 | survey-ends-while-offline | fixed | [survey-ends-while-offline.md](bugs/survey-ends-while-offline.md) | `crates/wallet/tests/trading/repeats.rs::a_key_does_not_count_as_unused_while_the_node_hears_nobody` |
 | swamped-provider-is-reported-down | fixed | [swamped-provider-is-reported-down.md](bugs/swamped-provider-is-reported-down.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_calls_the_monitors_with_each_heartbeat_while_it_is_swamped` |
 | swap-after-fork-misses-dead-ancestor | fixed | [swap-after-fork-misses-dead-ancestor.md](bugs/swap-after-fork-misses-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced` |
@@ -932,6 +963,7 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | title-outranks-amounts-in-kst | fixed | [title-outranks-amounts-in-kst.md](bugs/title-outranks-amounts-in-kst.md) | `crates/wallet/tests/trading/batches.rs::no_part_of_a_heading_hides_the_unit_that_another_names` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
+| token-replaced-on-full-disk | fixed | [token-replaced-on-full-disk.md](bugs/token-replaced-on-full-disk.md) | `tests/operator/full_disk.rs::an_exposed_token_is_replaced_and_commands_work_although_no_new_one_can_be_saved` |
 | total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring`, `crates/wallet/tests/trading/reach.rs::a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks`, `crates/wallet/tests/trading/reach.rs::copies_agree_after_random_payments_to_any_index_and_forks` |
 | total-waits-for-unnamed-provider | fixed | [total-waits-for-unnamed-provider.md](bugs/total-waits-for-unnamed-provider.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
 | trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
@@ -1005,9 +1037,11 @@ The index of every known bug: 43 open, 22 no fix possible, 15 not a bug, 939 fix
 | waiting-lock-cuts-command-short | fixed | [waiting-lock-cuts-command-short.md](bugs/waiting-lock-cuts-command-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it`, `tests/market/trading.rs::a_short_unlocking_cuts_no_swap_short`, `tests/market/seeds.rs::a_command_does_not_lean_on_an_unlocking_that_is_about_to_end` |
 | waiting-order-ignores-agreed-fee | fixed | [waiting-order-ignores-agreed-fee.md](bugs/waiting-order-ignores-agreed-fee.md) | `crates/wallet/tests/trading/watching.rs::a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed` |
 | waiting-orders-bar-cancellation | fixed | [waiting-orders-bar-cancellation.md](bugs/waiting-orders-bar-cancellation.md) | `crates/wallet/tests/trading/watching.rs::an_offer_can_be_cancelled_however_many_orders_wait` |
+| wake-bars-honest-majority | fixed | [wake-bars-honest-majority.md](bugs/wake-bars-honest-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_wake_bars_no_dissenter_whose_headers_are_still_to_come` |
 | watch-only-previews-market-order | fixed | [watch-only-previews-market-order.md](bugs/watch-only-previews-market-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_watch_only_wallet_previews_nothing_that_it_would_refuse` |
 | whole-block-ration-hides-new-deposit | fixed | [whole-block-ration-hides-new-deposit.md](bugs/whole-block-ration-hides-new-deposit.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks` |
 | whole-table-tests-fail-under-load | fixed | [whole-table-tests-fail-under-load.md](bugs/whole-table-tests-fail-under-load.md) | `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
+| wide-brackets-hide-a-unit | fixed | [wide-brackets-hide-a-unit.md](bugs/wide-brackets-hide-a-unit.md) | `crates/wallet/tests/trading/batches.rs::wide_brackets_and_letters_hide_no_unit` |
 | windows-misses-log-off | fixed | [windows-misses-log-off.md](bugs/windows-misses-log-off.md) | `crates/os/src/session.rs::the_end_of_a_session_is_heard_unless_it_is_called_off`, under Wine |
 | windows-renames-are-not-durable | fixed | [windows-renames-are-not-durable.md](bugs/windows-renames-are-not-durable.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | windows-secrets-are-readable | fixed | [windows-secrets-are-readable.md](bugs/windows-secrets-are-readable.md) | `crates/os/src/windows.rs::a_private_file_inherits_nothing_from_a_folder_that_is_open_to_everyone` |

@@ -64,7 +64,7 @@ Models that read or tested 0.5.0 left suspicions that they had not reproduced. T
 | Providers took over 80 s to index 300 empty blocks on a busy machine | No time | |
 | Four large filters evict the honest one from a relay | Fixed earlier | `filter_cache.rs::one_providers_large_filters_do_not_evict_anothers` |
 | Two liars may prolong a hearing | A bug, fixed | [two-liars-prolong-a-hearing](bugs/two-liars-prolong-a-hearing.md) |
-| A restored total stood still for over 70 s beside a dead provider | Not reproduced: in the wallet's harness it comes within 60 s. No time on real nodes | `figures/older.rs::a_provider_that_ignores_the_older_blocks_holds_a_total_for_a_minute_at_most` |
+| A restored total stood still for over 70 s beside a dead provider | Not reproduced: in the wallet's harness it comes within 60 s. No time on real nodes | `figures/older.rs::a_provider_that_ignores_a_few_older_blocks_holds_a_total_for_a_minute_at_most` |
 | A restore gives too low a coin total | A bug, fixed beside honest providers | [restore-misses-coin-before-genesis](bugs/restore-misses-coin-before-genesis.md), [K7](bugs/K7.md) |
 | One liar that joins, returns or is silent holds totals or forces whole blocks | Bugs, open | [returning-provider-holds-coin-total](bugs/returning-provider-holds-coin-total.md), [silent-provider-costs-whole-blocks](bugs/silent-provider-costs-whole-blocks.md) |
 | Totals come later than in 0.5.0 after `storm-reorg`; 5 s late beside a new dissenter | No time | |
