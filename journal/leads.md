@@ -107,6 +107,6 @@ These come from later tests of those fixes:
 - Some `cancelling` items named a transaction that was in no mempool, with no refusal shown. A refused child that raises a fee stays `pending` for long.
 - In a restored copy, a cancelled merge's key gives the cancellation as `final`. Once a copy signed a stopped merge anew.
 - By reading: the example bot labels only a quote's first item, `cancel` on a quote's failed last fill leaves its successor live, and `offer ladder` does not pass back its previewed fee budget.
-- By reading, `snapshot gather` forgets a provider's objection between runs. `release version` ignores a known revocation if an old network file is named.
+- By reading, `release version` ignores a known revocation if an old network file is named.
 - Base-coin totals trailed for over 65 s after deep forks in four loaded runs. With one hung provider, the eighth quick nap took 12.8 s.
 - If the monitors go out of reach before they prove a report, a trailing provider should be believed after its next block.

@@ -15,3 +15,5 @@ A restore holds about four times the backup's decoded size while it parses the r
 The wallet, its writes and the journal's one atomic batch would still take about three times that size. Both figures are from reading the code.
 
 A fix must therefore rewrite the journal once a transaction is final and the search is whole. No answer is wrong meanwhile.
+
+The command that restores now holds one copy fewer. To refuse a backup by the machine's memory was weighed, and not built: it would refuse some that restore today with swap, and so [let strangers bar a restore](strangers-make-backup-impossible.md).

@@ -10,7 +10,7 @@ The data folder went read-only, and the node then heard four of five providers r
 
 **Fixed.** The noes pass to a new roster in memory. A node that can't rename the file leaves a marker in the system's temporary folder, and its next start takes the record for incomplete.
 
-**What remains** is a reboot that empties that folder, a temporary folder that takes no writes either or can't be listed, or a crash between a no and its write. The last test is its expected failure.
+**What remains** is a reboot that empties that folder, a temporary folder that takes no writes either, or a crash between a no and its write. The last test is its expected failure.
 
 ## Why no fix is possible
 

@@ -8,6 +8,6 @@ A node whose folder takes no writes [leaves a marker](read-only-disk-forgets-noe
 
 **Cause.** The name followed from the folder's path, and anything under it counted.
 
-**Fix.** The name has a random end. Only a plain file of the node's account, the folder's owner or root counts.
+**Fix.** If the name is taken, it gets a random end. Only a plain file of the node's account, the folder's owner or root counts.
 
-**Cost.** A start lists the temporary folder. One that can't be listed keeps no marker, like one that takes no writes.
+**Cost.** A start lists the temporary folder. Where that is forbidden, a marker with a random end is not found.
