@@ -86,12 +86,12 @@ fn forward(caller: &TcpStream, node: SocketAddr) -> String {
 fn a_command_whose_keys_coin_was_taken_still_prints_a_key_for_its_lost_reply() {
     let floor = Floor::new();
     let [trader, other] = floor.traders(["trader", "other"]);
-    let to = other.run::<Addresses>("receive").token_address;
+    let to = other.run::<Addresses>("receive").coin_address;
     let node = kestrel_node::folder::read_address(&trader.folder()).unwrap();
     let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-    let line = format!("send {to} 5 --yes --api {}", proxy.local_addr().unwrap());
-    // Another order spends every token output after the first preview, and the reply of a placed order is lost.
-    let mut rival = Some(trader.command(&format!("send {to} 900 --yes")));
+    let line = format!("send {to} 0.001 --yes --api {}", proxy.local_addr().unwrap());
+    // Another order spends both coins after the first preview, and the reply of a placed order is lost.
+    let mut rival = Some(trader.command(&format!("send {to} 0.09 --yes")));
     std::thread::spawn(move || {
         for mut caller in proxy.incoming().flatten() {
             let reply = forward(&caller, node);
@@ -105,7 +105,7 @@ fn a_command_whose_keys_coin_was_taken_still_prints_a_key_for_its_lost_reply() {
     });
     let said = refuses(&mut trader.command(&line), "--key kstkey1");
     let key = said.split(|c: char| !c.is_alphanumeric()).find(|it| it.starts_with("kstkey1"));
-    trader.run::<serde_json::Value>(&format!("send {to} 5 --yes --key {}", key.unwrap()));
+    trader.run::<serde_json::Value>(&format!("send {to} 0.001 --yes --key {}", key.unwrap()));
     assert_eq!(trader.run::<History>("history").items.len(), 3);
 }
 
