@@ -9,6 +9,7 @@ A shop had come round its ring, and was restored from its words or a backup. It 
 **Cause.** Each of those addresses still had the first lap's payment, and so counted as free. A payment moved the wallet's place only if it lay within 20 keys, and marked none of the keys that it passed.
 
 **Fix.** Before a restored or copied wallet first hands out an address, it walks the ring along the payments that it has learnt since, in the order of the chain. It takes a second payment to an unlabelled address for a new payer's, and withholds every key that was free by then, since the shop may have gone round unseen. It saves the result.
+Only fresh addresses are withheld. A second reader saw that the usual address would otherwise never change (`a_restored_wallets_usual_address_goes_on_round_the_ring_though_fresh_ones_are_withheld`).
 
 **Cost.** A shop that is restored in a later lap gets `no_fresh_address` almost at once. So does one near the ring's end whose payer has paid an unlabelled address twice. A payment frees an address, and `reclaim` uses withheld ones. The wallet's file has a new record.
 

@@ -47,7 +47,7 @@ impl Wallet {
                 self.take_ring_over(kind.branch());
             }
             if is_fresh(kind) || only.is_none() && self.is_newest_labelled(kind) {
-                self.require_free_key(kind, reclaim)?;
+                self.require_free_key(kind, reclaim || !fresh)?;
             }
         }
         let addresses = self.hand_out(is_fresh, only, reclaim);
@@ -88,8 +88,9 @@ impl Wallet {
                 // A key that goes to no payer is never paid, and so never comes free.
                 return Default::default();
             }
+            // The usual address may be a withheld one. It would otherwise never change again.
             if (is_fresh(kind) || is_used)
-                && let Some(index) = self.free_key(kind, reclaim)
+                && let Some(index) = self.free_key(kind, reclaim || !is_fresh(kind))
             {
                 self.record(Record::HandedOut(KeyId { branch, index }));
             }

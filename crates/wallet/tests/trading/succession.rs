@@ -83,6 +83,18 @@ fn a_withheld_address_comes_free_by_a_payment_or_on_the_owners_word() {
 }
 
 #[test]
+fn a_restored_wallets_usual_address_goes_on_round_the_ring_though_fresh_ones_are_withheld() {
+    let (mut world, mut trader, ring) = after_first_lap(usize::MAX);
+    settle(&mut world, &mut trader, &ring[2..3]);
+    let mut copy = trader.restored(&mut world, 0);
+    for next in &ring[3..6] {
+        let usual = copy.wallet.addresses(Receive::default()).unwrap().coin_script;
+        assert_eq!(usual, *next);
+        settle(&mut world, &mut copy, &[usual]);
+    }
+}
+
+#[test]
 fn a_second_payment_costs_no_address_in_the_copy_that_hands_them_out_or_if_it_has_a_label() {
     let (mut world, mut shop, ring) = after_first_lap(usize::MAX);
     let (mut successor, mut backup) = (shop.restored(&mut world, 0), shop.backed_up(&world));

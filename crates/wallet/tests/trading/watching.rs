@@ -748,3 +748,19 @@ fn signatures_that_come_after_a_fork_get_the_order_sent_and_the_offer_listed() {
 fn a_signers_orders_that_only_the_search_found_count_after_a_fork() {
     submit_around_a_fork(false, false);
 }
+
+#[test]
+fn a_signers_cancellation_is_sent_again_if_its_signatures_come_after_a_fork() {
+    let (mut world, mut watcher, ..) = watched_market();
+    let offer = watcher.place_outside(&mut world, sell(50, 9_000)).id;
+    wait(&mut world, &mut watcher, 1);
+    let psbts = watcher.signed(&world, Action::Cancel(offer));
+    world.send(finished(&psbts[0])).unwrap();
+    wait(&mut world, &mut watcher, 1);
+    world.reorganise(1, Vec::new());
+    world.base.forget_pending();
+    watcher.sync(&mut world);
+    watcher.submit(&mut world, &psbts).unwrap();
+    wait(&mut world, &mut watcher, 1);
+    assert_eq!(watcher.state(offer), State::Cancelled);
+}
