@@ -15,3 +15,8 @@ Dropping amounts when the node discards its ledger was turned down, since a cras
 
 **What remains.** Amounts that 0.5.0 saved go only if the ledger contradicts one. It contradicts none if the wallet passed on all of some false tokens, unmixed with true ones. That receipt and payment then stay, as they did in 0.5.0.
 Dropping all of 0.5.0's amounts cured that, but [erased true histories](upgrade-erases-token-amounts.md).
+
+| Left to try, from a second reader | Drawback |
+|---|---|
+| Ask the same proof of 0.5.0's amounts as of later ones | Every trader who has ever sold out would lose those amounts at any revocation. The wrong figure takes a false release that every provider has signed, so it was judged the lesser harm |
+| Ask it only in a copy, or in a folder that has noted the revoked release | A folder removes that note once it has heeded the revocation, so this would miss those before the upgrade |
