@@ -493,7 +493,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | late-remined-payment-announced-reorged | fixed | [late-remined-payment-announced-reorged.md](bugs/late-remined-payment-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_removed` |
 | late-report-revives-lag | fixed | [late-report-revives-lag.md](bugs/late-report-revives-lag.md) | `crates/protocol/tests/rules/monitors.rs::a_late_report_revives_no_time_for_a_lag_that_the_node_has_seen_end` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
-| late-signatures-are-thrown-away | fixed | [late-signatures-are-thrown-away.md](bugs/late-signatures-are-thrown-away.md) | `crates/wallet/tests/trading/watching.rs::signatures_that_come_after_a_fork_get_the_order_sent_and_the_offer_listed` |
+| late-signatures-are-thrown-away | fixed | [late-signatures-are-thrown-away.md](bugs/late-signatures-are-thrown-away.md) | `crates/wallet/tests/trading/watching.rs::signatures_that_come_after_a_fork_get_the_order_sent_and_the_offer_listed` and `a_signers_cancellation_is_sent_again_if_its_signatures_come_after_a_fork` |
 | later-failures-count-as-obstruction | fixed | [later-failures-count-as-obstruction.md](bugs/later-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_stay_unknown_while_the_honest_provider_fails_and_liars_give_no_block` |
 | later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
