@@ -39,9 +39,14 @@ impl Leads {
         Self { common: earliest.saturating_sub(time), own }
     }
 
-    /// Notes each clock that is ahead of both the node's and most of the roster's.
+    /// Notes each clock that is ahead of both the node's and most of the roster's, and each that has been set back.
     pub fn compare(&mut self, time: Now, roster: &Roster) {
         let now = time.elapsed;
+        for (provider, lead) in &mut self.own {
+            if let Some(clock) = roster[*provider].clock(now) {
+                *lead = clock.saturating_sub(time.unix).min(*lead);
+            }
+        }
         let is_ahead = |(_, clock): &(_, Duration)| *clock > time.unix + MINER_CLOCK_SLACK;
         for (provider, clock) in current_clocks(now, roster).filter(is_ahead) {
             // A pause may lie between its anchor and any earlier word of another.

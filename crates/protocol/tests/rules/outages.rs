@@ -103,6 +103,38 @@ fn liars_that_keep_feigning_a_drop_hold_a_round_for_a_bounded_time() {
 }
 
 #[test]
+fn a_node_is_synced_one_round_after_the_last_true_drop() {
+    for drops in 1..10 {
+        let mut bench = Bench::new(3);
+        bench.providers[2].mute = true;
+        for _ in 0..drops {
+            bench.wait(5);
+            assert!(bench.shows().is_err());
+            bench.drop_line();
+        }
+        bench.wait(10);
+        assert_eq!(bench.shows(), Ok("a1"), "{drops} drops");
+    }
+}
+
+/// The first provider feigns a drop every second, the second is honest and the third hangs.
+#[test]
+fn an_honest_answer_ends_the_restarts_that_a_lone_liar_brings_about() {
+    for (full, dial_s) in [(false, 7), (true, 7), (true, 0)] {
+        let mut bench = Bench::new(3);
+        let honest = &mut bench.providers[1];
+        (honest.full, honest.dial_takes) = (full, Duration::from_secs(dial_s));
+        bench.providers[2].mute = true;
+        let is_synced = (0..20).any(|_| {
+            bench.wait(1);
+            bench.end_connections(0, Local);
+            bench.shows() == Ok("a1")
+        });
+        assert!(is_synced, "{full}, {dial_s}");
+    }
+}
+
+#[test]
 fn a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials() {
     let shows_invalid_block = |outage: std::ops::Range<u64>, dial_s| {
         let mut bench = Bench::synced(5);
