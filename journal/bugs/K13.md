@@ -52,5 +52,14 @@ It can't say `unsynced` meanwhile, since it has the same bytes as when no block 
 Holding back one block has the same fault whenever two blocks come before the news of the first. It also leaves the bug to a liar with two blocks.
 So every depth either shows an invalid block or gives a stale answer where today's is right. The stale answer needs only an outage, and the invalid block needs a miner who throws work away during one.
 
-A second reader upheld the argument from a lead of 3, and not below it. The manual allows news 20 s, and nothing shows that holding back one block breaks the promise as measured so. That form is left to try, and the bug stays open.
+A second reader upheld the argument from a lead of 3, and not below it. The manual allows news 20 s, and nothing shows that holding back one block breaks the promise as measured so.
 With two held back, five tests in `crates/provider/tests/together` failed, whose causes were not traced. The whole suite was not run.
+
+## One block held back
+
+[That form](../attempts/hold-back-one-block.patch) was then built in the protocol alone, and dropped. Beside one honest provider of three:
+
+- Two gaps of 7 intervals made the node `chain_quiet`, and one new block did not end a quiet spell. To age the held block instead would keep a node `synced` on a block that the manual calls old. To show it once its parent is old was not built.
+- Two blocks whose news was on its way left the node `synced` 3 behind. The manual's 20 s allow that, and the brief's words do not.
+
+Every deposit, offer and sale would also show a block late in such an outage, which changes what the wallet and the market may assume. That is a redesign, and a liar with two blocks would still succeed. The bug stays open.

@@ -11,4 +11,4 @@ A node that was 12,000 blocks behind heard two of three providers reject a block
 **Fixed.** A dissent from a block over 2,000 above the ledger is a no at once.
 
 **What remains** is a nearer dissent, whose provider is lost between its first answer and its first headers. The second test is its expected failure.
-A liar that never proves a tip can't be barred or discounted, so to count all its dissents would let half of the roster stop a node for good. Barring it without a tip would bar honest providers whose headers are slow. Neither was built.
+A liar that never proves a tip is not barred or discounted, so to count all its dissents would let half of the roster stop a node for good. A second reader saw that the bar no longer needs a tip. To bar and discount without one is left to try.

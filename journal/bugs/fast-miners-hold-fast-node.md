@@ -9,3 +9,11 @@ A laptop is a day fast, and the miners' clocks are an hour fast for 11 blocks. O
 **Cause.** [The least time](trailing-liars-keep-node-synced.md) takes the median of 11 headers wherever the node's own clock has reached it, and goes on from there. So it stays an hour ahead.
 
 It ends when the laptop's clock is put right, or the node has been off or asleep for as long as the miners were fast (`such_a_node_recovers_once_its_clock_is_put_right_or_it_has_slept_as_long`). Full nodes limit that to 2 hours.
+
+| Option | Why it lost |
+|---|---|
+| Start the least time afresh when most of 11 headers have the earliest time allowed, as they do after fast miners | With [the patch](../attempts/miners-take-time-back.patch) this node recovered. But liars that passed such blocks on slowly kept a node with a right clock `synced` on a block that was over 2 hours old |
+| Do not go on from the median, or only as far as the providers' clocks | Liars that trail could then fall behind without bound, as before the least time. Not built |
+| Deduct 2 hours from the median | Liars could trail every node by 2 hours more. Not built |
+
+Each trades this refusal for a stale answer, so the bug stays open.

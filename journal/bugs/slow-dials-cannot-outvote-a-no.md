@@ -16,3 +16,5 @@ A nonce in one datagram would tell the two apart, but not through a proxy.
 ## Second reading
 
 The argument holds for a first dial through a proxy. Tried: measuring the round trip on the open connection, which a backer can lengthen at will. A direct line has the untried datagram, so the bug is not beyond a fix there.
+
+The datagram has not been tried. It needs a new exchange in both ends' transports, and would not help the node behind a proxy that showed the bug.

@@ -220,7 +220,7 @@ impl Roster {
     fn note_latest(&self, watch: &Watch, noes: &mut Noes, applied: &Chain) {
         let Some(claim) = watch.latest.as_ref().map(|latest| &latest.claim) else { return };
         let Some(tip) = &watch.tip else {
-            // A liar that proves no tip can't be barred or discounted. So its dissents count only where the
+            // A liar that proves no tip is not barred or discounted. So its dissents count only where the
             // node is itself too far behind to have that header.
             let reach = applied.height() + MAX_HEADERS as u32;
             let far = claim.dissents.iter().filter(|it| it.block().height > reach);
