@@ -8,5 +8,7 @@ A node followed an invalid branch for 3,000 blocks beside its backer alone. It t
 
 **Cause.** The disputed block is below the headers in memory, so the node can't tell that it is on its chain. It takes the two for providers that are far behind, and sees no gain on their side.
 
-**Why it stays.** The node could count the work of a tip that meets none of its headers. But liars that trail by 3,000 blocks on the node's own chain look the same, and would never be barred.
-A fix must read the node's old headers from its disk in the cross-check. That has not been built.
+**Tried.** [A patch](../attempts/count-tips-below-memory.patch) counts the work of a tip that meets none of the headers in memory, and the test then passed.
+But liars that trail that far on the node's own chain were no longer barred, and held it at no cost (`liars_that_trail_below_the_headers_in_memory_are_barred`). So it was dropped.
+
+**Left to try.** The node could read its old headers from disk, to find the true fork point. Its landmarks alone place that only within 1,024 blocks, which liars could pass off as their own work.

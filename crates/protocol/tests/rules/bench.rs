@@ -172,12 +172,6 @@ impl Bench {
         self.settle();
     }
 
-    /// The same with only so many headers below its tip.
-    pub fn resume_with_headers(&mut self, count: u32) {
-        self.applied = self.applied.trimmed(count);
-        self.resume();
-    }
-
     pub fn sleep(&mut self, seconds: u64) {
         self.now += Duration::from_secs(seconds);
         self.give(Input::Woke);
@@ -569,6 +563,13 @@ impl Bench {
                     held_to,
                     proven: None,
                 }
+            }
+            Job::ReadLandmarks { every } => {
+                let whole = &self.blocks[self.blocks.name(self.applied.id())];
+                let heights = (0..=whole.height()).step_by(every as usize);
+                Done::Landmarks(
+                    heights.map(|it| whole.ancestor(it).unwrap().checkpoint()).collect(),
+                )
             }
             job => return self.ledger.run(job, &mut self.applied),
         })

@@ -138,24 +138,6 @@ fn a_chain_stays_alive_when_its_fork_has_left_memory() {
     assert_eq!(bench.shows(), CONFLICT);
 }
 
-#[test]
-#[should_panic(expected = "open bug deep-dissent-bars-live-majority")]
-fn a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory() {
-    let mut bench = forked(3, 3_010);
-    bench.change(1..3, |script| (script.mute, script.stands_firm) = (true, true));
-    bench.reach(0..1, "x3001");
-    bench.wait(70);
-    assert_eq!(bench.shows(), Ok("x3001"));
-    for honest in &mut bench.providers[1..] {
-        (honest.tip, honest.dissent, honest.mute) = ("v601".into(), Some("x2".into()), false);
-    }
-    bench.resume_with_headers(2_016);
-    bench.wait(20);
-    bench.reach(0..1, "x3005");
-    bench.wait(70);
-    assert_ne!(bench.shows(), Ok("x3005"), "open bug deep-dissent-bars-live-majority");
-}
-
 /// Two providers stay at `lost` while `a2` wins. Then two sign three withheld blocks on it, and the first two go.
 fn withheld_after_a_win(lost: &str) -> Bench {
     let mut bench = forked(5, 1);
@@ -274,4 +256,33 @@ fn a_provider_that_was_overruled_still_holds_a_minoritys_block() {
         bench.wait(70);
         assert_eq!(bench.shows(), Ok(shown));
     }
+}
+
+#[test]
+fn liars_that_trail_below_the_headers_in_memory_are_barred() {
+    assert!(is_shown_beside_far_dissenters("x"));
+}
+
+#[test]
+#[should_panic(expected = "open bug deep-dissent-bars-live-majority")]
+fn a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory() {
+    assert!(!is_shown_beside_far_dissenters("v"), "open bug deep-dissent-bars-live-majority");
+}
+
+/// The node follows `x` until `x2` has left its memory. Two providers then reject that block, from a tip on
+/// `side` that gains a fifth of the work.
+fn is_shown_beside_far_dissenters(side: &str) -> bool {
+    let mut bench = forked(3, 4_500);
+    bench.change(1..3, |script| (script.mute, script.stands_firm) = (true, true));
+    bench.reach(0..1, "x4200");
+    bench.wait(70);
+    assert_eq!(bench.shows(), Ok("x4200"));
+    for height in (4_200..=4_500).step_by(20) {
+        reject(&mut bench, 1..3, "x2", &format!("{side}{}", height / 5));
+        bench.change(1..3, |script| script.mute = false);
+        bench.reach(0..1, &format!("x{height}"));
+        bench.wait(60);
+    }
+    assert_eq!(bench.standing(1), kestrel_protocol::Standing::Behind);
+    bench.shows() == Ok("x4500")
 }
