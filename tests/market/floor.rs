@@ -204,12 +204,18 @@ impl Floor {
 
     /// Waits until the provider will list this offer once its opening is mined.
     pub fn await_handover(&self, item: &Activity) {
+        self.await_expected(item, true);
+    }
+
+    pub fn await_expected(&self, item: &Activity, is_expected: bool) {
         let (provider, lot) =
             (self.provider.lock().unwrap(), item.offer.as_ref().unwrap().outpoint);
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         eventually(|| {
             let lots = runtime.block_on(provider.as_ref().unwrap().market().expected());
-            lots.contains(&lot).then_some(()).ok_or(format!("the provider expects {lots:?}"))
+            (lots.contains(&lot) == is_expected)
+                .then_some(())
+                .ok_or(format!("the provider expects {lots:?}"))
         });
     }
 

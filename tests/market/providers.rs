@@ -3,7 +3,7 @@
 use bitcoin::BlockHash;
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_liars::Liar;
-use kestrel_market::api::{Book, Traded};
+use kestrel_market::api::Traded;
 use kestrel_node::Hooks;
 use kestrel_scenario::{Lie, Lying};
 use kestrel_traffic::Load;
@@ -58,60 +58,16 @@ fn an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it() 
     buyer.expect_book(&[(200, 200_000)], &[]);
 }
 
-/// A seller makes two offers on a payment's change, and leaves. The full node lacks all three for two blocks.
-fn list_after_eviction(restarts: bool) -> usize {
+#[test]
+fn a_provider_forgets_a_dropped_opening_since_it_may_have_missed_the_cancellation() {
     let floor = Floor::new();
-    let [mut seller, buyer] = floor.traders(["seller", "buyer"]);
-    let (base, to) = (floor.bench.base.client(), buyer.run::<Addresses>("receive").coin_address);
-    let mut txids = vec![seller.run::<Activity>(&format!("send {to} 0.06 --yes")).txid.unwrap()];
-    for _ in 0..2 {
-        let offer: Activity = seller.run("sell 100 --for 0.001 --yes");
-        floor.await_handover(&offer);
-        floor.await_saved("offers", &offer);
-        txids.push(offer.offer.unwrap().outpoint.txid);
-    }
-    floor.await_mempool(3);
-    seller.lose_power();
-    let raw = |txid| base.call::<String>("getrawtransaction", json!([txid])).unwrap();
-    let dropped = Vec::from_iter(txids.iter().map(raw));
-    base.call::<Value>("lab_forget", json!([])).unwrap();
-    if restarts {
-        floor.restart_provider();
-    }
-    let mut listed = 0;
-    // Each later offer shows that the provider has had its time.
-    let mut mine_offer = |others: usize| {
-        buyer.holdings();
-        eventually(|| buyer.text("sell 200 --for 0.004 --yes"));
-        floor.mine(others + 1);
-        listed += 1;
-        eventually(|| {
-            let asks = buyer.get::<Book>("/v1/market/book")?.asks;
-            let own = asks.iter().filter(|row| row.tokens.0 == 200).count();
-            (own == listed).then_some(asks.len() - own).ok_or(format!("the book has {asks:?}"))
-        })
-    };
-    (0..2).for_each(|_| _ = mine_offer(0));
-    for raw in dropped {
-        base.call::<Value>("sendrawtransaction", json!([raw])).unwrap();
-    }
-    mine_offer(3);
-    if !restarts {
-        let (sellers, own) = ((100, 100_000), (200, 400_000));
-        buyer.expect_book(&[sellers, sellers, own, own, own], &[]);
-    }
-    mine_offer(0)
-}
-
-#[test]
-fn an_absent_sellers_offers_are_listed_though_their_openings_had_left_the_mempool() {
-    assert_eq!(list_after_eviction(false), 2);
-}
-
-#[test]
-#[should_panic(expected = "open bug evicted-opening-is-never-listed")]
-fn a_provider_that_restarts_while_openings_are_out_of_its_mempool_lists_their_offers() {
-    assert_eq!(list_after_eviction(true), 2, "open bug evicted-opening-is-never-listed");
+    let [mut seller] = floor.traders(["seller"]);
+    let offer: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.await_handover(&offer);
+    seller.stop();
+    floor.bench.base.client().call::<Value>("lab_forget", json!([])).unwrap();
+    floor.mine(0);
+    floor.await_expected(&offer, false);
 }
 
 #[test]

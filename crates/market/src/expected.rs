@@ -3,13 +3,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use bitcoin::consensus::deserialize;
 use bitcoin::{OutPoint, Transaction, TxOut};
 use kestrel_chain::is_marked;
 use kestrel_ledger::{Payload, Tokens};
 use kestrel_wallet::{Ledger, Network, Offer};
 
-use crate::descent::Descent;
 use crate::limits::EXPECTED_OFFERS;
 
 /// Both lists have the oldest first. A place in either costs a transaction's fee.
@@ -28,18 +26,16 @@ struct Version {
     /// Whether a rival has replaced its opening. That counts as a withdrawal, until the seller makes the
     /// same offer on the rival.
     is_replaced: bool,
-    descent: Descent,
 }
 
 /// A transaction whose first output may be an offer's.
+#[derive(Clone)]
 struct Opening {
     lot: (OutPoint, TxOut),
     /// What its payload gives the lot. An offer's signature does not cover that.
     tokens: Tokens,
     /// It has the offer's tokens, so a cancellation or a new version spends it too.
     first_input: OutPoint,
-    /// It passes to the first offer on this opening.
-    descent: Descent,
 }
 
 impl Expected {
@@ -51,7 +47,7 @@ impl Expected {
         let first = OutPoint::new(tx.compute_txid(), 0);
         let spent = BTreeSet::from_iter(tx.input.iter().map(|it| it.previous_output));
         // Whatever spends an offer's output has withdrawn all of its versions.
-        let withdrawn = self.offers_with(|it| spent.contains(&it.offer.outpoint));
+        let withdrawn = self.offers_with(|lot| spent.contains(lot));
         self.offers.retain(|it| !withdrawn.contains(&it.first_input));
         for it in &mut self.offers {
             it.is_replaced |= it.offer.outpoint != first && spent.contains(&it.first_input);
@@ -64,37 +60,17 @@ impl Expected {
             && self.openings.iter().all(|it| it.lot.0 != first)
         {
             let (lot, first_input) = ((first, output.clone()), input.previous_output);
-            push(
-                &mut self.openings,
-                Opening { lot, tokens, first_input, descent: Descent::default() },
-            );
+            push(&mut self.openings, Opening { lot, tokens, first_input });
         }
     }
 
-    /// Takes a raw transaction after its ancestors, whatever the full node has said of it. A fee spike that
-    /// drops an opening may refuse its cancellation too. A forged one only ends the wait for a dropped opening.
-    pub fn note_parcel(&mut self, parcel: &[Vec<u8>]) {
-        let mut all = parcel.iter().rev().map_while(|raw| deserialize::<Transaction>(raw).ok());
-        let Some(last) = all.next() else { return };
-        let txid = last.compute_txid();
-        let spent = BTreeSet::from_iter(last.input.iter().map(|it| it.previous_output));
-        let cancelled = self.offers_with(|Version { offer, descent, .. }| {
-            let is_lot = |to: &TxOut| to.script_pubkey == offer.prevout().script_pubkey;
-            let only_raises_fee = || last.output.first().is_some_and(is_lot);
-            spent.contains(&offer.outpoint)
-                || descent.conflicts_with(txid, &spent) && !only_raises_fee()
-        });
-        for it in self.offers.iter_mut().filter(|it| cancelled.contains(&it.first_input)) {
-            it.descent = Descent::default();
-        }
-        if let Some(opening) = self.openings.iter_mut().rfind(|it| it.lot.0.txid == txid) {
-            opening.descent = Descent::of(last, all);
-        }
-    }
-
-    /// The first inputs of the offers that have such a version.
-    fn offers_with(&self, is_such: impl Fn(&Version) -> bool) -> BTreeSet<OutPoint> {
-        self.offers.iter().filter(|it| is_such(it)).map(|it| it.first_input).collect()
+    /// The first inputs of the offers that have such a lot in any version.
+    fn offers_with(&self, is_such: impl Fn(&OutPoint) -> bool) -> BTreeSet<OutPoint> {
+        self.offers
+            .iter()
+            .filter(|it| is_such(&it.offer.outpoint))
+            .map(|it| it.first_input)
+            .collect()
     }
 
     /// Says whether it holds the offer, which the owner of an accepted output must have signed.
@@ -105,16 +81,14 @@ impl Expected {
         {
             return held.offer == offer;
         }
-        let opening =
-            self.openings.iter_mut().find(|it| it.lot == lot && it.tokens == offer.tokens);
+        let opening = self.openings.iter().find(|it| it.lot == lot && it.tokens == offer.tokens);
         let opening = opening.filter(|_| offer.verify_signature(network).is_ok());
-        let Some(opening) = opening else { return false };
-        let (first_input, descent) = (opening.first_input, std::mem::take(&mut opening.descent));
+        let Some(&Opening { first_input, .. }) = opening else { return false };
         self.offers.retain(|it| it.offer.outpoint != lot.0);
         for it in self.offers.iter_mut().filter(|it| it.first_input == first_input) {
             it.is_replaced &= (it.offer.tokens, it.offer.price) != (offer.tokens, offer.price);
         }
-        push(&mut self.offers, Version { offer, first_input, is_replaced: false, descent });
+        push(&mut self.offers, Version { offer, first_input, is_replaced: false });
         true
     }
 
@@ -127,14 +101,9 @@ impl Expected {
         self.offers.iter().filter(|it| !it.is_replaced).map(|it| &it.offer)
     }
 
-    pub fn sources_of(&self, lots: &BTreeSet<OutPoint>) -> BTreeSet<OutPoint> {
-        let versions = self.offers.iter().filter(|it| lots.contains(&it.offer.outpoint));
-        versions.flat_map(|it| it.descent.inputs()).collect()
-    }
-
-    /// Forgets the offers of which no version can be mined, if the full node lacks these outputs.
-    pub fn forget(&mut self, gone: &BTreeSet<OutPoint>) {
-        let standing = self.offers_with(|it| it.descent.can_give(it.offer.outpoint, gone));
+    /// Forgets the offers whose every version has its lot among these.
+    pub fn forget(&mut self, lots: &BTreeSet<OutPoint>) {
+        let standing = self.offers_with(|lot| !lots.contains(lot));
         self.offers.retain(|it| standing.contains(&it.first_input));
     }
 

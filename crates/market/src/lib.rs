@@ -15,7 +15,6 @@ mod book;
 pub mod channel;
 mod coverage;
 mod crossing;
-mod descent;
 mod draw;
 mod expected;
 mod gossip;

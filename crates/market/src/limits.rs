@@ -22,8 +22,6 @@ pub const OFFER_BLOCKS: u32 = 10_000;
 pub const RENEWAL_BLOCKS: u32 = 1_000;
 /// Offers that a provider holds until their openings are mined, and openings that it remembers.
 pub(crate) const EXPECTED_OFFERS: usize = 4_096;
-/// The inputs that it remembers of each opening and its unmined ancestors.
-pub(crate) const DESCENT_INPUTS: usize = 64;
 /// A seller's pause before each try to give a provider such an offer.
 pub(crate) const HANDOVER_PAUSES: [Duration; 6] =
     [ms(50), ms(200), ms(500), ms(1_000), ms(3_000), ms(10_000)];

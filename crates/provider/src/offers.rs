@@ -1,6 +1,6 @@
 //! Finds the offers whose outputs are spent as plain coin, which no bundle shows. It watches each new
 //! block, and looks in the index for a spend from before an offer was listed. It also drops the offers
-//! whose openings can't be mined, and passes over those that no buyer could take for as long as that is so.
+//! whose openings have left the mempool, and passes over others while no buyer could take them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,7 +33,8 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
         loop {
             let last = view.ledger.chain().clone();
             view = handle.wait_for(|view| view.is_synced() && view.block() != last.id()).await;
-            forget_replaced(&market, &base).await;
+            let (node, expected) = (base.clone(), market.expected().await);
+            market.forget_expected(&blocking(move || sort(&node, &expected)).await.1).await;
 
             let branch = std::iter::successors(Some(view.ledger.chain()), |block| block.parent());
             let mut new = branch.map(|block| block.id()).take_while(|&block| !last.contains(block));
@@ -56,16 +57,6 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
             }
         }
     });
-}
-
-/// An opening that a fee spike has dropped can still be mined, so its offer is kept.
-async fn forget_replaced(market: &Market, base: &BaseNode) {
-    let (node, expected) = (base.clone(), market.expected().await);
-    let (_, lots) = blocking(move || sort(&node, &expected)).await;
-    // The lots come last, since an opening that returns meanwhile spends its sources.
-    let sources = market.sources_of(&lots).await;
-    let (node, outputs) = (base.clone(), Vec::from_iter(sources.into_iter().chain(lots)));
-    market.forget_expected(&blocking(move || sort(&node, &outputs)).await.1).await;
 }
 
 /// Lists an offer again if its purchase has left the mempool. In a rush thousands are bought, so they

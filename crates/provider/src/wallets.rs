@@ -270,18 +270,18 @@ impl Caller {
         if transactions.len() > MAX_PARCEL_TRANSACTIONS {
             return None;
         }
-        let parcel = Some(transactions.clone()).filter(|parcel| !parcel.is_empty())?;
+        let last = transactions.last()?.clone();
         let send = move |desk: &Desk| {
             desk.base.send_transactions(&transactions).inspect(|verdicts| {
                 let taken = transactions.iter().zip(verdicts).filter(|(_, it)| it.is_ok());
                 taken.for_each(|(raw, _)| desk.mempool.note_relayed(raw));
             })
         };
-        let verdict =
-            self.in_turn(&self.desk.submitting, send).await.ok().and_then(|mut it| it.pop());
-        self.desk.market.note_parcel(&parcel, matches!(verdict, Some(Ok(_)))).await;
-        match verdict? {
-            Ok(_) => Some(Answer::Accepted),
+        match self.in_turn(&self.desk.submitting, send).await.ok()?.pop()? {
+            Ok(_) => {
+                self.desk.market.note_taken(&last).await;
+                Some(Answer::Accepted)
+            }
             Err(error) if error.is_already_mined() => Some(Answer::Accepted),
             Err(RpcError::Refused { message, .. }) if self.can_judge() => {
                 Some(Answer::Rejected(message.as_str().into()))

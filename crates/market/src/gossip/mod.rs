@@ -309,14 +309,6 @@ impl Gossip {
         }
     }
 
-    /// Takes a transaction that a wallet has sent this provider, after its unmined ancestors.
-    pub fn note_parcel(&mut self, parcel: &[Vec<u8>], is_accepted: bool, now: Duration) {
-        if let Some(last) = parcel.last().filter(|_| is_accepted) {
-            self.note_accepted(last, now);
-        }
-        self.expected.note_parcel(parcel);
-    }
-
     /// Says whether it will list this offer once its opening, which the full node has accepted, is mined.
     pub fn expect(&mut self, offer: Offer, ledger: &dyn Ledger, now: Duration) -> bool {
         let is_held = self.expected.add(offer, self.book.network());
@@ -329,15 +321,10 @@ impl Gossip {
         self.expected.lots()
     }
 
-    /// The outputs that tell whether the openings of these lots can still be mined.
-    pub fn sources_of(&self, lots: &BTreeSet<OutPoint>) -> BTreeSet<OutPoint> {
-        self.expected.sources_of(lots)
-    }
-
-    /// Forgets those that can't be mined, given the lots and their sources that the full node lacks. Their
-    /// sellers may have been told that they have ended, so a reorganisation must not list them.
-    pub fn forget_expected(&mut self, gone: &BTreeSet<OutPoint>) {
-        self.expected.forget(gone);
+    /// Forgets those that the full node no longer has. Their sellers may have been told that they
+    /// have ended, so a reorganisation must not list them.
+    pub fn forget_expected(&mut self, lots: &BTreeSet<OutPoint>) {
+        self.expected.forget(lots);
     }
 
     /// The offers that it lists or expects, each with the last height of its listing.

@@ -164,13 +164,8 @@ impl Market {
         self.0.gossip.lock().await.expected()
     }
 
-    /// The outputs that tell whether the openings of these lots can still be mined.
-    pub async fn sources_of(&self, lots: &BTreeSet<OutPoint>) -> BTreeSet<OutPoint> {
-        self.0.gossip.lock().await.sources_of(lots)
-    }
-
-    pub async fn forget_expected(&self, gone: &BTreeSet<OutPoint>) {
-        self.0.gossip.lock().await.forget_expected(gone);
+    pub async fn forget_expected(&self, lots: &BTreeSet<OutPoint>) {
+        self.0.gossip.lock().await.forget_expected(lots);
     }
 
     /// Finds the listed offers that a whole block spends as plain coin, and spreads the proofs.
@@ -186,12 +181,6 @@ impl Market {
     pub async fn note_taken(&self, transaction: &[u8]) {
         let mut gossip = self.0.gossip.lock().await;
         gossip.note_accepted(transaction, self.0.handle.clock().elapsed());
-    }
-
-    /// Takes a transaction that a wallet has sent this provider, after its unmined ancestors.
-    pub async fn note_parcel(&self, parcel: &[Vec<u8>], is_accepted: bool) {
-        let mut gossip = self.0.gossip.lock().await;
-        gossip.note_parcel(parcel, is_accepted, self.0.handle.clock().elapsed());
     }
 
     /// Lists these as this node's own.

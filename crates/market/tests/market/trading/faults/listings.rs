@@ -4,7 +4,6 @@ use bitcoin::consensus::serialize;
 use kestrel_ledger::{SpendProof, View};
 use kestrel_market::{Sheet, Stall};
 use kestrel_wallet::Ledger;
-use kestrel_wallet::api::Agreed;
 
 use super::*;
 use crate::swarm::Swarm;
@@ -186,43 +185,6 @@ fn providers_list_whichever_opening_is_mined_unless_the_offer_was_cancelled() {
         floor.world.mine_only(vec![[first, second][mined].clone()]);
         floor.provider.advance(&floor.world.shown(), floor.now);
         assert_eq!(floor.provider.book().listings(), usize::from(!cancels), "{mined}");
-    }
-}
-
-#[test]
-fn providers_wait_for_a_dropped_opening_unless_it_is_replaced_or_they_have_refused_its_cancellation()
- {
-    for case in ["dropped", "bumped", "replaced", "cancelled", "parent cancelled"] {
-        let mut floor = Floor::new();
-        let to = floor.nodes[MAKER].trader.wallet.receive(false).token_address;
-        let (world, seller) = (&mut floor.world, &mut floor.nodes[TAKER].trader);
-        let [parent, item] = [send(&to, 10), sell(100, 9_000)].map(|it| seller.place(world, it));
-        let openings = world.sent[world.sent.len() - 2..].to_vec();
-        floor.provider.note_parcel(
-            &Vec::from_iter(openings.iter().map(serialize)),
-            true,
-            floor.now,
-        );
-        assert!(floor.provider.expect(offer_of(&item), &world.shown(), floor.now));
-        if case.ends_with("cancelled") || case == "bumped" {
-            let id = if case == "cancelled" { item.id } else { parent.id };
-            let action = if case == "bumped" { Action::Bump(item.id) } else { Action::Cancel(id) };
-            let agreed = Agreed { stops: vec![item.id], ..Agreed::default() };
-            seller.place(world, kestrel_wallet::Order { agreed, ..action.into() });
-            floor.provider.note_parcel(&[serialize(world.sent.last().unwrap())], false, floor.now);
-        }
-        let mut gone = [offer_of(&item).outpoint].into();
-        let sources = floor.provider.sources_of(&gone).into_iter();
-        gone.extend(sources.filter(|from| from.txid == openings[0].compute_txid()));
-        gone.extend((case == "replaced").then_some(openings[0].input[1].previous_output));
-        floor.provider.forget_expected(&gone);
-        world.mine_only(openings);
-        floor.provider.advance(&world.shown(), floor.now);
-        assert_eq!(
-            floor.provider.book().listings(),
-            usize::from(matches!(case, "dropped" | "bumped")),
-            "{case}"
-        );
     }
 }
 

@@ -126,3 +126,18 @@ fn what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid
         assert_eq!(listed(&floor), 1);
     }
 }
+
+#[test]
+fn an_orders_bid_must_be_resumed_once_its_owner_has_cancelled_the_swap_for_a_better_row() {
+    let (mut floor, ..) = floor_after_drop(&[(100, 8_000)], 200);
+    floor.nodes[TAKER].is_sending = false;
+    floor.cancel(floor.own_order().order.unwrap().parts[0], Some(30.0));
+    floor.mine();
+    floor.run(seconds(20.0));
+    assert_eq!(floor.rival_trades(Side::Sell, 100, 20_000), 0);
+    assert!(floor.own_order().paused.unwrap().contains("stopped a swap"));
+    assert_eq!(floor.nodes[TAKER].trader.wallet.resume_all(0).len(), 1);
+    floor.turn(TAKER);
+    floor.run(seconds(5.0));
+    assert_eq!(floor.rival_trades(Side::Sell, 100, 20_000), 100);
+}
