@@ -48,8 +48,9 @@ export function resumeReminder() {
   const quotes = feeds.quotes.value?.items ?? [];
   const waiting = quotes.filter(({ live }) => live?.needs_resume).length;
   const isPartial = waiting > 0 && waiting < quotes.length && !feeds.wallet.value?.locked;
+  const hasOrder = quotes.some((quote) => quote.live?.needs_resume && quote.part_of);
   const cause = waiting
-    ? "the node has restarted"
+    ? `the node has restarted${hasOrder ? ", or you have stopped a limit order’s swap" : ""}`
     : quotes.length > 0 && feeds.wallet.value?.locked && "the wallet is locked";
   const resume = async () => {
     const plan = resumption(quotes);

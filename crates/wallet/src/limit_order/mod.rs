@@ -188,7 +188,12 @@ impl Wallet {
     /// Stops the orders of the items that their owner has ended. They would otherwise make up for those.
     pub(crate) fn stop_orders_of(&mut self, items: &[u64]) {
         for &item in items {
-            self.limit_orders.order_of(item).into_iter().for_each(|order| self.stop_order(order));
+            let Some(order) = self.limit_orders.order_of(item) else { continue };
+            if self.frees_row_across_rest(order, item) {
+                let quotes = Vec::from_iter(self.quotes_of(order).map(|posted| posted.item));
+                quotes.into_iter().for_each(|quote| self.suspend(quote));
+            }
+            self.stop_order(order);
         }
     }
 

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 use kestrel_messages::Cause;
 
-use super::Mandate;
+use super::{Mandate, Saved};
 use crate::activity::{Activity, Role, is_on_offer};
 use crate::api::{self, LimitOrder, Refused, RefusedPart, State, Units};
 use crate::limits::WORKING_SECONDS;
@@ -100,10 +100,19 @@ impl Wallet {
         best.filter(|row| row.cmp_for_taker(limit.mirrored()).is_lt())
     }
 
-    fn open_rows(&self, order: u64, is_refused: impl Fn(Txid) -> bool) -> Vec<Terms> {
+    /// Whether the order's rest would cross the row of this part's swap, once that is stopped.
+    pub(super) fn frees_row_across_rest(&self, order: u64, part: u64) -> bool {
+        let Ok(Saved { mandate, .. }) = self.limit_orders.get(order) else { return false };
+        let rows = self.open_rows(order, |swap| self.graph.txs[&swap].activity == Some(part));
+        !mandate.allow_crossing
+            && rows.iter().any(|row| row.cmp_for_taker(mandate.terms.mirrored()).is_lt())
+    }
+
+    /// The makers' terms in those of the order's unmined swaps that no rival has beaten.
+    fn open_rows(&self, order: u64, is_meant: impl Fn(Txid) -> bool) -> Vec<Terms> {
         let row = |(id, part): (u64, &Activity)| {
             let (swap, _) = self.read(part).open_version(Role::Deal)?;
-            let is_open = is_refused(swap) && self.verdicts.cause(swap) != Some(Cause::Conflict);
+            let is_open = is_meant(swap) && self.verdicts.cause(swap) != Some(Cause::Conflict);
             let item = is_open.then(|| self.figures(id))?.ok()?;
             let side = self.limit_orders.get(order).ok()?.mandate.terms.side.opposite();
             Terms::new(side, Units(item.tokens?.0.abs()), Units(item.coin?.0.abs())).ok()

@@ -15,6 +15,8 @@ use crate::postings::{Quoted, Settings};
 
 const RESTARTED: &str = "the node has restarted, and the quote is listed again only when you resume \
     it, on the page or with `kestrel offer resume`";
+const SUSPENDED: &str = "the node has restarted, or you have stopped a swap of its order, and the \
+    quote is listed again only when you resume it, on the page or with `kestrel offer resume`";
 const CROSSED: &str = "a failed swap has brought it back, and its price crosses another listing of \
     yours; change or withdraw either";
 const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
@@ -40,7 +42,7 @@ impl Wallet {
         if self.custody.is_locked() {
             Some("the wallet is locked")
         } else if self.needs_resume(id) {
-            Some(RESTARTED)
+            Some(self.limit_orders.order_of(id).map_or(RESTARTED, |_| SUSPENDED))
         } else if !self.postings.is_synced || !self.has_entries_at_tip() {
             Some("the node is not synced")
         } else if self.coverage().is_far_behind() {

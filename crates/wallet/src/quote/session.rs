@@ -23,6 +23,14 @@ impl Wallet {
         Ok(item)
     }
 
+    /// Pauses the quote of item `id` as a restart does, so that it is compared with the book anew.
+    pub(crate) fn suspend(&mut self, id: u64) {
+        let quote = self.postings.of_item(id);
+        if quote.is_some_and(|quote| self.postings.session.active.remove(&quote)) {
+            self.announce_again(id);
+        }
+    }
+
     /// Resumes every open quote that a restart has paused, and gives their items.
     pub fn resume_all(&mut self, time: u64) -> Vec<u64> {
         let paused = self.running_quotes().into_iter().filter(|&quote| !self.is_active(quote));
