@@ -207,9 +207,24 @@ fn liars_give_away_older_coin_when_they_answer_for_a_provider_that_does_not() {
     }
 }
 
-/// The helpers have no older parts, so a hearing must find that the later ones agree.
+/// A hearing must find that the later parts agree.
 #[test]
 fn helpers_without_older_parts_answer_for_the_later_blocks_of_a_provider_that_has_them() {
+    let busy =
+        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Lookup(_))));
+    assert!(is_helped_without_older_parts(busy));
+}
+
+#[test]
+#[should_panic(expected = "open bug pruned-helper-cannot-open-commitment")]
+fn helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches() {
+    assert!(
+        is_helped_without_older_parts(failing()),
+        "open bug pruned-helper-cannot-open-commitment"
+    );
+}
+
+fn is_helped_without_older_parts(third: Provider) -> bool {
     let (world, mut found) = restored_after(3);
     let helper = || {
         Provider::new(|world, query| match (query, world.answer(query)?) {
@@ -221,11 +236,9 @@ fn helpers_without_older_parts_answer_for_the_later_blocks_of_a_provider_that_ha
             (_, answer) => Some(answer),
         })
     };
-    let busy =
-        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Lookup(_))));
-    let mut line = signing(&world, [helper(), helper(), busy]);
+    let mut line = signing(&world, [helper(), helper(), third]);
     pass(&mut line, &world, &mut found, ALL, 30);
-    assert!(found.wallet.balance(&world.shown()).is_ok() && whole_blocks(&line) == 0);
+    found.wallet.balance(&world.shown()).is_ok() && whole_blocks(&line) == 0
 }
 
 fn older_blocks_read(world: &World, line: &Line) -> usize {
