@@ -498,15 +498,15 @@ impl Wallet {
     fn tied_coins(&self, draft: &Draft, evicted: &BTreeSet<Txid>) -> Vec<(OutPoint, TxOut)> {
         let pending = self.graph.pending();
         let touched = pending.iter().flat_map(|(txid, it)| it.spends().chain(it.outpoints(*txid)));
+        let may_go = |txid: &Txid| evicted.contains(txid) || self.view().is_withdrawn(*txid);
         let is_tied = |from: &OutPoint| {
             self.can_take_back(from)
                 && !self.may_hold_tokens(from)
                 && !self.graph.txs[&from.txid].dead
                 && draft.spends().all(|drafted| drafted != *from)
                 && self.graph.spenders(from).all(|(txid, it)| {
-                    it.dead
-                        || evicted.contains(&txid)
-                        || it.block.is_none() && self.view().is_withdrawn(txid)
+                    // Wanted orders may rest on one that had ended, and was then mined for a while.
+                    it.dead || it.block.is_none() && progeny(&self.graph, [txid]).iter().all(may_go)
                 })
         };
         let tied = touched.filter(is_tied);

@@ -392,6 +392,14 @@ fn a_locked_wallet_ends_an_offer_with_the_coin_of_a_cancellation_that_lost_to_it
     pay(&[&paid[..], &[(Sell, 196), (Cancel, 21), (MineAny, 63)]].concat(), false);
 }
 
+#[test]
+fn pending_counts_the_payments_on_top_of_one_that_has_beaten_its_cancellation_between_two_forks() {
+    use Move::*;
+    let cancelled = [(Pay, 265), (Cancel, 168), (Bump, 56), (Deposit, 1), (PayNearlyAll, 1)];
+    let forks = [(Replacement, 1), (Reorganise, 202), (Pay, 1), (Pay, 1), (Reorganise, 45)];
+    pay(&[&cancelled[..], &forks, &[(Cancel, 162)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
