@@ -240,7 +240,7 @@ impl Wallet {
         let order = self.limit_orders.order_of(item)?;
         let may_cross = self.limit_orders.get(order).ok()?.mandate.allow_crossing;
         (!may_cross && self.awaited_row(order).is_some()).then_some(
-            "its order has a swap at a better price that full nodes have no room for; the node \
+            "its order has a swap at a better price that full nodes do not take now; the node \
              sends that again at each block, unless you cancel it",
         )
     }

@@ -90,7 +90,12 @@ impl Wallet {
     /// order's limit. Any further trade of the order would replace such a swap, so none may be worse.
     pub(super) fn awaited_row(&self, order: u64) -> Option<Terms> {
         let (view, limit) = (self.view(), self.limit_orders.get(order).ok()?.mandate.terms);
-        let lacks_room = |txid| self.verdicts.cause(txid) == Some(Cause::Policy);
+        let lacks_room = |txid| match self.verdicts.cause(txid) {
+            Some(Cause::Policy) => true,
+            // No verdict tells why full nodes lack the other side's parents.
+            Some(Cause::Other) => !self.graph.txs[&txid].foreign.is_empty(),
+            Some(Cause::Conflict) | None => false,
+        };
         let rows = self.open_rows(order, |swap| {
             view.get(swap).is_some_and(|open| {
                 open.rests_on_refusal && !open.replacements.iter().any(|&by| view.is_leading(by))
@@ -145,8 +150,9 @@ impl Wallet {
         self.graph.spenders(output).any(|(txid, _)| self.is_mined_or_leading(txid))
     }
 
-    /// Why providers refuse to cancel a part, which the folded history would not show.
+    /// Why providers refuse to cancel a part of an order that is over, which the folded history would not show.
     pub(crate) fn refusal_of_order(&self, order: u64) -> Option<Refused> {
+        self.activities.get(order).ok().filter(|it| it.state == Some(State::Cancelling))?;
         let cancelling = self.parts(order).filter(|(_, it)| it.state == Some(State::Cancelling));
         let mut refusals = cancelling.filter_map(|(id, _)| self.figures(id).ok()?.refusal);
         refusals.find(|refusal| refusal.of == RefusedPart::Cancellation)

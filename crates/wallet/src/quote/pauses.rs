@@ -53,11 +53,10 @@ impl Wallet {
             Some(why)
         } else if !shared.has_stake.get_or_init(|| self.stake(None).is_some()) {
             Some(NO_STAKE)
+        } else if self.is_paused_for_crossing(posted) {
+            Some(CROSSED)
         } else {
             let least = least.min(self.tally(posted, quota).left());
-            if self.uncrossed_part(posted).is_some_and(|part| part < least) {
-                return Some(CROSSED);
-            }
             let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
             let stock = shared.funds.get_or_init(|| self.likely_stock());
             self.shortage(&posted.settings, stock, is_short)

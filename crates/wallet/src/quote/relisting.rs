@@ -51,6 +51,7 @@ impl Wallet {
         self.postings.get(quote).is_some_and(|posted| {
             self.is_active(quote)
                 && self.is_negotiating(posted.item)
+                && !self.is_paused_for_crossing(posted)
                 && rate.cmp_for_taker(posted.settings.quoted.rate).is_gt()
         })
     }
@@ -63,6 +64,12 @@ impl Wallet {
             |own: &Terms| own.side != rate.side && rate.cmp_for_taker(own.mirrored()).is_lt();
         let untraded = self.tally(posted, quota).left_without_returns()?;
         self.listed_without(|_| false).kept.iter().any(crosses).then_some(untraded)
+    }
+
+    pub(super) fn is_paused_for_crossing(&self, posted: &Posted) -> bool {
+        let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
+        self.uncrossed_part(posted)
+            .is_some_and(|it| it < least.min(self.tally(posted, quota).left()))
     }
 
     /// The offers that buyers can take although they are cancelled, since that was refused or lost.

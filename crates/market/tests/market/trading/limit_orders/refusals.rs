@@ -117,9 +117,16 @@ fn what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid
         floor.mine();
         floor.run(seconds(5.0));
         let listed = |it: &Floor| it.nodes[RIVAL].gossip.book().rows(Side::Sell, it.now).len();
-        let paused = floor.nodes[MAKER].trader.items().remove(0).paused;
+        let Activity { id, paused, .. } = floor.nodes[MAKER].trader.items().remove(0);
         assert_eq!(listed(&floor), asks);
         assert_eq!(paused.is_some_and(|why| why.contains("crosses")), asks == 0);
+        // A higher price is checked as a new listing's is, unless the old one is on the book.
+        let dearer = Requote { price: Units(101), per: Some(Units(1)), ..Requote::default() };
+        let wallet = &mut floor.nodes[MAKER].trader.wallet;
+        assert_eq!(
+            wallet.listed_by_change(&floor.world.shown(), 0, id, &dearer).unwrap().eased.len(),
+            asks
+        );
         floor.nodes[MAKER].trader.place(&mut floor.world, Action::Cancel(bid));
         floor.turn(MAKER);
         floor.run(seconds(5.0));
@@ -140,4 +147,40 @@ fn an_orders_bid_must_be_resumed_once_its_owner_has_cancelled_the_swap_for_a_bet
     floor.turn(TAKER);
     floor.run(seconds(5.0));
     assert_eq!(floor.rival_trades(Side::Sell, 100, 20_000), 100);
+}
+
+/// An order has taken a quote at 100 for each token, beside an offer at 190. Providers then refuse that swap.
+fn floor_after_live_drop(has_parent: bool, refusal: &str) -> Floor {
+    let (mut floor, _) = floor_with(&[(100, 19_000)]);
+    if has_parent {
+        assert_eq!(floor.rival_trades(Side::Buy, 200, 20_000), 200);
+    }
+    floor.place_order(TAKER, Side::Buy, limit_order(100, 20_000)).unwrap();
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.settle();
+    let swap = floor.world.sent.last().unwrap().compute_txid();
+    floor.world.base.forget_pending();
+    floor.nodes[TAKER].is_sending = true;
+    floor.nodes[TAKER].trader.wallet.submitted(swap, Some(refusal));
+    floor.turn(TAKER);
+    floor.run(seconds(20.0));
+    floor
+}
+
+#[test]
+fn an_order_takes_no_dearer_row_if_a_spike_has_dropped_its_makers_parent() {
+    let floor = floor_after_live_drop(true, "bad-txns-inputs-missingorspent");
+    assert_eq!(floor.own_order().order.unwrap().parts.len(), 1);
+}
+
+#[test]
+fn a_working_order_does_not_take_over_the_refusal_of_a_cancellation_that_its_node_has_made() {
+    let mut floor = floor_after_live_drop(false, SPIKE);
+    let swap = floor.own_order().order.unwrap().parts[0];
+    let wallet = &mut floor.nodes[TAKER].trader.wallet;
+    wallet.cancel_unattended(&floor.world.shown(), 0, swap).unwrap();
+    wallet.submitted(wallet.activity(swap).unwrap().txid.unwrap(), Some(SPIKE));
+    assert_eq!(wallet.activity(swap).unwrap().refusal.unwrap().of, RefusedPart::Cancellation);
+    let order = floor.own_order();
+    assert_eq!((order.state, order.refusal), (State::Negotiating, None));
 }
