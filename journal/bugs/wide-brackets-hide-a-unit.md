@@ -6,6 +6,6 @@
 
 **Cause.** Only `()` and `[]` counted as a title's brackets, in which every word must be known. Wide letters and signs, as in `ＫＳＴ` and `￥`, passed for free text too.
 
-**Fix.** A title's wide characters are read as their ASCII forms, and `{}`, `【】`, `〔〕` and `〖〗` are brackets too.
+**Fix.** A title's wide characters are read as their ASCII forms, and `{}` and East Asian pairs such as `【】` and `「」` are brackets too.
 
 **Cost.** `【Acme】` is refused, as `[Acme]` is.

@@ -31,8 +31,8 @@ const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lite
     thousands thousandths percent cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \
     dollar pound pounds sterling yen yuan peso pesos franc francs rupee rupees ruble rubles roubles zloty krona kronor \
     krone kroner lira reais naira baht doge dogecoin ether \u{fffd}";
-const OPENING_BRACKETS: [char; 6] = ['(', '[', '{', '【', '〔', '〖'];
-const CLOSING_BRACKETS: [char; 6] = [')', ']', '}', '】', '〕', '〗'];
+const OPENING_BRACKETS: [char; 10] = ['(', '[', '{', '【', '〔', '〖', '《', '〈', '「', '『'];
+const CLOSING_BRACKETS: [char; 10] = [')', ']', '}', '】', '〕', '〗', '》', '〉', '」', '』'];
 
 /// Which of the two assets some words name.
 #[derive(Default)]
@@ -105,6 +105,10 @@ impl Heading {
             }
             .map_err(|unit| other_unit(number, &unit))?;
         }
+        // A title with a comma may have passed for the columns' line.
+        if let Some(((_, cells), at)) = spaced().filter(|(_, at)| *at != heading.line) {
+            Named::default().read_unit(&cells[1]).map_err(|unit| other_unit(at, &unit))?;
+        }
         Ok(heading)
     }
 
@@ -171,7 +175,9 @@ impl Heading {
         for word in title.split(parts_words).filter(|word| !word.is_empty()) {
             let (small, parts) = (word.to_lowercase(), words(word));
             let is_code = word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase());
+            // `Sat` is a day.
             if is_other_unit(&small)
+                || word == "sat"
                 || parts.iter().any(|part| !self.mentioned.note(part) && is_other_unit(part))
                 || follows_in && small != "whole" && !self.stated.note(&small)
                 || is_code
@@ -229,8 +235,10 @@ fn columns(line: &str, indent: usize) -> Option<(char, Vec<String>)> {
 
 /// The same for the line above payees whose cells only spaces part. One with no sign of columns is a title.
 fn spaced_columns(line: &str) -> Option<(char, Vec<String>)> {
-    let line = trim_paste(line);
-    let names_payee = |(first, _): &(&str, _)| lists(PAYEE_WORDS, &first.to_lowercase());
+    let line = trim_paste(line).replace(|c: char| c.is_whitespace() || c == '|', " ");
+    let names_payee = |(first, _): &(&str, _)| {
+        [PAYEE_WORDS, ADDRESS_WORDS].iter().any(|it| lists(it, &first.to_lowercase()))
+    };
     let (first, rest) = line.split_once("  ").or(line.split_once(' ').filter(names_payee))?;
     let rest =
         rest.split_whitespace().skip_while(|word| lists(ADDRESS_WORDS, &word.to_lowercase()));

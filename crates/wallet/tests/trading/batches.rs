@@ -549,6 +549,14 @@ fn a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit() {
         "Currency;Kč\nto;amount",
         "Amounts are base units",
         "Payouts ₽",
+        "Payroll, January\nWallet   Kč",
+        "Wallet\u{a0}Kč",
+        "Address\u{3000}Kč",
+        "Wallet|Kč",
+        "Amounts: sat",
+        "Payouts《k》",
+        "Payouts「k」",
+        "Payouts〈k〉",
     ];
     assert_eq!(Vec::from_iter(units.into_iter().filter(is_paid)), [""; 0]);
     for top in [
