@@ -107,3 +107,18 @@ Only finished runs are counted. The first build was made shortly before 8da5110a
 | All | | 600 | 2,300 | 4,600 | 7,500 |
 
 No case failed. The families pass 5,000 between them, and none does alone, for want of CPU time. That bug first showed after 1,316 good cases, so others as rare may remain.
+
+## Fresh seeds before 0.6.0
+
+Each run had `PROPTEST_CASES=400`. Proptest applies that variable after a family's own setting, so a run has 400 cases and not a quarter of them. The counts above are probably four times too low.
+Only finished runs are counted, on four successive builds: 9,600, 12,800, 10,400 and 1,600 cases. The seeds were from 911000 to 928004.
+
+| Family | Cases that passed |
+|---|---|
+| `every_wallet_ends_with…`, `a_copy_of_a_wallet_never…` | 5,600 each |
+| `running_copies_agree…`, `running_copies_pay_a_list…` | 5,200 each |
+| `no_order_pays_twice…`, `every_swap_moves…` | 4,800 each |
+| `a_mined_item_has_paid…`, `a_restore_repeats_no_unpaid_invoice…` | 1,600 each |
+| All | 34,400 |
+
+One more run [failed](bugs/cancellation-takes-revived-payments-coin.md) at its 176th case. Only the last build has that fix, and it passes that seed.
