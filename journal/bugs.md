@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 981 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -18,7 +18,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
 | deep-dissent-bars-live-majority | open | [deep-dissent-bars-live-majority.md](bugs/deep-dissent-bars-live-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory` |
 | disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice` is expected to fail |
-| evicted-opening-is-never-listed | open | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/market/providers.rs::a_provider_that_restarts_while_openings_are_out_of_its_mempool_lists_their_offers` |
+| evicted-opening-is-never-listed | open | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/open-bugs/evicted-opening-is-never-listed.py` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | fast-miners-hold-fast-node | open | [fast-miners-hold-fast-node.md](bugs/fast-miners-hold-fast-node.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it` |
 | fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
@@ -30,9 +30,11 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
 | lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced` |
+| pruned-helper-cannot-open-commitment | open | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
 | read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | restore-believes-lookalike-transfer | open | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
+| returned-offer-crosses-own-bid | open | [returned-offer-crosses-own-bid.md](bugs/returned-offer-crosses-own-bid.md) | `tests/open-bugs/returned-offer-crosses-own-bid.py` |
 | returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
 | revoked-release-stays-in-history | open | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`. `so_do_such_tokens_that_were_all_passed_on` is expected to fail |
 | second-lap-restore-repeats-awaited-address | open | [second-lap-restore-repeats-awaited-address.md](bugs/second-lap-restore-repeats-awaited-address.md) | `crates/wallet/tests/trading/succession.rs::a_copy_repeats_no_unpaid_address_of_a_later_lap_before_the_last_paid_one` and `a_restore_repeats_no_address_though_invoices_were_paid_a_lap_late`. `a_disk_image_repeats_no_unpaid_address_of_a_later_lap` is expected to fail |
@@ -82,6 +84,8 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | repaired-provider-takes-a-minute | not a bug | [repaired-provider-takes-a-minute.md](bugs/repaired-provider-takes-a-minute.md) | `scenarios/all-lie.toml` |
 | restart-ends-order | not a bug | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_repeat_after_a_restart_adds_no_swap_to_an_order_that_has_lost` |
 | unbudgeted-fill-stays-open | not a bug | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
+| upgrade-cannot-read-restored-wallet | not a bug | [upgrade-cannot-read-restored-wallet.md](bugs/upgrade-cannot-read-restored-wallet.md) | none |
+| upgrade-drops-saved-offers | not a bug | [upgrade-drops-saved-offers.md](bugs/upgrade-drops-saved-offers.md) | none |
 | G1 | fixed | [G1.md](bugs/G1.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | G10 | fixed | [G10.md](bugs/G10.md) | `tests/page/consent.js`, "does not carry a row's fee rate over to the next row" |
 | G11 | fixed | [G11.md](bugs/G11.md) | `tests/page/consent.js`, "says what a payment to oneself is", `tests/page/making.js`, "lists, splits and merges outputs" |
@@ -158,6 +162,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | N7 | fixed | [N7.md](bugs/N7.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
 | N8 | fixed | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | N9 | fixed | [N9.md](bugs/N9.md) | `crates/wallet/tests/trading/cheating.rs::a_reorganisation_at_each_step`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends` |
+| absent-provider-lists-cancelled-offer | fixed | [absent-provider-lists-cancelled-offer.md](bugs/absent-provider-lists-cancelled-offer.md) | `tests/market/providers.rs::a_provider_forgets_a_dropped_opening_since_it_may_have_missed_the_cancellation` |
 | absent-tips-vouch-after-an-outage | fixed | [absent-tips-vouch-after-an-outage.md](bugs/absent-tips-vouch-after-an-outage.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_missed_the_round_after_an_outage_make_no_majority_with_a_stale_minority` |
 | absorbed-release-is-vouched-unseen | fixed | [absorbed-release-is-vouched-unseen.md](bugs/absorbed-release-is-vouched-unseen.md) | `crates/store/tests/store/format.rs::a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | added-proof-revives-withdrawn-quote | fixed | [added-proof-revives-withdrawn-quote.md](bugs/added-proof-revives-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::an_added_proof_does_not_bring_back_a_sheet_whose_tokens_are_spent` |
@@ -228,6 +233,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | cancel-preview-omits-removed-opening | fixed | [cancel-preview-omits-removed-opening.md](bugs/cancel-preview-omits-removed-opening.md) | `crates/wallet/tests/trading/versions.rs::the_preview_of_a_cancellation_counts_the_fee_of_an_opening_that_a_fork_has_removed` |
 | cancel-without-key-coin-pays-in-a-copy | fixed | [cancel-without-key-coin-pays-in-a-copy.md](bugs/cancel-without-key-coin-pays-in-a-copy.md) | `crates/wallet/tests/trading/preview_keys.rs::a_cancellation_that_leaves_out_the_keys_coin_still_ends_the_key` |
 | cancellation-takes-back-passed-coin | fixed | [cancellation-takes-back-passed-coin.md](bugs/cancellation-takes-back-passed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_cancellation_does_not_take_back_a_coin_that_has_passed_to_a_later_item` |
+| cancellation-takes-revived-payments-coin | fixed | [cancellation-takes-revived-payments-coin.md](bugs/cancellation-takes-revived-payments-coin.md) | `crates/wallet/tests/trading/random_payments.rs::pending_counts_the_payments_on_top_of_one_that_has_beaten_its_cancellation_between_two_forks` |
 | cancelled-limit-order-signs-again | fixed | [cancelled-limit-order-signs-again.md](bugs/cancelled-limit-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_is_cancelled_in_mid_race_signs_for_no_other_row` |
 | cancelled-offer-sells-on-default-litecoind | fixed | [cancelled-offer-sells-on-default-litecoind.md](bugs/cancelled-offer-sells-on-default-litecoind.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee` |
 | cancelled-order-keeps-lots | fixed | [cancelled-order-keeps-lots.md](bugs/cancelled-order-keeps-lots.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::no_lot_of_a_cancelled_order_stays_on_offer_if_a_refused_opening_is_mined_after_all` |
@@ -236,6 +242,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | cancelled-order-signs-again | fixed | [cancelled-order-signs-again.md](bugs/cancelled-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_that_is_cancelled_in_mid_swap_signs_no_other_version` |
 | cancelled-order-trades | fixed | [cancelled-order-trades.md](bugs/cancelled-order-trades.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_does_not_read_as_over_while_a_taker_has_its_promise` |
 | cancelled-payment-is-sent-again | fixed | [cancelled-payment-is-sent-again.md](bugs/cancelled-payment-is-sent-again.md) | `crates/wallet/tests/trading/ancestors.rs::a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit` |
+| cancelled-swap-unpauses-crossing-bid | fixed | [cancelled-swap-unpauses-crossing-bid.md](bugs/cancelled-swap-unpauses-crossing-bid.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_orders_bid_must_be_resumed_once_its_owner_has_cancelled_the_swap_for_a_better_row` |
 | cancelling-a-payment-reopens-an-offer | fixed | [cancelling-a-payment-reopens-an-offer.md](bugs/cancelling-a-payment-reopens-an-offer.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation`, `crates/wallet/tests/trading/random_payments.rs::no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused` |
 | cancels-key-stops-another-item | fixed | [cancels-key-stops-another-item.md](bugs/cancels-key-stops-another-item.md) | `crates/wallet/tests/trading/preview_keys.rs::the_key_of_an_amendment_leaves_another_payment_that_has_its_id_and_coin_in_a_copy` |
 | cancels-repeat-reads-key-reused | fixed | [cancels-repeat-reads-key-reused.md](bugs/cancels-repeat-reads-key-reused.md) | `tests/market/kinds.rs::so_may_that_of_a_ladder_a_change_or_a_limit_orders_cancellation` |
@@ -338,6 +345,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
 | earlier-release-key-pays-twice | fixed | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_refuse_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | earlier-swaps-raise-fee-past-preview | fixed | [earlier-swaps-raise-fee-past-preview.md](bugs/earlier-swaps-raise-fee-past-preview.md) | `crates/wallet/tests/trading/orders.rs::the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker` |
+| eased-paused-quote-crosses-own-bid | fixed | [eased-paused-quote-crosses-own-bid.md](bugs/eased-paused-quote-crosses-own-bid.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid` |
 | emptied-token-stays-valid | fixed | [emptied-token-stays-valid.md](bugs/emptied-token-stays-valid.md) | `tests/operator/installed.rs::emptying_or_spoiling_the_tokens_file_changes_the_token` |
 | empty-cell-turns-amount-into-decimals | fixed | [empty-cell-turns-amount-into-decimals.md](bugs/empty-cell-turns-amount-into-decimals.md) | `crates/wallet/tests/trading/batches.rs::an_empty_cell_never_turns_an_amount_into_decimals` |
 | empty-clearing-forgets-its-key | fixed | [empty-clearing-forgets-its-key.md](bugs/empty-clearing-forgets-its-key.md) | `crates/wallet/tests/trading/ladders.rs::the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder` |
@@ -553,6 +561,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | made-up-tags-stop-merges | fixed | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `crates/wallet/tests/trading/repeats.rs::one_providers_made_up_list_stops_no_split_or_merge` |
 | maker-behind-calls-swap-unsound | fixed | [maker-behind-calls-swap-unsound.md](bugs/maker-behind-calls-swap-unsound.md) | `crates/wallet/tests/trading/claims.rs::a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it` |
 | maker-invents-coin | fixed | [maker-invents-coin.md](bugs/maker-invents-coin.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
+| makers-dropped-parent-moves-order | fixed | [makers-dropped-parent-moves-order.md](bugs/makers-dropped-parent-moves-order.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_takes_no_dearer_row_if_a_spike_has_dropped_its_makers_parent` |
 | manual-lacks-stopping | fixed | [manual-lacks-stopping.md](bugs/manual-lacks-stopping.md) | the audit's rule `codes_are_those_of_the_manual` |
 | many-unmined-keys-pay-twice | fixed | [many-unmined-keys-pay-twice.md](bugs/many-unmined-keys-pay-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | mapped-files-pile-up-on-fat | fixed | [mapped-files-pile-up-on-fat.md](bugs/mapped-files-pile-up-on-fat.md) | `crates/os/src/file.rs::a_file_in_use_loses_its_name_at_once_and_its_room_at_a_later_removal` |
@@ -624,6 +633,7 @@ The index of every known bug: 42 open, 21 no fix possible, 15 not a bug, 975 fix
 | one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | one-read-error-empties-a-segment | fixed | [one-read-error-empties-a-segment.md](bugs/one-read-error-empties-a-segment.md) | `crates/store/tests/store/bundle_log.rs::one_failed_read_loses_no_bundle` |
 | open-fails-on-a-failing-disk | fixed | [open-fails-on-a-failing-disk.md](bugs/open-fails-on-a-failing-disk.md) | `tests/operator/installed.rs::the_page_opens_although_the_folder_takes_no_lock_log_or_link` |
+| open-order-reads-refused-cancellation | fixed | [open-order-reads-refused-cancellation.md](bugs/open-order-reads-refused-cancellation.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_working_order_does_not_take_over_the_refusal_of_a_cancellation_that_its_node_has_made` |
 | opening-decodes-into-300-mb | fixed | [opening-decodes-into-300-mb.md](bugs/opening-decodes-into-300-mb.md) | `crates/messages/src/commitment/tests.rs::an_opening_is_refused_whose_lists_are_longer_than_any_honest_ones` |
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |
 | order-cancel-overpays-its-preview | fixed | [order-cancel-overpays-its-preview.md](bugs/order-cancel-overpays-its-preview.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_pays_what_its_preview_said_and_not_for_a_cheap_payment_that_waits` |

@@ -114,6 +114,7 @@ These ran at eddf1f28 with the full ledger and seed 1.
 | The same at e5288766, with [a fix](bugs/fork-sends-every-wallet-to-a-dissenter.md) | 50,000 | Every promise held. The p99 of both totals was 5.2 s | 37 min |
 | `storm-release`, its first 71 s | 4,000 | Every promise held. The p99 was **20, 22 and 35 s** on cable, DSL and mobile | 19 min, about 6 GB |
 | `storm-wake` | 200,000 | **Stopped after 223 of its 248 s, so its promises were not judged.** Of the 17,339 nodes that had woken, 1,242 were not yet ready. That queue was about 400 before each block, and grew to over 1,000 after it | Over 80 min, 37 GB |
+| The same at 4dbae206, to its end | 200,000 | Every promise held over 1,140,744 replies, and all 20,000 wakes ended. Their p99 was **17, 27 and 59 s** on cable, DSL and mobile, against 2.8, 4.6 and 11. There were 1,973 rollbacks | 75 min |
 
 ### Rollbacks with no reorganisation
 

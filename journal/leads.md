@@ -58,7 +58,6 @@ These concern bad days and the lab:
 These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 
 - With four providers bad and [relays to spare](large-model-runs.md#the-slow-tail-of-a-crowd), cable nodes' p99 after a night is 3.2 s, against a target of 2.8 s.
-- `storm-wake` has not run to its end with 200,000 nodes since openings were halved.
 
 These concern [the storms](large-model-runs.md#the-storms-with-the-gate) and real fleets on one machine:
 

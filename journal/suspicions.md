@@ -51,7 +51,8 @@ Models that read or tested 0.5.0 left suspicions that they had not reproduced. T
 | Weakened: `one_false_monitor_holds_no_node_…`, `a_frozen_liar_gains_nothing_…` | Both old cases pass again | false-monitors-hold-node-for-good, true-monitors-hold-honest-rejecters |
 | Weakened: `a_node_whose_clock_is_slow_goes_by_…` | Still weaker, now only until the next block | fast-providers-hold-slow-node |
 | Weakened: `providers_that_keep_returning_…`, `hosts_that_refuse_every_dial_…`, the 65 s of `hosts_that_let_every_test_…`, `repaired_providers_…`, a provider that never gives hashes | No time | |
-| `storm-wake`'s rollbacks; stalled wakes beside one sound provider; 19 of 308 checks in `awaiting_providers`; a block "which nobody mined"; K12's rows; a slow Tor circuit | No time | |
+| `storm-wake`'s rollbacks | Forfeited disputes, in the run that printed their causes | [large-model-runs.md](large-model-runs.md#rollbacks-with-no-reorganisation) |
+| Stalled wakes beside one sound provider; 19 of 308 checks in `awaiting_providers`; a block "which nobody mined"; K12's rows; a slow Tor circuit | No time | |
 | `blame.json` and `recent-block.json` have no checksum | Read only; not tested | votes-file-has-no-checksum |
 
 ## The wallet's search
