@@ -8,9 +8,10 @@ Three providers signed a block, and two its sibling. Two of the three then signe
 
 **Cause.** The losers can name only the first block that they lack. It had won, and the invalid blocks gave it a lead of 3, which spent their noes.
 
-**Fixed.** Against a fork, only blocks that the node has shown or most of the roster have reached count towards that lead.
+**Fixed.** Against a fork, and while another provider's no to a later block stands, only blocks that the node has shown or most of the roster have reached count towards that lead.
 
-**Cost.** A provider that dies on a losing block [holds a node](dead-providers-no-holds-node.md) until three blocks have won above it, where one was enough.
+**Cost.** In such a dispute, a provider that has died on a losing block [counts against the branch](dead-providers-no-holds-node.md) until three blocks have won above it.
 
 **What remains** is the same with no tie, where the two are merely a block behind. The second test is its expected failure.
-`no_restart_revives_a_no_that_has_been_outvoted` requires the opposite: a provider lacks a block that wins, it dies, and one backer alone signs the next ones. To count that no would bring back [a stall](restart-revives-outvoted-no.md) that needs only ordinary faults.
+The same rule could cover that, and would add stalls where two providers die a block apart. It is left to try.
+The bug also remains where nobody else is heard to oppose the invalid blocks. To count the losers' noes there [stalled nodes](tie-loser-stalls-node.md) after ordinary faults, which give the same bytes.

@@ -128,7 +128,15 @@ impl Noes {
                 && let Some(rival) = Rival::find(*block, branch, tree.tips(), *kept)
             {
                 let has_won = *is_outvoted || !majority.is_empty();
-                *spent = is_spent(branch, rival, has_won.then_some(won_work));
+                // A tie's losers can name only its winner, so disputed blocks above that must not end their noes.
+                let is_disputed =
+                    || roster.iter().any(|(_, it)| it.no_to(branch) > Some(block.height));
+                let won = if rival.is_fork() && is_disputed() {
+                    up_to(branch, won_work)
+                } else {
+                    Some(branch)
+                };
+                *spent = is_spent(branch, rival, won.filter(|_| has_won));
                 // A rival that is ahead becomes the ledger's chain, and need not change the record at each block.
                 let work = rival.work.min(narrow(branch.work())).max(kept.map_or(0, |it| it.work));
                 *kept = Some(Rival { work, ..rival }).filter(|it| it.is_fork());
@@ -150,13 +158,10 @@ impl Noes {
 
 /// Whether a no to a block of `branch` has done all that a no can do.
 ///
-/// That is so once the block has won and leads by 3. Against a fork, only the blocks up to `won_work` count, or
-/// withheld ones could end the noes of a tie's losers. It is also so where a dissenter that is heard would
-/// be barred, or liars could stop a node for good by falling silent.
-fn is_spent(branch: &Chain, rival: Rival, won_work: Option<u128>) -> bool {
+/// That is so once the part of the branch that counts as `won` leads by 3. It is also so where a dissenter that is
+/// heard would be barred, or liars could stop a node for good by falling silent.
+fn is_spent(branch: &Chain, rival: Rival, won: Option<&Chain>) -> bool {
     let enough = DEAD_BRANCH_BLOCKS + MAX_LAG;
-    let won =
-        won_work.and_then(|work| if rival.is_fork() { up_to(branch, work) } else { Some(branch) });
     won.is_some_and(|won| lead_over(won, rival.work, MAX_LAG + 1) > MAX_LAG)
         || lead_over(branch, rival.work, enough) == enough && !rival.is_alive(branch)
 }

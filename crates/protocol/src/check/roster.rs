@@ -209,11 +209,17 @@ impl Roster {
             let lost = |branch| lost_by.and_then(|time| self.lost_noes(branch, shown, time));
             tree.tips().iter().filter_map(lost).flatten().for_each(|it| noes.add(it, None, None));
             self.note_latest(watch, &mut noes, &view.replay.tip);
+            self[provider].noes = (!noes.is_empty()).then(|| Box::new(noes));
+        }
+        // One provider's no can keep another's standing, so all are noted first.
+        for provider in self.ids() {
+            let Some(mut noes) = self[provider].noes.take() else { continue };
             noes.review(tree, self, shown, is_confirmed);
-            if lost(tree.heaviest()).is_some_and(|[_, last]| noes.blocks().all(|it| it != last)) {
+            let lost = noes.lost_by.and_then(|time| self.lost_noes(tree.heaviest(), shown, time));
+            if lost.is_some_and(|[_, last]| noes.blocks().all(|it| it != last)) {
                 noes.lost_by = None;
             }
-            self[provider].noes = (!noes.is_empty()).then(|| Box::new(noes));
+            self[provider].noes = (!noes.is_empty()).then_some(noes);
         }
     }
 

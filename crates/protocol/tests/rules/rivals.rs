@@ -183,6 +183,22 @@ fn three_blocks_that_have_won_spend_the_no_of_a_ties_loser() {
     }
 }
 
+#[test]
+fn a_ties_dead_loser_holds_no_later_block_that_nobody_else_opposes() {
+    for (interrupt, is_signed) in BREAKS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = forked(3, 1);
+        bench.reach(2..3, "v2");
+        bench.reach(0..2, "a3");
+        bench.wait(1);
+        bench.change(2..3, |script| script.lacks = is_signed.then(|| "a2".into()));
+        bench.change(1..3, |script| script.mute = true);
+        interrupt(&mut bench);
+        bench.reach(0..1, "a5");
+        bench.wait(70);
+        assert_eq!(bench.shows(), Ok("a5"));
+    }
+}
+
 /// Two providers reject the block above `fork` at the node's start, and are lost before they give any header.
 fn shows_block_of_unproved_dissents(fork: u32, interrupt: fn(&mut Bench)) -> bool {
     let mut bench = Bench::new(3);
