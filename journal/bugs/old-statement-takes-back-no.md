@@ -10,4 +10,4 @@ A provider whose clock was 10 minutes fast signed an invalid branch. It was repa
 
 **Fix.** A no keeps its boot. A statement of another boot that would take it back gives the provider no tip until a nonce has anchored that boot.
 
-**Cost.** The no of a provider that has restarted stands until the node has visited it, which takes about 15 s.
+**Cost.** The no of a provider that has restarted stands until the node has visited it, which takes about 15 s. If only relays reach it, the no stands as a dead provider's does. A tester's node then stayed `synced` 2 blocks back until later blocks came.
