@@ -29,7 +29,9 @@ def case(c):
 
     if CONTROL:
         undo()
-    status, bid = maker.call("market/quotes", dict(side="buy", tokens="1000", price="12000000", fee_budget="0"))
+    post = lambda: maker.call("market/quotes", dict(side="buy", tokens="1000", price="12000000", fee_budget="0"))
+    # The bid is refused until the seller has heard that its offer is taken.
+    status, bid = post() if CONTROL else must(lambda: (reply := post())[0] == 200 and reply, "the bid")
     if not CONTROL:
         undo()
     bought = trade("buy", "10000000")
