@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 981 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 982 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -965,6 +965,7 @@ The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 981 fix
 | three-rules-for-a-current-provider | fixed | [three-rules-for-a-current-provider.md](bugs/three-rules-for-a-current-provider.md) | `crates/protocol/tests/rules/main.rs::a_provider_that_has_just_fallen_behind_keeps_its_standing_but_its_word_does_not_count` |
 | throttled-udp-delays-sync | fixed | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
 | tie-draw-buys-dear-row | fixed | [tie-draw-buys-dear-row.md](bugs/tie-draw-buys-dear-row.md) | `crates/market/tests/market/shortlists.rs::the_draw_is_among_the_offers_that_suit_the_order` |
+| tie-loser-stalls-node | fixed | [tie-loser-stalls-node.md](bugs/tie-loser-stalls-node.md) | `crates/protocol/tests/rules/rivals.rs::a_ties_dead_loser_holds_no_later_block_that_nobody_else_opposes` |
 | tied-digests-force-a-replay | fixed | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | tight-coin-preview-promises-all-lots | fixed | [tight-coin-preview-promises-all-lots.md](bugs/tight-coin-preview-promises-all-lots.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_sale_lists_all_the_lots_of_its_preview_or_both_are_refused` |
 | tight-coin-strands-limit-bid | fixed | [tight-coin-strands-limit-bid.md](bugs/tight-coin-strands-limit-bid.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay` |

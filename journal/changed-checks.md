@@ -496,4 +496,55 @@ These sentences of the manual promise less than those of 0.5.0:
 | A provider that builds its index gets five minutes, and 20 ms a block, before blocks are read whole | **Weaker by choice.** It spares wallets downloads, and a liar can claim it |
 | A renewed cancellation pays at most the offer's price | **Weaker by choice,** and an open bug |
 
-One later change has had no second reader. The page's test of a restore waited for the hint on coin from before the genesis, which [is now counted](bugs/restore-misses-coin-before-genesis.md). It now requires the page to show a made-up `not_counted`.
+## Rivals, older commitments and the record's clients
+
+The reader judged from the code. It ran only the four scripts in the first row, and saw no new test fail.
+
+| Check | Verdict |
+|---|---|
+| The scripts for a lone fast provider, a refused swap, a fee spike and a withdrawn release | Each passes unchanged on the fixed program. Tests replace them, three in simulation |
+| The script for a token on a full disk | As strict, and its test runs in CI. That blocks two files and fills no disk |
+| Seven expected failures are plain tests | As strict or stricter |
+| A line that keeps dropping holds a round for a bounded time | The old test required [the bug](bugs/fourth-drop-ends-round.md). The new one has the same bound for feigned drops |
+| Two tests of addresses after a restore | Stricter on repeats. **Weaker on free addresses,** as the manual now is |
+| Two counts of `unheard_providers` over older blocks, and liars that also withhold those blocks | As strict. The wallet now reads them whole |
+| A provider that ignores older blocks holds a total for a minute at most | **Weaker.** It holds only for a few blocks, as its name now says |
+| Moving older coin ends the wait for a silent provider | **Removed with that behaviour,** which was [K7](bugs/K7.md) |
+| Two tests of a limit order under a revocation also misread a payment | As strict. The amounts would otherwise come back |
+| The new expected failure for a deep dissent runs longer, beside a twin for liars | As strict |
+| The tests of a lost reply, of `gather`, of the votes' marker, of beacons and of commitments | As strict or stricter |
+| The page's restore shows a made-up `not_counted` | As strict for the page. The old hint was no longer true, and `reach.rs` checks that the wallet sends the other |
+| The record's W22, W23 and W25 know the issuer's older deposit | As strict. The old rules' chain began at the genesis |
+| W17 and W28 count at the history's own block | As strict. They still allow one payment at the end |
+| W46 skips a deposit of unknown kind, and W48 a swap that its order lists as another part | As strict for the promises |
+| M16 skips a maker for 12 s after a lock | Looser, and needed: a lock takes quotes off the book |
+| X9 lets a bare key get `key_unverifiable` | As strict. Both are promised refusals |
+| A15 and X5 skip a refused key if its client ordered anew | The old rule could not tell the two payments apart. **Was weaker than it need be.** Only a later order that reached the node counts now |
+| The load's last step also cancelled orders that read `pending` or `reorged` | **Was weaker,** since that hid their stuck lots and swaps from W21. It now cancels only those that can trade, and repeats that |
+
+| Argument | Verdict |
+|---|---|
+| What remains of [a fourth drop](bugs/fourth-drop-ends-round.md), [a lone fast provider](bugs/lone-fast-provider-ages-new-block.md), [a tie](bugs/tie-spends-noes-to-withheld-block.md) and [a spaced heading](bugs/spaced-heading-skips-unit-check.md) | Upheld |
+| [K7](bugs/K7.md), [a fee spike](bugs/spike-moves-order-to-dearer-row.md), [a hidden offer](bugs/new-order-crosses-hidden-offer.md), [a returned quote](bugs/returned-quote-crosses-own-bid.md) and [a token on a full disk](bugs/token-replaced-on-full-disk.md) are fixed | Upheld |
+| A rest that crosses a paused quote is no bug | Upheld |
+| [Offers](bugs/upgrade-drops-saved-offers.md) and [a wallet](bugs/upgrade-cannot-read-restored-wallet.md) that an unreleased build saved need not open | Upheld. None of the four releases writes those records |
+| The cures for [fast miners](bugs/fast-miners-hold-fast-node.md), [a deep dissent](bugs/deep-dissent-bars-live-majority.md), [a dropped opening](bugs/evicted-opening-is-never-listed.md) and [K13](bugs/K13.md) did more harm | Upheld for those patches. None shows that no fix is possible |
+| The cures for [a hidden deposit](bugs/hidden-deposit-total-has-no-caveat.md) and [a replaced payment](bugs/copy-replaces-acknowledged-payment.md) break other promises | Upheld |
+| [A withdrawal](bugs/stale-provider-verifies-withdrawn-release.md) that no answering provider shows can't be known | Upheld. Claims of a later wire can make one stale provider enough, with a warning |
+| A temporary folder that can't be listed can keep no [marker](bugs/stranger-takes-votes-marker.md) | **Refuted, and mended** |
+| [A dissenter with no proved tip](bugs/catch-up-drops-heard-dissents.md) can't be barred | **Refuted.** The bar now goes by the rival, and could do without a tip |
+| Only refusing first-lap restores could close [a second lap](bugs/second-lap-restore-repeats-awaited-address.md) | Upheld, except for a removed label |
+
+These sentences of the manual promise less than those of 0.5.0:
+
+| Sentence | Verdict |
+|---|---|
+| `release verify` refuses while half of the providers are silent | Needed. It turns a wrong answer into a refusal |
+| A wallet that is restored in a later lap refuses nearly every fresh address | The same. A program for 0.5.0 must learn `reclaim` |
+| A fee spike, a failed swap or a stopped one can pause a quote | Needed, or the quote would cross a row that is open again |
+| In a dispute, a dead provider's no lasts until three blocks have won, and a stranger's fork counts as the dissenters' side | Needed, or a live chain is taken for dead |
+| A restore withholds its KST until it has searched | Newly stated, and [an open bug](bugs/silent-liar-delays-restored-tokens.md) |
+| One provider can hold every restore's base-coin total for 28 hours before older blocks are read whole | A wait is needed. Its length is **weaker by choice,** to spare downloads |
+| Amounts that 0.5.0 saved outlast a revocation unless the ledger contradicts one | As in 0.5.0, but **weaker by choice** than the fix before it. [A wrong figure](bugs/revoked-release-stays-in-history.md) can stay where the manual promises a right or an unknown one |
+
+Reading the fixes showed five faults, which were mended. Two beacons shared a file on macOS. A restart began the wait for older blocks anew. A restored wallet's usual address never changed. A clock that was put right kept its lead. A running provider lost offers when its full node went back.

@@ -136,3 +136,14 @@ Models that read or tested 0.5.0 left suspicions that they had not reproduced. T
 | `providers_ration_a_new_block_…` misses with 2 seeds of 12 | Passes with its fixed seed. Its set-up is unchanged | lab/model/tests/model.rs |
 | The metered test's bound | Not rerun. Its bug file says that the bound is back | network-tests-fail-by-chance |
 | The deep-fork test's lost process; the crashed taker's and the filter test on two cores; Wine; the model's kinder processor; a flood starving a member; dials in step; laptops' networks; the `runs` family's depths | Not tried, no time | |
+
+## From tests of the fixes
+
+| Suspicion | Outcome | Evidence |
+|---|---|---|
+| A fast laptop clock with fast miners pushes the saved least time | A bug, shown with scripted providers. Open: the cure that was built gave a stale answer | [fast-miners-hold-fast-node](bugs/fast-miners-hold-fast-node.md) |
+| `sign_order` does not end limit orders for a list of payees | A bug, fixed | [list-leaves-ended-order-running](bugs/list-leaves-ended-order-running.md) |
+| The title `Payouts（k）` is accepted | true, fixed | [wide-brackets-hide-a-unit](bugs/wide-brackets-hide-a-unit.md) |
+| `amount (KST and/or LTC)` is refused | true, fixed | [and-or-heading-is-refused](bugs/and-or-heading-is-refused.md) |
+| The marker for outdated votes has a predictable name | true, fixed | [stranger-takes-votes-marker](bugs/stranger-takes-votes-marker.md) |
+| `snapshot gather` forgets an objection | true, fixed | [gather-forgets-objection](bugs/gather-forgets-objection.md) |

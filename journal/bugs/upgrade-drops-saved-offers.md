@@ -6,4 +6,4 @@
 
 A provider dropped the offers that 4dbae206 had saved, since [a fix](power-cut-drops-saved-offers.md) changed their records.
 
-No release has written that kind of record. Only [what a release stored](../../docs/storage.md) is promised to open, so no code was added to read it.
+No release has written that kind of record. Only [what a release stored](../../CHANGELOG.md) is promised to open, so no code was added to read it.
