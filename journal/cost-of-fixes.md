@@ -104,3 +104,8 @@ We repeated the same method with 8d6cad1c. Every promise held in all 24 runs, an
 | day-dissent | wake-10-buy | 2.35 (2.33 to 2.80) | 2.70 (2.30 to 3.32) |
 
 The 4.60 s of day-mix, with seed 1, misses its limit of 4.5 s. Only the reorganisation's ranges do not overlap.
+
+## The last comparison
+
+With 7c2424e9, by the same method, every promise held in all 24 runs. The eight medians of that table and their ranges were the same to the hundredth of a second. No other median rose by over 5%.
+The worst further run was a wake and a purchase in day-good, with seed 2: 3.28 s against 2.92 s. Playing a set took 55.5 s before (49.4 to 62.8) and 56.9 s after (50.9 to 62.4).

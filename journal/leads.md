@@ -109,3 +109,14 @@ These come from later tests of those fixes:
 - By reading, `release version` ignores a known revocation if an old network file is named.
 - Base-coin totals trailed for over 65 s after deep forks in four loaded runs. With one hung provider, the eighth quick nap took 12.8 s.
 - If the monitors go out of reach before they prove a report, a trailing provider should be believed after its next block.
+
+These come from seven recorded loads of 4dbae206, and from tests of the fixes after it:
+
+- Two withdrawals of offers shared a change key. [The known cause](bugs/split-repeats-change-address.md) does not explain that, and one direct try did not repeat it.
+- After a fork of 20 blocks, two lots said for 15 to 19 s that their cancellation was lost, and ended `conflicted`.
+- In a watch-only wallet, a new payment once took the coin of a signer's reorganised payment, with no warning. A late `psbt submit` then succeeded, and the old payment ended `conflicted`.
+- Once, a majority that had been barred before lost to one backer of 5 invalid blocks, while the valid chain gained nothing.
+- By reading, a new listing is not compared with another copy's quotes, or with a revived offer. Easing a quote that is partly held back may cross too.
+- By reading, a provider whose full node has lost blocks may take a relayed tag's coin for spent, and not look again. It would then [not show that order](bugs/disk-image-pays-bare-key-twice.md).
+- By reading, a shipped correction is ignored if the folder's network file has a later roster. `snapshot gather` may judge replies otherwise one by one than together, after a rebuild with another ledger.
+- A node that is upgraded before its providers says only that no provider has been heard.
