@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 982 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 984 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -22,14 +22,18 @@ The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 982 fix
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | fast-miners-hold-fast-node | open | [fast-miners-hold-fast-node.md](bugs/fast-miners-hold-fast-node.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it` |
 | fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
+| fill-shares-change-address | open | [fill-shares-change-address.md](bugs/fill-shares-change-address.md) | `crates/wallet/tests/trading/quotes.rs::a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile` |
 | fleet-that-wakes-together-takes-over-a-minute | open | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
 | fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::nor_does_it_if_a_provider_that_has_answered_hangs_up_first` |
 | frozen-loser-unsyncs-every-node | open | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
+| held-history-names-other-forks-opening | open | [held-history-names-other-forks-opening.md](bugs/held-history-names-other-forks-opening.md) | `tests/open-bugs/held-history-names-other-forks-opening.py` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | image-repeats-in-order-and-pays-twice | open | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_that_repeats_two_unshown_orders_pays_each_once` is expected to fail |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
+| later-no-keeps-tie-losers-no | open | [later-no-keeps-tie-losers-no.md](bugs/later-no-keeps-tie-losers-no.md) | `crates/protocol/tests/rules/rivals.rs::nor_one_that_a_second_dead_provider_has_lacked` |
 | lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced` |
+| pending-counts-unsent-cancellation | open | [pending-counts-unsent-cancellation.md](bugs/pending-counts-unsent-cancellation.md) | `crates/wallet/tests/trading/lost_cancellations.rs::pending_does_not_count_a_lost_cancellation_that_is_never_sent` |
 | pruned-helper-cannot-open-commitment | open | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
 | read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
@@ -270,6 +274,7 @@ The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 982 fix
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
 | comment-is-taken-for-checksum | fixed | [comment-is-taken-for-checksum.md](bugs/comment-is-taken-for-checksum.md) | `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them` |
 | common-false-commitment-holds-search | fixed | [common-false-commitment-holds-search.md](bugs/common-false-commitment-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_that_most_providers_sign_holds_no_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::helpers_that_are_too_busy_to_open_their_own_commitment_are_waited_for` |
+| common-lead-hides-pause | fixed | [common-lead-hides-pause.md](bugs/common-lead-hides-pause.md) | `crates/protocol/tests/rules/pauses.rs::nor_one_that_was_alone_when_the_block_came` |
 | concurrent-takers-share-makers-change | fixed | [concurrent-takers-share-makers-change.md](bugs/concurrent-takers-share-makers-change.md) | `crates/market/tests/market/live.rs::takers_who_come_together_pay_different_keys` |
 | conflicted-key-is-still-mined | fixed | [conflicted-key-is-still-mined.md](bugs/conflicted-key-is-still-mined.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
@@ -833,6 +838,7 @@ The index of every known bug: 44 open, 21 no fix possible, 17 not a bug, 982 fix
 | returned-provider-hides-pause | fixed | [returned-provider-hides-pause.md](bugs/returned-provider-hides-pause.md) | `crates/protocol/tests/rules/pauses.rs::a_provider_that_was_down_before_a_pause_does_not_hide_it` |
 | returned-provider-left-unasked | fixed | [returned-provider-left-unasked.md](bugs/returned-provider-left-unasked.md) | `crates/protocol/tests/rules/crowds.rs::a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat` |
 | returned-quote-crosses-own-bid | fixed | [returned-quote-crosses-own-bid.md](bugs/returned-quote-crosses-own-bid.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid` |
+| returned-quote-takes-another-items-time | fixed | [returned-quote-takes-another-items-time.md](bugs/returned-quote-takes-another-items-time.md) | `crates/wallet/tests/trading/quotes.rs::a_quote_that_a_refused_fill_has_brought_back_has_the_time_of_its_listing` |
 | returning-provider-ends-quotes | fixed | [returning-provider-ends-quotes.md](bugs/returning-provider-ends-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
 | returning-providers-abstain-on-every-block | fixed | [returning-providers-abstain-on-every-block.md](bugs/returning-providers-abstain-on-every-block.md) | `crates/protocol/tests/rules/noes.rs::absent_providers_that_return_with_a_new_block_do_not_abstain_while_its_header_comes` |
 | returning-relay-forgets-restaking-sheet | fixed | [returning-relay-forgets-restaking-sheet.md](bugs/returning-relay-forgets-restaking-sheet.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them` |

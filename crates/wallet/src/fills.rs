@@ -300,8 +300,8 @@ impl Wallet {
                 continue;
             };
             if !self.is_negotiating(id) {
-                let newest = self.activities.get(self.activities.last_id());
-                id = self.open_activity(Some(terms.kind()), newest.map_or(0, |it| it.time), None);
+                let listed_at = self.activities.get(id).map_or(0, |it| it.time);
+                id = self.open_activity(Some(terms.kind()), listed_at, None);
                 self.record(Record::Attached { id, quote, part: Part::Successor });
             }
             let negotiation = Negotiation { terms, quoted: Some(settings.quoted) };

@@ -47,6 +47,9 @@ impl Leads {
                 *lead = clock.saturating_sub(time.unix).min(*lead);
             }
         }
+        if let Some(latest) = current_clocks(now, roster).map(|(_, clock)| clock).max() {
+            self.common = latest.saturating_sub(time.unix).min(self.common);
+        }
         let is_ahead = |(_, clock): &(_, Duration)| *clock > time.unix + MINER_CLOCK_SLACK;
         for (provider, clock) in current_clocks(now, roster).filter(is_ahead) {
             // A pause may lie between its anchor and any earlier word of another.

@@ -209,6 +209,17 @@ fn nor_does_a_lone_one_that_was_put_right_before() {
 }
 
 #[test]
+fn nor_one_that_was_alone_when_the_block_came() {
+    let mut bench = beside_a_fast_clock(3, 2);
+    bench.reach(0..3, "a2");
+    bench.wait(15);
+    bench.change(2..3, |it| (it.clock_error_s, it.restarts) = (0, 1));
+    leave_only_the_last(&mut bench, "a2");
+    bench.providers[2].clock_error_s = 3_600;
+    assert_leaves_a2(&mut bench, 19);
+}
+
+#[test]
 fn a_block_that_comes_just_after_a_pause_does_not_pass_the_pause_off_as_a_fast_clock() {
     for phase in 0..10 {
         let mut bench = Bench::synced(3);

@@ -199,6 +199,26 @@ fn a_ties_dead_loser_holds_no_later_block_that_nobody_else_opposes() {
     }
 }
 
+#[test]
+#[should_panic(expected = "open bug later-no-keeps-tie-losers-no")]
+fn nor_one_that_a_second_dead_provider_has_lacked() {
+    for lost in ["a1", "v2"] {
+        let mut bench = forked(4, 1);
+        bench.reach(3..4, lost);
+        bench.reach(0..3, "a3");
+        bench.wait(1);
+        bench.change(3..4, |script| script.lacks = Some("a2".into()));
+        bench.change(3..4, |script| script.mute = true);
+        bench.reach(0..2, "a4");
+        bench.change(2..3, |script| script.lacks = Some("a4".into()));
+        bench.change(2..3, |script| script.mute = true);
+        bench.reach(0..2, "a9");
+        bench.wait(300);
+        let blame = if lost == "v2" { "open bug later-no-keeps-tie-losers-no" } else { "no tie" };
+        assert_eq!(bench.shows(), Ok("a9"), "{blame}");
+    }
+}
+
 /// Two providers reject the block above `fork` at the node's start, and are lost before they give any header.
 fn shows_block_of_unproved_dissents(fork: u32, interrupt: fn(&mut Bench)) -> bool {
     let mut bench = Bench::new(3);

@@ -7,10 +7,11 @@ use crate::cheat::Cheat;
 use crate::orders::{agree, preview};
 use crate::replacing::at;
 use crate::steps::{
-    assert_all_free, attempt, dear_cancel, fork, quoted, shaky_deposit, signed, stranger, swap,
-    tend, wait,
+    assert_all_free, attempt, dear_cancel, deposit, fork, quoted, shaky_deposit, signed, stranger,
+    swap, tend, wait,
 };
 use crate::trader::{TOKENS, Trader, market, sell, send};
+use crate::world::World;
 
 #[test]
 fn an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost() {
@@ -247,4 +248,25 @@ fn a_restored_wallet_asks_for_one_unlock_while_it_could_not_cancel_an_offer_anew
     tend(&mut world, &mut copy);
     copy.wallet.lock();
     assert_eq!(copy.wallet.activity(id).unwrap().paused, None);
+}
+
+#[test]
+#[should_panic(expected = "open bug pending-counts-unsent-cancellation")]
+fn pending_does_not_count_a_lost_cancellation_that_is_never_sent() {
+    let mut world = World::new();
+    let mut trader = Trader::new(&mut world, 1);
+    deposit(&mut world, &mut trader, 1_000_000);
+    let first = trader.place(&mut world, send(&stranger(1).0, 100_000));
+    let payment = signed(&world, &first);
+    let cancellation = trader.place(&mut world, Action::Cancel(first.id));
+    let if_cancelled = trader.balance(&world).coin.pending;
+    wait(&mut world, &mut trader, 1);
+    fork(&mut world, &mut trader, 1, vec![payment]);
+    let second = trader.place(&mut world, send(&stranger(2).0, 100_000));
+    fork(&mut world, &mut trader, 2, Vec::new());
+    trader.wallet.submitted(second.txid.unwrap(), Some("bad-txns-inputs-missingorspent"));
+    trader.save();
+    assert!(world.base.pending(&cancellation.txid.unwrap()).is_none());
+    let pending = trader.balance(&world).coin.pending;
+    assert_ne!(pending, if_cancelled, "open bug pending-counts-unsent-cancellation");
 }

@@ -230,6 +230,39 @@ fn a_restart_keeps_the_item_of_a_quote_that_a_refused_fill_has_brought_back() {
 }
 
 #[test]
+fn a_quote_that_a_refused_fill_has_brought_back_has_the_time_of_its_listing() {
+    let (mut world, mut maker, mut taker) = market();
+    let posting = Posting::new(terms(Side::Sell), Tokens(1), 60);
+    let quote = maker.wallet.quote(&world.shown(), 7, &posting).unwrap();
+    let fill = swap(&mut world, &mut maker, &mut taker, quote, 300).compute_txid();
+    let deposit = world.pay(&maker.wallet.receive(true).coin_script, 50_000, 0);
+    world.mine_only(vec![world.transaction(deposit.txid).unwrap().clone()]);
+    maker.sync(&mut world);
+    maker.wallet.submitted(fill, Some("mempool min fee not met"));
+    maker.save();
+    let [open] = maker.wallet.quote_items()[..] else { panic!("the quote has not returned") };
+    assert_ne!(open, quote);
+    assert_eq!(maker.items().iter().find(|item| item.id == open).unwrap().time, 7);
+}
+
+#[test]
+#[should_panic(expected = "open bug fill-shares-change-address")]
+fn a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = post(&mut maker, &world, terms(Side::Sell));
+    let (share, shown) = (share(&mut maker, &world, 0, quote, 300).unwrap(), world.shown());
+    let payment = crate::trader::send(&crate::steps::stranger(1).0, 10_000);
+    let payment = maker.place(&mut world, payment);
+    let (_, psbt) = taker.wallet.propose(&shown, 0, share.terms.mirrored(), &share, None).unwrap();
+    let fill = maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+    for output in crate::steps::signed(&world, &payment).output {
+        let script = output.script_pubkey;
+        let is_shared = script.is_p2tr() && fill.output.iter().any(|it| it.script_pubkey == script);
+        assert!(!is_shared, "open bug fill-shares-change-address");
+    }
+}
+
+#[test]
 fn a_fork_brings_back_no_refusal_of_a_fill_that_was_mined_since() {
     let (mut world, mut maker, mut taker) = market();
     let quote = post(&mut maker, &world, terms(Side::Sell));
