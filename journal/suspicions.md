@@ -105,7 +105,7 @@ Models that read or tested 0.5.0 left suspicions that they had not reproduced. T
 | An unpaused quote is missing from a complete book (seeds 9102, 9105) | two bugs that give this are fixed. The rule still fired twice afterwards, for under 5 s, probably for a short pause: see leads.md | [verdict-leaves-sheet-stale](bugs/verdict-leaves-sheet-stale.md), [fork-unlists-bid-on-moved-deposit](bugs/fork-unlists-bid-on-moved-deposit.md) |
 | A limit purchase rested without taking a row within its limit (9103) | repeated with three liars; three bugs, fixed. One case remains, over a quote that was paused: see leads.md | [dear-estimate-lets-listing-cross](bugs/dear-estimate-lets-listing-cross.md), [rest-crosses-row-of-refused-swap](bugs/rest-crosses-row-of-refused-swap.md), [verdict-leaves-sheet-stale](bugs/verdict-leaves-sheet-stale.md) |
 | One liar may suppress a price warning | bug, fixed; only a unit test of the rule | [first-answer-hides-price-warning](bugs/first-answer-hides-price-warning.md) |
-| Rule M38 excuses a reclaimed lot unchecked | rule mended | attempts/record-with-liars.patch |
+| Rule M38 excuses a reclaimed lot unchecked | rule mended | attempts/record-under-faults.patch |
 | Revived items have no `paused` text | bug, fixed | [revived-item-is-silent-while-raced](bugs/revived-item-is-silent-while-raced.md) |
 | A watch-only backup lists a cancelled offer as waiting | bug, fixed | [backup-awaits-signer-for-ended-offer](bugs/backup-awaits-signer-for-ended-offer.md) |
 | A limit sale skips the wait for the book | true of resumed orders; fixed | [resumed-order-trusts-shortlists](bugs/resumed-order-trusts-shortlists.md) |
