@@ -1,7 +1,10 @@
 """An offer's opening is bumped, the first version is mined, and the offer sells. A deep fork mines the second version instead, while the provider's index lags.
 The history rightly stays at the old fork's block, and must name the output that the offer had there. CONTROL=1 has the fork mine the first version again."""
 
-import http.server, threading, urllib.error, urllib.request
+import http.server
+import threading
+import urllib.error
+import urllib.request
 from rig_record import *
 
 
