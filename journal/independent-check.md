@@ -1,10 +1,10 @@
 # An independent check of the promises
 
-The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked six times by a model
+The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked seven times by a model
 that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
 The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md),
 and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) and [the fifth](#the-fifth-check-makers-the-book-and-run-proofs) widened it.
-[The last](#the-last-check-050) has today's list of promises, and the result for 0.5.0.
+[The sixth](#the-last-check-050) has today's list of promises, and the result for 0.5.0. [The check of 0.6.0](#the-check-of-060) repeats it.
 
 ## What a client is promised
 
@@ -619,3 +619,111 @@ The unchanged old-verdict-blocks-upgraded-node also passes, with a real build of
 The other 12 runs as an upgrade from 7457b59, and the other 13 from 5b2e521. On 66a25eae: 15 runs, the upgrades and the cases.
 The cases that wire 6 changed ran only as adapted copies. Nothing here used a second machine, a real line, a real power cut, Windows or macOS, and no speed figure was checked.
 Monitors lie, proofs are false and traders cheat only in the model. The planted faults were not run again. No run set out to show the other open bugs, so a pass says nothing of them.
+
+## The check of 0.6.0
+
+Two models that wrote none of the product checked 7c2424e9, in 40 minutes on one machine. Two small fixes followed in 3dd0a153, and only the parts that name it ran on that.
+[A patch](attempts/record-under-faults.patch) has the record's clients and rules.
+
+### The audit, the upgrades and the lab: what ran
+
+All but one row ran on 7c2424e9. An arrow is an upgrade in each run. Kills include power cuts, and those that end a run. No rule was changed, and no run was repeated.
+
+| Check | Seed | Extent | Failures, lettered below |
+|---|---|---|---|
+| The whole audit | 660101 | 21 runs, 779,785 calls, 6,245 orders, 2,659 kills. All 107 rules were tested, and 104 held | A |
+| 9d3468a4 →: `book`, `desk`, `dissent`, `ladder`, `liars`, `limits`, `maker`, `money`, `monitors`, `old_folders`, `races`, `releases`, `ring`, `twins` | 660105 | 14 runs, 396,226 calls, 4,582 orders, 1,211 kills | None |
+| a42652a4 →: `old_folders`, `twins` | 660104 | 2 runs, 47,265 calls, 640 orders, 152 kills | C |
+| 7457b59 →: `old_folders`, `twins` | 660103 | 2 runs, 44,892 calls, 718 orders, 131 kills | B, D, E |
+| 5b2e521 →: `old_folders`, `twins` | 660102 | 2 runs, 45,940 calls, 760 orders, 140 kills | B, F, G |
+| `lab faults --family all` | 76000000 to 76000159 | 3,520 runs in 22 families, 527,122 replies | None |
+| On 3dd0a153: `lab faults --family all` | 77000000 to 77000038 | 858 runs, 123,185 replies | None |
+| `cargo run --release -- demo`, in a fresh clone | | The whole tour | None |
+| `./test.sh` through `.ci/run`, in that clone | | All lints and Rust tests passed. The open bugs' scripts were not reached | **One test of the page** read no QR code. That is [not traced](leads.md) |
+
+No token balance, base-coin total or ledger hash was wrong, no invalid block was confirmed, and no acknowledged order was lost.
+
+### The audit and the upgrades: every failure
+
+| | Rule | Trace | What it is |
+|---|---|---|---|
+| A | `histories_end_complete` and `histories_add_up` twice each, and `exports_add_up` once, for one wallet in `proofs` | It was restored from a backup 5 s after a fork of 129 blocks. For the last eight minutes it said that its search had not found everything. It gave no base-coin total or CSV, and a final receipt became `unknown`. The true coin of its `unknown` items is exactly what the history lacks, so the alarm looks false | **[A new bug](bugs/restored-backup-suspects-a-gap.md),** seen once. Its cause in `find_gap` is **not traced**, and no script shows it |
+| B | `restarts_keep_the_newest_snapshot`: 12 starts after 7457b59 in `old_folders`, and 26 after 5b2e521 | The 24 that were read are all starts at the upgrade. Those releases' tables name no origin, so the node replays from the signed release | [A stated limit](../docs/storage.md#signatures), as in 33 |
+| C | The same rule, once, in `twins` | The node's network file lacked the release's signatures. Its first status came 0.1 s after it had got them, and before it had used them. It was synced 0.8 s later | The checker, as in 34. The rule waits only if it has seen `unsigned` |
+| D | `keys_hold_across_copies`, 16 checks, in `old_folders` | The 8 that were read name two keys of one restored wallet. 7457b59 paid each twice, before the upgrade. The new build only named the existing items | The checker dates the fault by a key's last repeat. The changelog says that 0.3.0 paid again after a restore |
+| E | `key_refusals_are_true` 10 times and `event_numbers_rise_by_one` once, for one wallet in `twins` | 7457b59 opened it with damaged mirrors a second before it stopped for the upgrade. That rewrites the journal, so the new build took it for a copy. It refused bare keys and renumbered its events | [A known cost](bugs/copy-from-before-upgrade-skips-events.md), as in 35 |
+| F | `final_transfers_are_listed`, 4 histories of one wallet in `old_folders` | One transfer was missing from four replies within 0.6 s, about 20 s after the upgrade. Each gave `incomplete_from` | The rule is stricter than the manual, as in 43 |
+| G | `restores_sign_nothing_early`, 4 readings in `twins` | Two wallets of 5b2e521 searched again just after the upgrade | The changelog states it, as in 37 |
+
+### The audit and the upgrades: what did not run
+
+The runs that the table does not name did not run as upgrades. So `storm` and `proofs` had none. The lab had far fewer seeds than in the last check, for want of cores.
+Two fixes followed 7c2424e9. The audit, the upgrades and the README's commands did not run on them.
+Nothing used a second machine, a real line, a real power cut, Windows or macOS, and no speed figure was checked.
+
+### The record and the cases: what ran
+
+A model that wrote none of the product ran these on a release build of 7c2424e9. **No balance was wrong, no acknowledged order was lost, and no key paid twice. It found three small bugs, and 0.5.0 has all three.**
+One unsynced spell of the record falls under promise 2's stated exception, and another under its stated limit. Two failures are not traced.
+
+Each load has 18 nodes, three monitors, and four providers with a `litecoind` each. In all five, nodes and monitors are killed or paused, and so are providers, except that 88103 only cut them off. The chain forks, and some traders use the commands and the page.
+
+| Check | Seed | Extent | Failures, numbered below |
+|---|---|---|---|
+| The record, with full nodes' faults, cuts, copies and restores | 88101 | 240 s, 13,004 calls | R2 to R6 |
+| With full nodes' faults, limit orders, fee spikes and copies | 88102 | 240 s, 10,642 calls | R2, R3, R7 to R9 |
+| With three liars, split halves, bursts and a fork of 151 blocks | 88103 | 240 s, 20,364 calls | R10 to R12 |
+| With one liar, MWEB, full nodes' faults, cuts, copies and restores | 88104 | 240 s, 19,553 calls | R3, R4, R7, R13, R14 |
+| With limit orders and copies | 88105 | 200 s, 18,778 calls | R3, R4, R15 to R17 |
+| A rehearsal, on 94a45dab | 88001 | 60 s, 10,827 calls | R1. W34 failed too, and was not read |
+| All 262 outside cases, adapted to wire 7 | | 256 passed, 4 failed, and 2 broke in their set-up | R18 to R21 |
+| The three scaled fleets among them, one at a time | | 220 nodes were synced 26 s after a stop, 54 s after a fork of 20, and 12 s after a new roster | None |
+| The latest testers' 39 scripts | | 34 passed | R22, R23 |
+| Three scripts that testers added during the check | | None passed | R24 |
+
+The machine's load was 60 to 415 on 32 cores. Two checks were tightened before the first load, as their reader advised. A15 and X5 now excuse a refused key only after a later order that was passed to the node. The wind-up cancels only orders that read `negotiating`, and repeats that. Both rules, and W21, held in every load.
+
+### The record and the cases: every failure
+
+No rule was changed after it failed, so the records still fail. Reruns were only for tracing.
+
+| | Rule or case | Trace | Kind |
+|---|---|---|---|
+| R1 | M46, one item | A quote that returns after a failed fill takes the `time` of the wallet's newest item. That was a block's time, 31 s ahead. The fill was signed before the restart | **New bug:** [returned-quote-takes-another-items-time](bugs/returned-quote-takes-another-items-time.md) |
+| R2 | W24 and W25, one item each | An offer's opening had two versions, and a fork took the first away. The history rightly stayed at the old block, but named the other version's output. One read `open` there | **New bug:** [held-history-names-other-forks-opening](bugs/held-history-names-other-forks-opening.md) |
+| R3 | W34, most shared keys | A maker's fill chooses its change keys before it is signed, so an order in between gets the same ones. That links them on the chain. Three watch-only offers likewise shared keys with their endings, which no script repeats | **New bug:** [fill-shares-change-address](bugs/fill-shares-change-address.md) |
+| R4 | W34, the other keys that were read | Base-coin change 20 or more keys past the last mined one. In 88105 only 30 shared keys were read | [An open bug](bugs/split-repeats-change-address.md) |
+| R5 | M7, one lot | After a fork of 20, its opening rested on removed ancestors. For over 20 s it said that its cancellation was lost, although no rival was mined. It ended `conflicted`, and never sold | **Not traced.** It is like [a lead](leads.md) |
+| R6 | W10, 6 of 3,329 | Balances and histories took 2.5 to 5.3 s, at a load of 300 to 400. Other hosts gave a status within 1.7 s | **Not traced.** The load is likely, but not shown |
+| R7 | W47, "6 blocks on", 15 items | They read `reorged` just after forks of 9. The two that were followed read `conflicted` 10 and 47 s later. The rule that allows 8 tips held | [A lead](leads.md). No deadline is promised |
+| R8 | C12, 14 replies | The rig took over 20 s and 50 s to mine two forks, and the rule allows 12 s from their start. The replies came within 5 s of the winning block's time | The checker, under load |
+| R9 | T6, once | The crossed quote was off the books for about 5 s while the rest was listed | [Accepted](crossing.md) |
+| R10 | C12, 124 replies in 13 s | After a split, two of four providers dissented while their full nodes fetched 151 blocks | The promise's exception, which the rule lacks |
+| R11 | N3 and N11, 32 readings | Monitors called one of those providers `behind`, and it was | The checker |
+| R12 | W16, once | A second `take` at a higher rate gave the first purchase, [as intended](bugs/second-take-previews-new-purchase.md). The rule took it for a new one | The checker |
+| R13 | C12, 10 replies | Half of the providers were out, and three blocks came within 11 s | [A stated limit](bugs/fast-blocks-outrun-rounds.md) |
+| R14 | W25, one item | A copy gave a fee as unknown, and then rightly. The rule takes an unknown fee for 0 | The checker, as its README says |
+| R15 | The checker crashed | A `balance` command had waited for a sync, and the rule read a status as its balance. A copy that reports that one command and goes on judged the load. By hand, the printed totals are the node's | The checker |
+| R16 | M5 and M31, 448 readings of eight offers | Each had ended before a fork revived it. Its item says that the wallet does not list it | The checker |
+| R17 | T8 and W46, one order | A copy that was restored from a backup showed the order as ended, and then counted the original's later fills. The manual says so | The checker |
+| R18 | dropped-provider-costs-upgrade-its-ledger, fast-blocks-unsync-beside-honest-providers, returning-provider-holds-coin-total | Each shows the limit or open bug of its name. The third also fails on 4dbae206 | Known |
+| R19 | hidden-coin-total-claims-to-be-right exits 2, and did so again | It waits 90 s for a total, and the manual allows one to two minutes before whole blocks are read. A copy that waits longer got only the right total, after 72, 75, 113 and 123 s. 4dbae206 took 91, 94 and 120 s | The case's wait. It is unchanged |
+| R20 | hung-provider-delays-start | It took 4.5 s and allows 3, at a load of 370. Three more runs took 0.5 s each | Probably the load. The case's logs were not read |
+| R21 | far-behind-provider-is-never-searched exits 2 | Its providers had replayed about 4,000 of 4,800 blocks when the set-up's 60 s ended, at a load of 230. It passed in one more run | The load |
+| R22 | deep-dissent-bars-live-majority, pruned-helper-cannot-open-commitment, returned-offer-crosses-own-bid | Each shows the open bug of its name | Known |
+| R23 | upgrade-cannot-read-restored-wallet, upgrade-drops-saved-offers | Files of the unreleased 4dbae206 are not read | Known, and filed as no bugs |
+| R24 | common-lead-hides-pause, later-no-keeps-tie-losers-no, pending-counts-unsent-cancellation | Each shows the find of its name | Other testers' new bugs |
+
+Each of the three new bugs has a script. It failed twice of twice on 7c2424e9 and once on 0.5.0, and its control passed.
+
+### The record and the cases: what did not run
+
+The cases' controls, but for one, their `.toml` scenarios, `page.md`, the testers' random walks and `falsify.py` did not run. So the two tightened checks were not seen to fail.
+The record has no invalid block, false proof, disk fault or wrong clock. Its README lists the promises that have no rule.
+A case can pass while its bug is open, as disk-image-pays-bare-key-twice and split-repeats-change-address did.
+
+### The record and the cases: two later fixes
+
+3dd0a153 fixes R1 and common-lead-hides-pause. The same model read both changes, and found no fault. The second only shrinks a lead, so it can only make a block look older.
+On that build it ran those two scripts and 11 older ones on clocks, pauses and wakes, and 13 of the 13 passed. No other case ran there.
+One fresh load (seed 88106, 150 s, 16,130 calls, with limit orders) broke two rules. C12 failed in 29 replies, all of which the rule puts under the limit of R13. W34 failed for 13 keys. The four that were seen look like R3 or R4, and none was traced further. M46 held.
