@@ -10,8 +10,8 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Extent};
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
-    Annex, Callee, CatchUp, Command, Done, Event, Frontier, Observations, PeerId, ProviderReport,
-    ProviderSet, Reach, Reason, Service, Stats, Target,
+    Annex, Callee, CatchUp, ClockRefusal, Command, Done, Event, Frontier, Observations, PeerId,
+    ProviderReport, ProviderSet, Reach, Reason, Service, Stats, Target,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -280,6 +280,27 @@ impl Handle {
             biased;
             _ = self.wait_for(|view| !view.is_synced()) => {}
             () = hearing => {}
+        }
+    }
+
+    /// Has the node go by the providers' time, and returns how far the system clock is ahead of that.
+    /// `None` if the node is stopping.
+    pub async fn accept_clock(&self) -> Option<Result<Duration, ClockRefusal>> {
+        let mut events = self.events();
+        let outcome = async {
+            loop {
+                self.0.requests.send(Request::Command(Command::AcceptClock)).await.ok()?;
+                // A listener that has lagged may have missed the answer, and asks again.
+                while let Ok(event) = events.recv().await {
+                    if let Event::ClockAccepted(outcome) = event {
+                        return Some(outcome);
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            outcome = outcome => outcome,
+            () = self.stopping() => None,
         }
     }
 

@@ -73,6 +73,6 @@ pub mod parsers {
     pub use crate::driver::votes::{load as load_votes, seal as seal_votes};
     pub use crate::net::{link::Inbox, quic::Quic, tls};
     pub use crate::services::blame::load as load_blame;
-    pub use crate::services::recent_block::load as load_recent_block;
+    pub use crate::services::clock_offset::load as load_clock_offset;
     pub use crate::services::roster::book::{Book, Notices};
 }

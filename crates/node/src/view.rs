@@ -20,8 +20,12 @@ pub struct View {
     pub reason: Reason,
     /// The ledger to show when synced; otherwise the last one verified.
     pub ledger: LedgerView,
+    /// The highest block of that ledger which most of the roster back.
+    pub certified: Option<BlockId>,
     /// The best undisputed header.
     pub target: BlockId,
+    /// How far the system clock is taken to be ahead, on its owner's word.
+    pub clock_offset: Duration,
     pub attendance: Attendance,
 }
 
@@ -36,6 +40,11 @@ impl View {
 
     pub fn block(&self) -> BlockId {
         self.ledger.block()
+    }
+
+    /// Whether most of the roster back this ledger's block at this height.
+    pub fn certifies(&self, height: u32) -> bool {
+        self.certified.is_some_and(|block| height <= block.height)
     }
 }
 
@@ -84,9 +93,12 @@ impl Board {
         let is_verified =
             |it: &LedgerView| status.reason == Reason::Current || !it.contradicts(&shown);
         let ledger = view_at(status.block).filter(is_verified).unwrap_or(shown);
-        if ledger.block() != status.block && status.reason == Reason::Current {
+        if ledger.block() != status.block {
             // The ledger thread has run on past that block, so another status is on its way.
-            status.reason = Reason::CatchingUp;
+            if status.reason == Reason::Current {
+                status.reason = Reason::CatchingUp;
+            }
+            status.certified = status.certified.filter(|it| ledger.chain().contains(*it));
         }
         let (block, mut other) = (ledger.block(), (status, ledger));
         self.latest.send_if_modified(|latest| {
@@ -151,7 +163,8 @@ impl Board {
         } else {
             status.reason_at(now.elapsed)
         };
-        View { reason, ledger, target: status.target, attendance: status.attendance }
+        let Status { certified, target, clock_offset, attendance, .. } = status;
+        View { reason, ledger, certified, target, clock_offset, attendance }
     }
 
     /// Runs `read` on `view`, and returns the view to answer with. A slow disk can make a read outlast the
@@ -232,7 +245,9 @@ fn starting(ledger: &LedgerView) -> Status {
         attendance: Attendance::default(),
         reason: Reason::Starting,
         block: ledger.block(),
+        certified: None,
         target: ledger.block(),
+        clock_offset: Duration::ZERO,
         valid_until: Duration::ZERO,
     }
 }

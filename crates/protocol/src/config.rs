@@ -7,7 +7,7 @@ use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use kestrel_chain::{Chain, Header, HeaderError, Params};
 use kestrel_ledger::{LedgerHash, Proven};
 
-use crate::{Blame, ConflictRecord, HistoryPolicy, ProviderId, RecentBlock, Statement, VoteRecord};
+use crate::{Blame, ClockOffset, ConflictRecord, HistoryPolicy, ProviderId, Statement, VoteRecord};
 
 /// Whether nodes take run proofs, and providers make them, unless told otherwise.
 ///
@@ -92,8 +92,8 @@ pub struct Records {
     pub blame: Vec<Blame>,
     /// As [`Event::ConflictCounted`](crate::Event::ConflictCounted) gave them.
     pub conflicts: Vec<ConflictRecord>,
-    /// As [`Event::CalledRecent`](crate::Event::CalledRecent) last gave it.
-    pub recent: Option<RecentBlock>,
+    /// As [`Event::ClockOffset`](crate::Event::ClockOffset) last gave it.
+    pub clock: Option<ClockOffset>,
     /// As [`Event::Voted`](crate::Event::Voted) last gave it.
     pub votes: VoteRecord,
 }

@@ -8,8 +8,8 @@ use kestrel_chain::{BlockId, Chain, Extent};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Annex, Blame, ConflictRecord, Done, Job, Machine, Message, MonitorId, Origin, ProviderId,
-    Reach, RecentBlock, Service, Status, VoteRecord,
+    Annex, Blame, ClockOffset, ClockRefusal, ConflictRecord, Done, Job, Machine, Message,
+    MonitorId, Origin, ProviderId, Reach, Service, Status, VoteRecord,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,6 +217,8 @@ pub enum Command {
     /// A swap is about to be signed. The node asks for a provider's new statement, and is unsynced if
     /// none comes within [`ROUND_DEADLINE`](crate::limits::ROUND_DEADLINE).
     HearProvider,
+    /// The owner says that the system clock is fast, and that the node should go by the providers'.
+    AcceptClock,
     /// The wallet has live quotes, whose takers come through a peer that anyone can dial. The node
     /// keeps one for [`HOST_KEPT_FOR`](crate::limits::HOST_KEPT_FOR).
     WantHost,
@@ -280,12 +282,14 @@ pub enum Event {
     HearingEnded {
         signed_at: Option<Duration>,
     },
+    /// Answers [`Command::AcceptClock`] with how far the system clock is ahead.
+    ClockAccepted(Result<Duration, ClockRefusal>),
     /// Worth keeping on disk, for [`Records`](crate::Records).
     Blamed(Box<Blame>),
     /// The same, in place of that provider's earlier record.
     ConflictCounted(Box<ConflictRecord>),
     /// The same, in place of the last one. Only a node whose clock is fast gives it.
-    CalledRecent(RecentBlock),
+    ClockOffset(Option<ClockOffset>),
     /// The same, in place of the last one. No provider gives it.
     Voted(Box<VoteRecord>),
     RolledBack {

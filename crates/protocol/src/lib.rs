@@ -28,7 +28,7 @@ mod status;
 mod sync;
 mod timing;
 
-pub use check::{ConflictRecord, Noes, RecentBlock, VoteRecord};
+pub use check::{ClockOffset, ClockRefusal, ConflictRecord, Noes, VoteRecord};
 pub use config::*;
 pub use history::HistoryPolicy;
 pub use io::*;

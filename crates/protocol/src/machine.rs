@@ -500,6 +500,10 @@ impl Machine {
                 self.alarms.review.ring();
             }
             Command::HearProvider => self.check.want_contact(self.out.now),
+            Command::AcceptClock => {
+                let outcome = self.check.accept_clock(self.out.time());
+                self.out.event(Event::ClockAccepted(outcome));
+            }
             Command::WantHost => self.dialler.want_host(self.out.now),
             Command::Dissent { block } => {
                 self.signer.iter_mut().for_each(|signer| signer.on_rejected(block));

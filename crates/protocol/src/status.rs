@@ -33,8 +33,14 @@ pub enum Reason {
     NoCurrentProvider,
     #[error("waiting for the providers to confirm the newest blocks")]
     AwaitingProviders,
-    #[error("the newest block is over 13 block intervals old, or this computer's clock is wrong")]
+    #[error(
+        "the newest block is over 13 block intervals old, by this computer's clock or the providers'"
+    )]
     ChainQuiet,
+    #[error(
+        "this computer's clock is ahead of the providers': set it right, or run `kestrel clock accept` if you can't"
+    )]
+    Clock,
     #[error("the providers speak a newer protocol: upgrade Kestrel")]
     Upgrade,
     #[error("the ledger can't be read or written: see the log")]
@@ -64,8 +70,12 @@ pub struct Status {
     pub reason: Reason,
     /// The block shown when synced; otherwise the last one verified.
     pub block: BlockId,
+    /// The highest block up to that one which most of the roster back.
+    pub certified: Option<BlockId>,
     /// The header that the ledger moves towards.
     pub target: BlockId,
+    /// How far the system clock is taken to be ahead, on its owner's word.
+    pub clock_offset: Duration,
     pub attendance: Attendance,
     /// From this elapsed time on, `Current` no longer holds. Read it through [`Status::reason_at`].
     pub valid_until: Duration,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_network::{PublicKey, Roster, Signed};
-use kestrel_node::parsers::{Book, Notices, load_blame, load_recent_block, load_votes, seal_votes};
+use kestrel_node::parsers::{Book, Notices, load_blame, load_clock_offset, load_votes, seal_votes};
 use kestrel_protocol::{Blame, Evidence, Records};
 use kestrel_store::{MemoryDisk, replace_file};
 use serde_json::json;
@@ -58,12 +58,12 @@ pub const BLAME_FILE: Target = Target {
 fn votes_in(file: &[u8]) -> Records {
     let disk = MemoryDisk::new();
     replace_file(&disk, "votes.json", &seal_votes(file)).unwrap();
-    replace_file(&disk, "recent-block.json", file).unwrap();
-    let (votes, recent) = (load_votes(&disk, &network().roster), load_recent_block(&disk));
-    Records { votes, recent, ..Records::default() }
+    replace_file(&disk, "clock.json", file).unwrap();
+    let (votes, clock) = (load_votes(&disk, &network().roster), load_clock_offset(&disk));
+    Records { votes, clock, ..Records::default() }
 }
 
-/// The same with the record of the votes, or that of a recent block.
+/// The same with the record of the votes, or the clock's offset.
 pub const VOTES_FILE: Target = Target {
     name: "votes_file",
     run: |data| machine::live_with(votes_in(data)),
@@ -73,11 +73,11 @@ pub const VOTES_FILE: Target = Target {
         let noes = json!({ "time_ms": 5, "list": [no], "lost_by": 9 });
         let record = json!({ "verified": [below], "majority_work": 2, "least_time_s": 7, "noes": [[0, noes]], "conflicts": [] });
         let votes = json!({ "version": 1, "keys": [PublicKey::from(&key())], "record": record });
-        let recent = json!({ "block": below, "until_unix": END_TIME, "ahead_s": 900 });
-        let [votes, recent] = [votes, recent].map(|file| file.to_string().into_bytes());
+        let clock = json!({ "ahead_s": 900, "seen_unix": 7 });
+        let [votes, clock] = [votes, clock].map(|file| file.to_string().into_bytes());
         assert_eq!(votes_in(&votes).votes.verified, [below]);
-        assert!(votes_in(&recent).recent.is_some());
-        vec![votes, recent]
+        assert!(votes_in(&clock).clock.is_some());
+        vec![votes, clock]
     },
 };
 

@@ -16,7 +16,7 @@ _MOST_KB = 64 * 1024 + 512 * (64 + 256)
 _STATES = {
     "synced": "current",
     "unsynced": "starting catching_up no_provider no_current_provider awaiting_providers "
-    "chain_quiet upgrade local_fault no_full_node",
+    "chain_quiet clock upgrade local_fault no_full_node",
     "conflict": "ledger_mismatch disputed_branch",
 }
 _ERRORS = {

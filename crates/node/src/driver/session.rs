@@ -29,7 +29,7 @@ use crate::alarm::Deadline;
 use crate::handle::Request;
 use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
-use crate::services::{blame, recent_block};
+use crate::services::{blame, clock_offset};
 use crate::{Call, Error, Mail, Peer, clock};
 
 pub enum End {
@@ -381,7 +381,7 @@ fn rules(config: &crate::Config, roster: &Roster, is_provider: bool) -> Rules {
 fn records(driver: &Driver, roster: &Roster, is_provider: bool) -> Records {
     let (disk, folder) = (&*driver.disk, &driver.handle.config().folder);
     Records {
-        recent: recent_block::load(disk),
+        clock: clock_offset::load(disk),
         votes: if is_provider { Default::default() } else { votes::recall(disk, roster, folder) },
         ..blame::load(disk, roster)
     }

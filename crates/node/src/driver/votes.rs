@@ -216,13 +216,6 @@ mod tests {
     }
 
     #[test]
-    fn a_record_without_a_least_time_is_read() {
-        let mut json = serde_json::to_value(VoteRecord::default()).unwrap();
-        json.as_object_mut().unwrap().remove("least_time_s").unwrap();
-        assert_eq!(serde_json::from_value::<VoteRecord>(json).unwrap(), VoteRecord::default());
-    }
-
-    #[test]
     fn no_flipped_bit_passes_for_another_record() {
         let (disk, roster, file, _folder) = folder();
         let whole = VoteRecord { majority_work: 120, ..VoteRecord::default() };

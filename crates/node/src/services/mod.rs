@@ -2,7 +2,7 @@
 
 pub mod archive;
 pub mod blame;
-pub mod recent_block;
+pub mod clock_offset;
 pub mod release;
 pub mod roster;
 
@@ -13,7 +13,7 @@ use crate::{Error, Setup, Transport};
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     setup.open_routes(crate::page::routes());
     blame::attach(setup);
-    recent_block::attach(setup);
+    clock_offset::attach(setup);
     roster::attach(setup)?;
     let releases = release::attach(setup, transport)?;
     let purse = crate::wallet::attach(setup, releases)?;

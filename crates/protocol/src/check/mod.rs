@@ -10,6 +10,7 @@ mod audit;
 mod blockage;
 mod bundle_search;
 mod choice;
+mod clock;
 mod contact;
 mod dispute;
 mod dissent;
@@ -19,7 +20,6 @@ mod growth;
 mod hold;
 mod inquiry;
 mod last_test;
-mod leads;
 mod minority;
 mod mismatch;
 mod noes;
@@ -45,10 +45,11 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::{LedgerHash, Proven};
 use kestrel_poll::ProviderSet;
 
-pub use self::age::RecentBlock;
 use self::age::TipAge;
 use self::audit::Audit;
 use self::choice::{Choice, choose, count_conflict};
+use self::clock::OwnClock;
+pub use self::clock::{ClockOffset, ClockRefusal};
 use self::contact::Contact;
 pub(crate) use self::dispute::Question;
 pub use self::dissent::ConflictRecord;
@@ -109,7 +110,7 @@ pub(crate) enum CheckEvent {
     ProvidersChanged,
     Blamed(Box<Blame>),
     ConflictCounted(Box<ConflictRecord>),
-    CalledRecent(RecentBlock),
+    ClockOffset(Option<ClockOffset>),
     Voted(Box<VoteRecord>),
     /// Every current provider has contradicted the replay, from this block on.
     Mismatch(BlockId),
@@ -159,7 +160,7 @@ impl CrossCheck {
         let Resume { tip, ledger, proven, verified, false_proof, .. } = resume;
         let is_confirmed = verified == tip;
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
-        let age = TipAge::new(now, quiet, records.recent, records.votes.least_time_s);
+        let age = TipAge::new(quiet, OwnClock::new(now, records.clock));
         let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
@@ -188,6 +189,30 @@ impl CrossCheck {
     /// The block shown when synced; otherwise the last one verified.
     pub fn shown(&self) -> &Chain {
         self.showing.block()
+    }
+
+    /// The highest ancestor of the shown block that most of the roster back.
+    pub fn certified(&self) -> Option<BlockId> {
+        let unblamed = self.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
+        let mut heights =
+            Vec::from_iter(unblamed.filter_map(|(_, it)| it.fork_height(self.shown())));
+        heights.sort_unstable();
+        let height = heights.into_iter().nth_back(self.roster.ids().len() / 2)?;
+        self.shown().ancestor(height).map(Chain::id)
+    }
+
+    /// How far the system clock is taken to be ahead.
+    pub fn clock_offset(&self) -> Duration {
+        self.showing.age.clock.offset()
+    }
+
+    /// The owner accepts the providers' time. In a tip round the one with the right time may be yet to answer.
+    pub fn accept_clock(&mut self, now: Now) -> Result<Duration, ClockRefusal> {
+        if !self.rounds.knows_tip() {
+            return Err(ClockRefusal::Asking);
+        }
+        self.alarm.ring();
+        self.showing.age.clock.accept(now, &self.roster)
     }
 
     pub fn proofs(&self) -> &ProofGuard {
@@ -533,7 +558,6 @@ impl CrossCheck {
     pub fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
         self.roster.on_wake(now, keeps_anchors);
         self.quickest_dial = Duration::MAX;
-        self.showing.age.on_wake(now.elapsed);
         self.proofs.on_absence();
         self.rounds = Rounds::starting(now.elapsed, &self.roster);
         self.alarm.ring();
@@ -556,7 +580,6 @@ impl CrossCheck {
             place.iter().for_each(|it| self.roster[provider].take_anchor_of(&last[*it]));
         }
         self.rounds = Rounds::listening(now.elapsed, &self.roster);
-        self.showing.age.leads.change_roster(former);
         self.audit.forget_providers();
         self.proofs.forget_providers();
         self.showing.unconfirm();
@@ -632,22 +655,16 @@ impl CrossCheck {
         if !is_held && self.review_mismatch(view) && view.replay.may_revalidate() {
             self.events.push_back(CheckEvent::Revalidate);
         } else if let Some(wanted) = wanted.filter(|_| !is_held) {
-            self.events.extend(self.showing.advance(
-                view,
-                &self.roster,
-                &self.audit,
-                &choice,
-                wanted,
-            ));
+            self.events.extend(self.showing.advance(view, &self.audit, &choice, wanted));
         }
         self.reports.follow(self.rounds.online_since(), &mut self.roster);
         let vouched = wanted.filter(|_| !self.may_be_stale(view, &choice));
+        let offset = self.showing.age.clock.review(view.now, &self.roster);
+        self.events.extend(offset.map(CheckEvent::ClockOffset));
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
-        self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);
         self.roster.settle_noes(view.tree, &choice, is_agreed);
-        let least_time_s = self.showing.keep_time(view.now).as_secs();
-        if self.record.update(self.showing.block(), &self.roster, least_time_s) {
+        if self.record.update(self.showing.block(), &self.roster) {
             self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
         }
         let shown = if is_held { Shown::Trailing } else { shown };
@@ -796,7 +813,7 @@ impl CrossCheck {
             _ if !self.rounds.knows_tip() => waiting,
             (None, _) if !self.roster.awaits_headers(now) => Reason::NoCurrentProvider,
             (None, _) | (_, Shown::Trailing) => waiting,
-            (_, Shown::Old) => Reason::ChainQuiet,
+            (_, Shown::Old(reason)) => reason,
             (Some(heard), Shown::Recent { until }) => {
                 return (Reason::Current, until.min(heard + OUT_OF_TOUCH));
             }

@@ -9,7 +9,6 @@ use super::dissent::ConflictRecord;
 use super::noes::Noes;
 use super::roster::Roster;
 use crate::ProviderId;
-use crate::limits::MINER_CLOCK_SLACK;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteRecord {
@@ -18,9 +17,6 @@ pub struct VoteRecord {
     pub verified: Vec<BlockId>,
     /// The work that most of the roster were last known to have reached.
     pub majority_work: u128,
-    /// A Unix time that the node has seen pass.
-    #[serde(default)]
-    pub least_time_s: u64,
     pub noes: Vec<(ProviderId, Noes)>,
     /// These are kept with the blame too, so that no bar is lost with one file.
     pub conflicts: Vec<ConflictRecord>,
@@ -52,12 +48,11 @@ impl VoteRecord {
     }
 
     /// Returns whether anything has changed.
-    pub(super) fn update(&mut self, verified: &Chain, roster: &Roster, least_time_s: u64) -> bool {
+    pub(super) fn update(&mut self, verified: &Chain, roster: &Roster) -> bool {
         let noes = || roster.iter().filter_map(|(id, watch)| Some((id, watch.noes.as_deref()?)));
         let conflicts = || roster.iter().filter_map(|(_, it)| it.record.conflicts.as_deref());
         if self.verified.first() == Some(&verified.id())
             && self.majority_work == roster.majority_work
-            && self.least_time_s.abs_diff(least_time_s) < MINER_CLOCK_SLACK.as_secs()
             && conflicts().eq(&self.conflicts)
             && noes().eq(self.noes.iter().map(|(id, noes)| (*id, noes)))
         {
@@ -69,7 +64,6 @@ impl VoteRecord {
         *self = Self {
             verified: blocks.map(Chain::id).collect(),
             majority_work: roster.majority_work,
-            least_time_s,
             noes: noes().map(|(id, noes)| (id, noes.clone())).collect(),
             conflicts: conflicts().cloned().collect(),
         };

@@ -9,7 +9,7 @@ use super::audit::Audit;
 use super::choice::Choice;
 use super::roster::Roster;
 use super::{CheckEvent, View};
-use crate::Now;
+use crate::Reason;
 use crate::limits::{MAX_LAG, ROUND_DEADLINE, SHOWN_DEPTH};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
@@ -18,8 +18,8 @@ use crate::timing::Alarm;
 pub(super) enum Shown {
     /// It is unconfirmed, disputed, or too far from the providers' block.
     Trailing,
-    /// It is the providers' block, and was mined too long ago.
-    Old,
+    /// It is the providers' block, and is too old for this reason.
+    Old(Reason),
     Recent {
         until: Duration,
     },
@@ -50,11 +50,6 @@ impl Showing {
         Some(&self.block).filter(|_| self.confirmed)
     }
 
-    /// As [`TipAge::keep_time`].
-    pub fn keep_time(&mut self, now: Now) -> Duration {
-        self.age.keep_time(now, &self.block)
-    }
-
     pub fn is_following(&self) -> bool {
         self.is_following
     }
@@ -76,7 +71,6 @@ impl Showing {
     pub fn advance(
         &mut self,
         view: &View,
-        roster: &Roster,
         audit: &Audit,
         choice: &Choice,
         wanted: &Chain,
@@ -98,7 +92,7 @@ impl Showing {
         }
         let agreed = audit.agreed_height(wanted).filter(|height| *height >= lowest)?;
         let block = wanted.ancestor(agreed).filter(|block| !covers(block))?;
-        self.age.on_shown(view.now, block, roster, self.is_following);
+        self.age.on_shown(view.now.elapsed, block, self.is_following);
         (self.block, self.confirmed, self.trailing_since) = (block.clone(), true, None);
         self.is_following.then(|| CheckEvent::Advanced(block.height()))
     }
@@ -134,8 +128,9 @@ impl Showing {
             return Shown::Trailing;
         }
         self.is_following = true;
-        self.age.consult(view.now, shown, roster);
-        let until = self.age.recent_until(view.now, shown, roster);
-        if alarm.reached(now, until) { Shown::Old } else { Shown::Recent { until } }
+        match self.age.judge(view.now, alarm, shown, roster) {
+            Ok(until) => Shown::Recent { until },
+            Err(reason) => Shown::Old(reason),
+        }
     }
 }

@@ -254,10 +254,6 @@ impl Watch {
         Some(Duration::from_millis(anchor.time_ms).saturating_add(now - anchor.asked_at))
     }
 
-    pub(super) fn anchored_at(&self) -> Option<Duration> {
-        self.anchor.map(|anchor| anchor.asked_at)
-    }
-
     fn runs_ahead(&self, now: Duration, time_ms: u64) -> bool {
         let signed_at = self.anchor.and_then(|anchor| anchor.signed_at(time_ms));
         signed_at.is_some_and(|at| at > now + CLOCK_SLACK)

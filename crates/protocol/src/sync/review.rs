@@ -81,7 +81,7 @@ impl Machine {
                 CheckEvent::ConflictCounted(record) => {
                     self.out.event(Event::ConflictCounted(record))
                 }
-                CheckEvent::CalledRecent(recent) => self.out.event(Event::CalledRecent(recent)),
+                CheckEvent::ClockOffset(offset) => self.out.event(Event::ClockOffset(offset)),
                 CheckEvent::Voted(record) => self.out.event(Event::Voted(record)),
                 CheckEvent::Mismatch(block) => self.out.event(Event::LedgerMismatch { block }),
                 CheckEvent::Revalidate => {
@@ -216,7 +216,9 @@ impl Machine {
         let status = Status {
             reason,
             block: self.check.shown().id(),
+            certified: self.check.certified(),
             target: self.target.id(),
+            clock_offset: self.check.clock_offset(),
             attendance: self.attendance(),
             valid_until,
         };

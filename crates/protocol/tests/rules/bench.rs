@@ -85,6 +85,7 @@ pub struct Bench {
     pub false_statuses: usize,
     pub past_hashes_asked: usize,
     pub hearings_ended: usize,
+    pub clock_accepted: Option<Result<Duration, ClockRefusal>>,
     pub sent: Vec<Message>,
     /// When each provider was dialled, and whether sparingly.
     pub dialled: Vec<(Duration, ProviderId, bool)>,
@@ -123,6 +124,7 @@ impl Bench {
             false_statuses: 0,
             past_hashes_asked: 0,
             hearings_ended: 0,
+            clock_accepted: None,
             sent: Vec::new(),
             dialled: Vec::new(),
             monitor_links: BTreeMap::new(),
@@ -464,7 +466,8 @@ impl Bench {
             Output::Event(Event::HearingEnded { .. }) => self.hearings_ended += 1,
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
             Output::Event(Event::ConflictCounted(record)) => self.records.conflicts.push(*record),
-            Output::Event(Event::CalledRecent(recent)) => self.records.recent = Some(recent),
+            Output::Event(Event::ClockOffset(offset)) => self.records.clock = offset,
+            Output::Event(Event::ClockAccepted(outcome)) => self.clock_accepted = Some(outcome),
             Output::Event(Event::Voted(record)) => self.records.votes = *record,
             Output::Answer { .. } | Output::Punch { .. } | Output::Event(_) => {}
         }

@@ -115,7 +115,7 @@ impl Clock for YearAhead {
 }
 
 #[test]
-fn a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart() {
+fn a_node_whose_clock_is_fast_is_synced_once_its_owner_accepts_the_providers_time() {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);
     let start = || {
@@ -124,12 +124,13 @@ fn a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart() {
     };
     let node = start();
     eventually(|| match status(&node).condition.code {
-        Reason::ChainQuiet => Ok(()),
+        Reason::Clock => Ok(()),
         other => Err(other.to_string()),
     });
-    bench.mine(Order::extend(1, LOAD));
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(node.handle().accept_clock()).unwrap().unwrap();
     bench.expect_current(&node);
-    let file = bench.config("trader").folder.join("recent-block.json");
+    let file = bench.config("trader").folder.join("clock.json");
     eventually(|| std::fs::read(&file).map_err(|error| error.to_string()));
     node.stop().unwrap();
     bench.expect_current(&start());

@@ -149,7 +149,7 @@ impl Process {
                 return host.records.conflicts.push(*record);
             }
             Event::Voted(record) => return host.records.votes = *record,
-            Event::CalledRecent(recent) => return host.records.recent = Some(recent),
+            Event::ClockOffset(offset) => return host.records.clock = offset,
             Event::RolledBack { cause, .. } => {
                 if let (Host::Node(node), RollbackCause::Proofs) = (host.who, cause) {
                     context.note(Note::Seen(Seen::DroppedProofs { node }));
