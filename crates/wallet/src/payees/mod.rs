@@ -13,9 +13,15 @@ const SEPARATORS: [char; 4] = [',', ';', '\t', ' '];
 /// No address is shorter.
 const LEAST_ADDRESS_CHARS: usize = 25;
 
+type ReadAmount = fn(&str, Asset) -> Result<Units, Error>;
+
 impl Network {
     /// Reads lines of an address and an amount in whole tokens or coins. Leading lines with no digit are headings.
     pub fn read_payees(&self, list: &str) -> Result<Vec<Payee>, Error> {
+        self.read_list(list, read_exact_amount)
+    }
+
+    fn read_list(&self, list: &str, read_amount: ReadAmount) -> Result<Vec<Payee>, Error> {
         let list = list.replace("\r\n", "\n");
         let lines = list.split(['\r', '\n']).zip(1..);
         if let Some((_, number)) = lines.clone().find(|(line, _)| ends_within_cell(line)) {
@@ -36,19 +42,24 @@ impl Network {
         let heading = Heading::read(top, indent.count(), is_spaced)?;
         let read = |&(line, number): &(&str, _)| {
             let line = trim_paste(line.trim_matches(SEPARATORS));
-            self.read_payee(line, &heading).map_err(|cause| on_line(number, cause))
+            self.read_payee(line, &heading, read_amount).map_err(|cause| on_line(number, cause))
         };
         let payees = rows.iter().map(read).collect::<Result<_, _>>()?;
         heading.require_only_notes().map(|()| payees)
     }
 
-    /// The same without the headings, only to recognise an order that has been placed.
+    /// The same without the headings or doubts about rounding, only to recognise an order that has been placed.
     pub fn read_paid_list(&self, list: &str) -> Result<Vec<Payee>, Error> {
         let top = list.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
-        self.read_payees(&list[top.rfind(['\r', '\n']).unwrap_or(0)..])
+        self.read_list(&list[top.rfind(['\r', '\n']).unwrap_or(0)..], read_amount)
     }
 
-    fn read_payee(&self, line: &str, heading: &Heading) -> Result<Payee, Error> {
+    fn read_payee(
+        &self,
+        line: &str,
+        heading: &Heading,
+        read_amount: ReadAmount,
+    ) -> Result<Payee, Error> {
         let bad = || {
             Error::BadRequest("write an address and an amount, and nothing more but in columns with a heading such as `name` or `note`".into())
         };
@@ -111,6 +122,22 @@ fn has_stray_quotes(text: &str, cell: &str) -> bool {
     let inner = trim_paste(cell);
     !text.strip_prefix('"').unwrap_or(text).starts_with(cell)
         || inner.starts_with([',', '.']) && !cell.trim_start().starts_with(inner)
+}
+
+/// A spreadsheet pads or rounds to the digits that it shows, which are three or more. If the last is
+/// not padding, and is worth more than the smallest unit, then further ones may have been lost.
+fn read_exact_amount(cell: &str, asset: Asset) -> Result<Units, Error> {
+    let amount = read_amount(cell, asset)?;
+    let shown = cell.split_once("E-").map_or("", |(digits, _)| digits);
+    let digits = shown.matches(|c: char| c.is_ascii_digit()).count();
+    if digits >= 3 && !shown.ends_with('0') && amount.0 % 10 == 0 {
+        let full = amount.decimal(asset);
+        let cause = format!(
+            "may have been rounded by a spreadsheet; show the column with every decimal place, or write {full} if that is exact"
+        );
+        return Err(refusal(cell, &cause));
+    }
+    Ok(amount)
 }
 
 /// Spreadsheets write small numbers as `5.00E-05`.

@@ -667,6 +667,22 @@ fn a_list_may_have_notes_and_small_amounts_with_exponents() {
 }
 
 #[test]
+fn an_amount_whose_exponent_may_hide_lost_digits_is_refused_unless_it_has_been_paid() {
+    let (world, _) = exchange();
+    let to = bitcoin::Address::p2wsh(bitcoin::Script::new(), bitcoin::KnownHrp::Regtest);
+    let read = |cell| world.network.read_payees(&format!("{to},{cell}")).map(|it| it[0].amount);
+    for (cell, units) in [("1.234E-05", 1_234), ("1.23E-06", 123), ("1.23e-05", 1_230)] {
+        assert_eq!(read(cell), Ok(Units(units)), "{cell}");
+    }
+    for (cell, full) in [("1.23E-05", "0.0000123"), ("\"1,234E-04\"", "0.0001234")] {
+        let refusal = read(cell).unwrap_err().to_string();
+        assert!(refusal.contains("rounded") && refusal.contains(full), "{refusal}");
+    }
+    let paid = world.network.read_paid_list(&format!("{to},1.23E-05"));
+    assert_eq!(paid.unwrap()[0].amount, Units(1_230));
+}
+
+#[test]
 fn a_list_whose_sum_passes_the_largest_supply_is_refused() {
     let (world, mut payer) = exchange();
     for count in [8, 9, 60] {
