@@ -75,9 +75,12 @@ twelve. A slip in the second half would then restore another wallet silently. So
 | A cookie | Cookies ignore ports, so every other local server would be sent it |
 | `localStorage` | It outlives the node, for whichever program takes the port next |
 | Opening the browser from the command | The link would stand in the browser's arguments, which other users can read |
+| The token in the link's fragment, as up to 0.6.0 | [The browser's history keeps it](bugs/page-link-outlives-restart.md), and it spends until the token is changed |
+| A session token in the link | The history's copy would still spend until the node stops, which can be weeks |
+| A route that makes codes | It needs a table of unused codes with a cap and an expiry, and a rule that a session token may not call it |
 
-So `kestrel page` prints a link with the token in the fragment. The page keeps that in a variable, and sends and stores only a token for
-one run of the node ([N21](bugs/N21.md)). The browser's history may still record the link.
+So the command works a single-use code out from the token and the node's run, and puts that in the fragment. The page exchanges it for the token, which it keeps in a variable so that an open tab outlasts a restart.
+It sends and stores only a token for one run of the node ([N21](bugs/N21.md)).
 
 ## What is signed is what was shown
 

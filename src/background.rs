@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -35,6 +36,17 @@ pub struct Args {
     /// The settings file [default: kestrel.toml in the data folder]
     #[arg(long, env = "KESTREL_CONFIG", value_name = "FILE", value_parser = parse::path())]
     config: Option<PathBuf>,
+    /// Make every connection through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050. The settings file keeps it for later starts
+    #[arg(long, value_name = "IP:PORT", value_parser = parse::proxy)]
+    proxy: Option<SocketAddr>,
+}
+
+impl Args {
+    /// Only the settings that these flags give.
+    fn settings(&self) -> Settings {
+        let proxy = self.proxy.map(|proxy| proxy.to_string());
+        Settings { config: self.config.clone(), proxy, ..Settings::default() }
+    }
 }
 
 pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
@@ -45,10 +57,17 @@ pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
     let _turn = take_turn(&folder)
         .with_context(|| format!("cannot use the data folder {}", folder.display()))?;
     let started = !stays_running(&folder)?;
+    if !started {
+        check_running(args, context, &folder)?;
+    }
+    if args.proxy.is_some() {
+        // A shortcut has no flags, so its next click would otherwise connect directly.
+        let given = args.settings();
+        let file = given.file(context)?;
+        given.save_in(&file).context("cannot keep the proxy for later starts")?;
+    }
     if started {
         launch(args, context, &folder)?;
-    } else {
-        check_running(args, context, &folder)?;
     }
     context.show(&json!({ "started": started }), |_| {
         let state = if started { "now runs in the background" } else { "is running already" };
@@ -67,7 +86,7 @@ fn check_running(args: &Args, context: &Context, folder: &Path) -> anyhow::Resul
     let settings = Settings { config: args.config.clone(), ..Settings::from_environment()? };
     let settings = settings.complete(context)?;
     let status = || context.client()?.get::<StatusReply>("/v1/status", &[]);
-    if let Some(wanted) = settings.proxy()? {
+    if let Some(wanted) = args.proxy.or(settings.proxy()?) {
         ensure!(
             status()?.proxy == Some(wanted.to_string()),
             "the node is running without the proxy {wanted}; run `kestrel stop` first"
@@ -176,8 +195,10 @@ fn launch(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
             command.arg(flag).arg(std::path::absolute(file)?);
         }
     }
-    if let Some(api) = context.api {
-        command.args(["--api", &api.to_string()]);
+    for (flag, address) in [("--api", context.api), ("--proxy", args.proxy)] {
+        if let Some(address) = address {
+            command.args([flag, &address.to_string()]);
+        }
     }
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(output);
     let mut node = kestrel_os::spawn_detached(&mut command).context("cannot start the node")?;

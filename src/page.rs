@@ -12,16 +12,18 @@ use crate::background;
 use crate::cli::Context;
 
 pub fn run(context: &Context) -> anyhow::Result<()> {
-    let link = link(context)?;
+    let link = context.client()?.page_link()?;
     if !context.json {
-        eprintln!("Open this in a browser. It gives access to the wallet, so keep it to yourself.");
+        eprintln!(
+            "Open this in a browser. It works once, and gives access to the wallet, so keep it to yourself."
+        );
     }
     context.show(&json!({ "link": link }), |_| link.clone())
 }
 
 /// A shortcut has no terminal, so the browser also shows why a node did not start.
 pub fn open(args: &background::Args, context: &Context) -> anyhow::Result<()> {
-    let link = background::start(args, context).and_then(|()| link(context));
+    let link = background::start(args, context).and_then(|()| context.client()?.page_link());
     let html = match &link {
         Ok(link) => format!(
             r#"<meta http-equiv="refresh" content="0;url={link}"><a href="{link}">Open Kestrel</a>"#
@@ -38,12 +40,6 @@ pub fn open(args: &background::Args, context: &Context) -> anyhow::Result<()> {
         eprintln!("If no page opens in your browser, `kestrel page` prints a link to it.");
     }
     Ok(())
-}
-
-fn link(context: &Context) -> anyhow::Result<String> {
-    let client = context.client()?;
-    client.get::<serde_json::Value>("/v1/status", &[])?;
-    client.page_link().context("cannot read api.token in the node's data folder")
 }
 
 fn show_in_browser(path: &Path, html: &str) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
-use kestrel_node::api::Condition;
+use kestrel_node::api::{Condition, Session};
 use kestrel_node::folder::{is_in_use, read_address, read_token, saved_token};
 use kestrel_protocol::Reason;
 use serde::Serialize;
@@ -171,8 +171,11 @@ impl Client {
         Ok(String::from_utf8(self.bytes(self.authorised(self.agent.get(self.url(path))).call())?)?)
     }
 
-    pub fn page_link(&self) -> Option<String> {
-        Some(kestrel_node::page::link(self.address, self.token.as_ref()?))
+    pub fn page_link(&self) -> anyhow::Result<String> {
+        let Session { run, .. } = self.get("/v1/session", &[])?;
+        let token =
+            self.token.as_ref().context("cannot read api.token in the node's data folder")?;
+        Ok(kestrel_node::page::link(self.address, token, &run)?)
     }
 
     fn url(&self, path: &str) -> String {

@@ -98,15 +98,16 @@ fn create(
     context: &Context,
 ) -> anyhow::Result<()> {
     ensure!(!file.exists(), "{} already exists", file.display());
-    let (mut entropy, mut salt) = ([0; 16], [0; 24]);
-    getrandom::fill(&mut entropy).and(getrandom::fill(&mut salt))?;
+    let (mut entropy, mut salt, mut sealing) = ([0; 16], [0; 24], [0; 32]);
+    [&mut entropy[..], &mut salt, &mut sealing].into_iter().try_for_each(getrandom::fill)?;
     let seed = Seed::from_entropy(entropy);
     let vault = Vault::seal(&seed, &protection.new_passphrase()?, DEFAULT_KDF_MEMORY_MIB, salt)?;
     let mut wallet =
         Wallet::create(network, vault, Signer::new(&seed, network.coin_type), Origin::Restored);
     wallet.mark_words_backed_up();
     wallet.save(|write| {
-        kestrel_network::write_private(file, &backup::encode(&[write.into()]), false)
+        let text = String::from_iter(backup::export(vec![write], sealing)?);
+        anyhow::Ok(kestrel_network::write_private(file, &text, false)?)
     })?;
     let created = Created { words: seed.words(), has_extension: false, from_height: None };
     wallet::print_words(&created, context)

@@ -283,8 +283,10 @@ fn write_backup(file: &Path, client: &Client, context: &Context) -> anyhow::Resu
     let note = match backup::vault(&backup) {
         Err(Error::WatchOnly) => "It has no seed, and shows the history to whoever reads it.",
         Err(error) => return Err(error.into()),
-        Ok(vault) if vault.is_encrypted() => "Restoring it takes the wallet's passphrase.",
-        Ok(_) => "Its seed is not encrypted: whoever reads it can spend.",
+        Ok(vault) if vault.is_encrypted() => {
+            "Reading or restoring it takes the wallet's passphrase."
+        }
+        Ok(_) => "It is not encrypted: whoever reads it can spend.",
     };
     kestrel_network::write_private(file, &backup, false).context("the backup failed")?;
     context.show(&json!({ "file": file.to_string_lossy() }), |_| {

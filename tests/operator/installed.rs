@@ -80,6 +80,21 @@ impl Laptop {
     fn opened_page(&self) -> String {
         eventually(|| fs::read_to_string(self.path("opened")))
     }
+
+    /// The browser was given a link, whose code is not the API token and gives that once.
+    fn assert_opened_wallet(&self) {
+        let page = self.opened_page();
+        let link = page.split("href=\"").nth(1).and_then(|rest| rest.split('"').next()).unwrap();
+        let (origin, code) = link.split_once("/#code=").unwrap();
+        let token = fs::read_to_string(self.data("api.token")).unwrap();
+        assert!(!page.contains(token.trim()));
+        let browser: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let body = serde_json::json!({ "code": code });
+        let redeem = || browser.post(format!("{origin}/v1/session")).send_json(&body);
+        let reply: Value = redeem().unwrap().body_mut().read_json().unwrap();
+        assert_eq!(reply["token"], token.trim());
+        assert!(matches!(redeem(), Err(ureq::Error::StatusCode(401))));
+    }
 }
 
 impl Drop for Laptop {
@@ -97,7 +112,7 @@ fn two_clicks_start_one_node_and_open_its_page_through_a_private_file() {
     let replies = clicks.map(|click| json(click.unwrap().wait_with_output().unwrap()).unwrap());
     assert_ne!(replies[0]["started"], replies[1]["started"]);
     let link = laptop.json("page")["link"].as_str().unwrap().to_owned();
-    assert!(laptop.opened_page().contains(&link));
+    laptop.assert_opened_wallet();
     assert_eq!(fs::metadata(laptop.path("opened")).unwrap().permissions().mode() & 0o077, 0);
 
     let stranger: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
@@ -186,6 +201,20 @@ fn the_command_that_runs_at_login_starts_the_node_until_it_is_turned_off() {
     assert_eq!(laptop.json("start")["started"], false);
     assert_eq!(laptop.json("autostart off")["autostart"], false);
     assert!(!entry.exists());
+}
+
+#[test]
+fn a_proxy_that_is_named_at_the_first_start_holds_for_every_later_one() {
+    let laptop = Laptop::new(&Site::new().network);
+    refuses(&mut laptop.command("start --proxy tor"), "proxy");
+    assert!(!laptop.data("kestrel.toml").exists());
+    let mut first = laptop.command("open --proxy 127.0.0.1:1");
+    json(first.env("KESTREL_PROXY", "127.0.0.1:2").output().unwrap()).unwrap();
+    assert_eq!(laptop.json("status")["proxy"], "127.0.0.1:1");
+    refuses(&mut laptop.command("start --proxy 127.0.0.1:3"), "running without the proxy");
+    laptop.json("stop");
+    laptop.json("open");
+    assert_eq!(laptop.json("status")["proxy"], "127.0.0.1:1");
 }
 
 #[test]
@@ -499,7 +528,7 @@ fn the_page_opens_although_the_folder_takes_no_lock_log_or_link() {
         fs::create_dir_all(laptop.data(name)).unwrap();
     }
     json(laptop.command("open").env("TMPDIR", laptop.path("")).output().unwrap()).unwrap();
-    assert!(laptop.opened_page().contains(laptop.json("page")["link"].as_str().unwrap()));
+    laptop.assert_opened_wallet();
     assert_eq!(fs::metadata(laptop.path("opened")).unwrap().permissions().mode() & 0o077, 0);
 }
 

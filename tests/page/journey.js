@@ -23,7 +23,7 @@ export function journey(world, browser) {
 
   before(async () => {
     node = await world.join();
-    tab = await Tab.open(await browser, new URL(node.link).origin);
+    tab = await Tab.open(await browser, node.origin);
   });
 
   let hasFailed = false;
@@ -49,9 +49,17 @@ export function journey(world, browser) {
     await tab.fill({ Link: "http://127.0.0.1/#token=00" });
     await tab.press("Open");
     await tab.sees("not this node’s link");
-    await tab.page.goto(node.link);
+    const { link } = node;
+    await tab.page.goto(link);
     await tab.sees("Welcome to Kestrel");
-    assert.doesNotMatch(tab.page.url(), /token/);
+    assert.doesNotMatch(tab.page.url(), /code|token/);
+    const later = await Tab.open(await browser, link);
+    await later.fill({ Link: link });
+    await later.press("Open");
+    await later.sees("link has been used");
+    await later.page.close();
+    // The tab that has used the link keeps its session.
+    await tab.page.goto(link);
     await tab.page.reload();
     await tab.sees("Welcome to Kestrel");
     await tab.sees(/^Synced$/);

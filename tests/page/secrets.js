@@ -183,7 +183,7 @@ export function secrets(world, browser) {
 
   it("gives the program that takes the port next nothing that opens the wallet", async () => {
     await node.call("/v1/wallet", { passphrase: "" });
-    const { port } = new URL(node.link);
+    const { port } = new URL(node.origin);
     await node.kill();
     // The node comes back on another port, and the program on its old one passes for it.
     const taken = new Set();
@@ -198,7 +198,7 @@ export function secrets(world, browser) {
     });
     await once(successor.listen(Number(port), "127.0.0.1"), "listening");
     try {
-      node.link = "";
+      node.origin = "";
       await node.start();
       mayRelay = true;
       for (let calls = 0; calls < 6; calls++) await tab.page.waitForResponse("**/v1/**");
@@ -208,7 +208,7 @@ export function secrets(world, browser) {
       );
       for (const token of [...taken, ...stored]) {
         const headers = { Authorization: `Bearer ${token}` };
-        assert.equal((await fetch(new URL("/v1/wallet", node.link), { headers })).status, 401);
+        assert.equal((await fetch(new URL("/v1/wallet", node.origin), { headers })).status, 401);
       }
       assert.ok(
         taken.size >= 3,

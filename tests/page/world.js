@@ -1,9 +1,9 @@
 // Real processes for the page to talk to: the demo's network, and lite nodes that join it.
 
-import { execFile, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
@@ -130,8 +130,8 @@ export class World {
 }
 
 export class LiteNode {
-  /** What `kestrel page` prints. */
-  link = "";
+  /** Where its API and its page are. */
+  origin = "";
   /** @type {import("node:child_process").ChildProcess | undefined} */
   process;
 
@@ -144,12 +144,18 @@ export class LiteNode {
     this.network = network;
   }
 
+  /** What `kestrel page` prints, which is another link each time. */
+  get link() {
+    const args = ["page", "--data-dir", this.folder];
+    return execFileSync(BINARY, args, { encoding: "utf8", stdio: "pipe" }).trim();
+  }
+
   /** It comes back on the port that it had. */
   async start() {
-    const api = this.link ? new URL(this.link).host : "127.0.0.1:0";
+    const api = this.origin ? new URL(this.origin).host : "127.0.0.1:0";
     const args = ["node", "--data-dir", this.folder, "--network", this.network, "--api", api];
     this.process = spawn(BINARY, args, { stdio: "ignore" });
-    this.link = (await eventually(() => kestrel("page", "--data-dir", this.folder))).trim();
+    this.origin = new URL(await eventually(async () => this.link)).origin;
   }
 
   kill() {
@@ -188,11 +194,11 @@ export class LiteNode {
    * @returns {Promise<any>}
    */
   async call(path, body, key) {
-    const [origin, token] = this.link.split("/#token=");
+    const token = (await readFile(join(this.folder, "api.token"), "utf8")).trim();
     const headers = { Authorization: `Bearer ${token}`, ...(key && { "Idempotency-Key": key }) };
     const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
     for (const end = Date.now() + PATIENCE_MS; ; await sleep(200)) {
-      const reply = await fetch(origin + path, options);
+      const reply = await fetch(this.origin + path, options);
       if (reply.ok) return reply.json();
       const refusal = await reply.text();
       const isUnsynced = refusal.includes('"code":"unsynced"');

@@ -16,7 +16,7 @@ export class Refusal extends Error {
 }
 
 /**
- * The API token of a link from `kestrel page`, and the address of the node that it was first used with. Another
+ * The API token that a link from `kestrel page` has given, and the address of the node that it was first used with. Another
  * program may take the port once the node stops, so the token is neither sent nor stored. Calls carry a
  * session token made from it, which holds for one run of the node.
  * @typedef {{ token: string, address?: string }} Link
@@ -25,16 +25,33 @@ export class Refusal extends Error {
 /** @type {Link | undefined} */
 let link;
 
+/** Calls wait for this, so that the page does not ask for a link while it opens one. */
+let opening = Promise.resolve();
+
 /**
+ * Opens the wallet with a link that holds a single-use code, or the API token itself. A link that is refused
+ * leaves the tab's session as it was.
  * @param {string} text
- * @returns {boolean} Whether it is a link with a token.
+ * @returns {Promise<void> | undefined} Nothing if the text is no such link.
  */
-export function adoptToken(text) {
-  const token = /#token=([0-9a-f]+)/i.exec(text)?.[1];
-  if (!token) return false;
-  link = { token };
-  sessionStorage.removeItem("session");
-  return true;
+export function openLink(text) {
+  const [, kind, secret] = /#(code|token)=([0-9a-f]+)/i.exec(text) ?? [];
+  if (!secret) return undefined;
+  const opened = (kind === "token" ? Promise.resolve(secret) : redeem(secret)).then((token) => {
+    link = { token };
+    sessionStorage.removeItem("session");
+  });
+  opening = opened.catch(() => undefined);
+  return opened;
+}
+
+/**
+ * @param {string} code
+ * @returns {Promise<string>}
+ */
+async function redeem(code) {
+  return JSON.parse(await send("/v1/session", { body: { code }, timeoutMs: READ_TIMEOUT_MS }))
+    .token;
 }
 
 /** It is another after each restart of the node. */
@@ -63,6 +80,7 @@ async function joinSession(from) {
  * @param {Options} options
  */
 async function call(path, options) {
+  await opening;
   try {
     return await send(path, options);
   } catch (cause) {

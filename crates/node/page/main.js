@@ -1,6 +1,6 @@
 // Draws the view that the address names, whenever the state changes.
 
-import { adoptToken, sessionToken } from "./api.js";
+import { openLink, sessionToken } from "./api.js";
 import { closeDialog, drawDialog } from "./dialog.js";
 import { h, keepingFocus, patch } from "./dom.js";
 import { changes, feeds, isSynced, redraw, state } from "./state.js";
@@ -73,7 +73,7 @@ function draw() {
 }
 
 function route() {
-  if (adoptToken(location.hash)) history.replaceState(null, "", "/");
+  if (openLink(location.hash)) history.replaceState(null, "", "/");
   const name = location.hash.slice(1);
   state.view = Object.hasOwn(VIEWS, name) ? name : "trade";
   state.visit++;

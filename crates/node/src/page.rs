@@ -76,9 +76,9 @@ const FILES: &[(&str, &str)] = files![
     "widgets.js",
 ];
 
-/// The link that opens the page with the API's token. Browsers send a fragment to no server.
-pub fn link(api: SocketAddr, token: &str) -> String {
-    format!("http://{api}/#token={token}")
+/// A link that opens the page once, during this `run` of the node. Browsers send a fragment to no server.
+pub fn link(api: SocketAddr, token: &str, run: &str) -> Result<String, crate::Error> {
+    Ok(format!("http://{api}/#code={}", crate::api::LinkCode::new(token, run)?))
 }
 
 pub(crate) fn routes() -> Routes {

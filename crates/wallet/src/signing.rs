@@ -2,7 +2,8 @@
 
 use bitcoin::bip32::{ChildNumber, Fingerprint, Xpriv, Xpub};
 use bitcoin::key::{Keypair, TapTweak};
-use bitcoin::secp256k1::{Message, schnorr};
+use bitcoin::secp256k1::ecdh::SharedSecret;
+use bitcoin::secp256k1::{Message, PublicKey, schnorr};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{ScriptBuf, TapSighashType, Transaction, TxOut, Witness, taproot};
 
@@ -100,6 +101,11 @@ impl Signer {
 
     pub(crate) fn script(&self, key: KeyId) -> ScriptBuf {
         script(&self.keypair(key).x_only_public_key().0.serialize())
+    }
+
+    /// The secret that the holder of `other` shares with the branch's own key.
+    pub(crate) fn agree(&self, branch: Branch, other: &PublicKey) -> SharedSecret {
+        SharedSecret::new(other, &self.branches[branch as usize].private_key)
     }
 
     fn keypair(&self, key: KeyId) -> Keypair {

@@ -11,11 +11,30 @@ use kestrel_network::{
 };
 use kestrel_store::Pin;
 use kestrel_wallet::api::Units;
-use kestrel_wallet::{Asset, Seed};
+use kestrel_wallet::{Asset, Origin, Seed, Signer, Vault, Wallet, backup};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, MARK};
 use crate::traders::TRADERS;
+
+const PASSPHRASE: &str = "secret";
+const LEAST_KDF_MIB: u32 = 8;
+
+fn wallet_network() -> kestrel_wallet::Network {
+    kestrel_wallet::Network::new([0; 32], "bc", MARK, 0).unwrap()
+}
+
+fn sealed_backup() -> String {
+    let (seed, mut network) = (Seed::from_entropy([7; 16]), wallet_network());
+    network.ring_keys = 2;
+    let vault = Vault::seal(&seed, PASSPHRASE, LEAST_KDF_MIB, [0; 24]).unwrap();
+    let signer = Signer::new(&seed, network.coin_type);
+    let mut text = String::new();
+    Wallet::create(network, vault, signer, Origin::New { height: 0 })
+        .save(|write| backup::export(vec![write], [0; 32]).map(|pieces| text.extend(pieces)))
+        .unwrap();
+    text
+}
 
 pub fn key() -> SigningKey {
     SigningKey::from_bytes(&[1; 32])
@@ -133,9 +152,12 @@ pub const TEXT: Target = Target {
         assert_round_trip::<kestrel_wallet::api::Cursor>(text);
         assert_round_trip::<kestrel_market::RowId>(text);
         let _ = Seed::from_words(text, "");
-        let _ = kestrel_wallet::backup::vault(text);
+        // Each try of a passphrase takes as much memory as the file names.
+        if backup::vault(text).is_ok_and(|vault| vault.memory_mib() <= Some(LEAST_KDF_MIB)) {
+            let _ = backup::open(text, &wallet_network(), PASSPHRASE);
+        }
         let _ = kestrel_wallet::read_psbts(text);
-        let _ = kestrel_wallet::Network::new([0; 32], "bc", MARK, 0).unwrap().destination(text);
+        let _ = wallet_network().destination(text);
         let _ = (kestrel_wallet::typed::fee_rate(text), kestrel_wallet::typed::height(text));
         for asset in [Asset::TOKEN, Asset::COIN] {
             let _ = Units::parse(text, asset).map(|units| units.decimal(asset));
@@ -147,7 +169,8 @@ pub const TEXT: Target = Target {
             PublicKey::from(&key()).to_string(),
             Seed::from_entropy([7; 16]).words().to_string(),
             TRADERS.offer.to_string(),
-            kestrel_wallet::backup::encode(&TRADERS.maker_file),
+            backup::encode(&TRADERS.maker_file),
+            sealed_backup(),
         ];
         let typed = [
             "1,234.50 coin",

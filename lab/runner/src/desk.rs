@@ -63,8 +63,10 @@ impl Desk {
         }))
     }
 
-    pub fn page_link(&self) -> String {
-        kestrel_node::page::link(self.api, &self.token)
+    pub async fn page_link(&self) -> Result<String> {
+        let reply = self.exchange("GET", "/v1/session", None, "").await?;
+        let session: kestrel_node::api::Session = serde_json::from_slice(&reply.body)?;
+        Ok(kestrel_node::page::link(self.api, &self.token, &session.run)?)
     }
 
     /// Calls one of the wallet's routes.

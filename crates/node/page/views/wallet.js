@@ -162,7 +162,7 @@ function backup({ encrypted, watch_only: isWatchOnly }) {
   const secrecy = isWatchOnly
     ? "This one has no private keys."
     : encrypted
-      ? "The keys in it are under your passphrase; the history is not."
+      ? "All of it is under your passphrase."
       : "Whoever has it can spend from the wallet.";
   return card(
     "Backup",

@@ -1,6 +1,6 @@
 // What comes before trading: the token, and a new or restored wallet.
 
-import { adoptToken, post } from "../api.js";
+import { openLink, post } from "../api.js";
 import { h, readText } from "../dom.js";
 import { feeds } from "../state.js";
 import { Task } from "../task.js";
@@ -32,7 +32,8 @@ export function welcome() {
 
 function askLink() {
   const enter = async (/** @type {Values} */ { link }) => {
-    if (adoptToken(link)) await refresh();
+    await openLink(link);
+    await refresh();
     if (feeds.wallet.error?.code === "bad_token") throw new Error("That is not this node’s link.");
   };
   return card(
@@ -41,7 +42,7 @@ function askLink() {
     h(
       "p",
       {},
-      "So that nobody else on this computer can use your wallet, the page needs a link with this node’s key, and may need it again after the node restarts. Run ",
+      "So that nobody else on this computer can use your wallet, the page needs a link from this node. Each link works once, so a new tab needs a new one. Run ",
       h("code", {}, "kestrel page"),
       " in a terminal, and open the link or paste it here.",
     ),

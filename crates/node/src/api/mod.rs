@@ -3,6 +3,7 @@
 mod error;
 mod guard;
 mod ledger;
+mod link_code;
 mod monitor;
 mod providers;
 mod server;
@@ -20,7 +21,9 @@ use utoipa::openapi::{Info, OpenApi, RefOr};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use error::{ApiError, ErrorBody};
+pub use link_code::LinkCode;
 pub use monitor::{MonitorReply, MonitoredProvider};
+pub use tokens::Session;
 pub use types::*;
 
 use self::tokens::Tokens;

@@ -286,19 +286,20 @@ fn restored(network: Network, body: Restore) -> Result<(Wallet, Vec<Vec<u8>>), E
         wallet.mark_words_backed_up();
         return Ok((wallet, Vec::new()));
     }
-    let writes = backup::decode(&body.backup.unwrap_or_default())?;
-    let mut wallet = Wallet::restore(network, &writes)?;
     let refuse = |cause: &str| Err(Error::BadRequest(cause.into()));
     if !extension.is_empty() {
         return refuse("a backup holds its own extension, so give none");
     }
+    let (writes, signer) =
+        backup::open(&body.backup.unwrap_or_default(), &network, &body.passphrase)?;
+    let mut wallet = Wallet::restore(network, &writes)?;
     if !wallet.is_encrypted() && !body.passphrase.is_empty() {
         return refuse(
             "this backup has no passphrase, and a restore can't give it one; leave that empty, or restore from the words",
         );
     }
-    if let Ok(vault) = wallet.vault() {
-        wallet.unlock(open_vault(network, vault, &body.passphrase)?)?;
+    if let Some(signer) = signer {
+        wallet.unlock(signer)?;
     }
     Ok((wallet, writes))
 }
@@ -347,13 +348,13 @@ async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> R
     purse.info().await
 }
 
-/// The whole wallet as text: the seed under its passphrase, the history and signed offers.
+/// The whole wallet as text: the seed, the history and signed offers. It is all under the passphrase, if there is one.
 #[utoipa::path(get, path = "/v1/wallet/backup", tag = "wallet", security(("token" = [])), responses((status = OK, body = Backup), Refusal))]
 async fn export(State(purse): State<Purse>) -> Result<Response, ApiError> {
     purse.consult(|_, _| Ok(())).await?;
     let writes = purse.with_file(|_, file| file.map()).await?;
     // Of a backup's characters, JSON escapes only the line ends.
-    let text = backup::pieces(writes.into_iter()).map(|piece| piece.replace('\n', "\\n"));
+    let text = backup::export(writes, random()?)?.map(|piece| piece.replace('\n', "\\n"));
     let json = [r#"{"backup":""#.into()].into_iter().chain(text).chain([r#""}"#.into()]);
     let body =
         axum::body::Body::from_stream(futures_util::stream::iter(json.map(Ok::<_, Infallible>)));

@@ -116,7 +116,7 @@ fn a_damaged_or_foreign_backup_is_refused_with_its_cause() {
     let text = backup::encode(&trader.writes);
     let cause = |text: &str| backup::decode(text).unwrap_err().to_string();
     assert!(cause(&text[..text.len() - 77]).contains("damaged or cut short"));
-    assert!(cause(&text.replacen("version 1", "version 2", 1)).contains("this version"));
+    assert!(cause(&text.replacen("version 1", "version 3", 1)).contains("this version"));
     let elsewhere = Network::new([8; 32], "bcrt", MARK, 1).unwrap();
     assert!(
         Wallet::open(elsewhere, &trader.writes)

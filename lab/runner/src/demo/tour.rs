@@ -62,14 +62,14 @@ impl Tour<'_> {
         let (alice, carol) = (alice.display(), carol.display());
         let api = stage.layout.api_address(Host::Node(ALICE));
         let monitor = stage.layout.api_address(Host::Monitor(0));
-        let alices_page = self.desk(ALICE)?.page_link();
-        let carols_page = Desk::at(stage, CAROL)?.page_link();
+        let alices_page = self.desk(ALICE)?.page_link().await?;
+        let carols_page = Desk::at(stage, CAROL)?.page_link().await?;
         let faucet = on_loopback(stage.layout.full_node_address(0));
         let busiest = &stage.world.facts.watched[0];
         say(&format!(
             "All are synced. A block comes about every {} s, and three of the providers lie.
 
-Open these in a browser:
+Open these in a browser. Each of the first two works once, and `kestrel page` prints another:
   Alice's page: {alices_page}
   Your page:    {carols_page}
   A monitor:    http://{monitor}/monitor
