@@ -279,12 +279,11 @@ class Story:
         ).host = "late"
 
     def _keep_shop(self) -> None:
-        """The wallet hands out a whole ring of addresses, and then again one that has been paid."""
-        handed = [("fresh", 1.5, OURS[0]), *((f"fresh {n}", 30, s) for n, s in enumerate(RING))]
-        for (name, at, script), coin in zip(handed, COIN_RING, strict=False):
+        """The wallet hands out all of its addresses but the usual ones."""
+        for number in range(1, len(RING)):
+            script, coin = RING[number], COIN_RING[number]
             reply = {"token_address": address(script), "coin_address": address(coin)}
-            self.call(name, at, "/v1/wallet/receive", reply, body={"fresh": True})
-        self.calls["fresh 0"].reply["token_reused"] = True
+            self.call(f"fresh {number}", 30, "/v1/wallet/receive", reply, body={"fresh": True})
         refusal = {"code": "no_fresh_address"}
         self.call("none fresh", 31, "/v1/wallet/receive", refusal, 409, {"fresh": True})
 
@@ -407,7 +406,7 @@ class Story:
         balance = {"block": tip, "tokens": tokens | {"detached": "0"}, "coin": coin}
         self.call("wallet", 501, "/v1/wallet/balance", balance)
         self.call("earlier wallet", 99, "/v1/wallet/balance", balance)
-        addresses = {"token_address": address(OURS[0]), "coin_address": address(OURS[1])}
+        addresses = {"token_address": address(OURS[0]), "coin_address": address(COIN_RING[0])}
         self.call("receive", 100, "/v1/wallet/receive", addresses)
         ask = {"offer": "kstoffer1", "tokens": "100", "price": "5000", "own": True}
         asks = [ask, {"offer": None, "tokens": "10", "price": "600"}]

@@ -437,9 +437,9 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("still paused", "items", 0, state="pending", txid="33" * 32),
     ],
     "fresh_addresses_await_no_payer": [
-        reply("fresh 0", token_reused=False),
-        reply("fresh 20", token_address=address(OURS[0]), token_reused=True),
-        reply("fresh 20", coin_address=address(COIN_RING[0]), coin_reused=True),
+        reply("fresh 20", token_address=address(OURS[1]), token_reused=True),
+        reply("fresh 20", coin_address=address(COIN_RING[1]), coin_reused=True),
+        reply("receive", token_address=address(OURS[1])),
     ],
     "fresh_addresses_run_out_last": [answer("fresh 400", 409, {"code": "no_fresh_address"})],
     "no_fee_is_paid_for_nothing": [

@@ -1,7 +1,7 @@
 # old-deposit-gets-next-payers-label: A reused address shows the last payer's deposit as the next payer's
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/addresses.rs::an_earlier_payers_deposit_keeps_that_payers_label_when_the_address_goes_to_the_next`
+- **Test:** `crates/wallet/tests/trading/addresses.rs::a_wallet_that_went_round_its_ring_keeps_each_payers_deposits_and_gives_no_address_again`
 - **Found by:** a model that played a desk's week
 
 Ann's address went to Bob, and Ann's deposit then read as his.

@@ -1,7 +1,7 @@
 # replaced-deposit-frees-unpaid-address: a fork gives two payers the same fresh address
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/addresses.rs::an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so`
+- **Test:** `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](../one-payer-per-address.md) any more
 - **Found by:** a model that tested the wallet
 
 **Cause.** One block freed an address. A fork with another version of that payment then freed it again.

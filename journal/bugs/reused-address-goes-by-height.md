@@ -1,7 +1,7 @@
 # reused-address-goes-by-height: a deposit to a reused address got another payer's label
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/addresses.rs::an_address_passes_on_only_when_its_deposits_are_known_and_no_fork_mixes_up_its_payers`
+- **Test:** `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](../one-payer-per-address.md) any more
 - **Found by:** a model that tested the operators' tools and shops
 
 An address went from Ann to Bob, and a rival of the newest block took Bob's payment, which then had Ann's label. An unsynced node also gave away an address whose payer had paid it again.

@@ -1,7 +1,7 @@
 # usual-address-is-a-payers: once addresses run out, `receive` gives a labelled payer's
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/addresses.rs::a_labelled_address_is_given_to_nobody_else_when_the_others_have_run_out`
+- **Test:** `crates/wallet/tests/trading/addresses.rs::a_labelled_address_is_given_to_nobody_else`
 - **Found by:** a model that tested the wallet
 
 **Cause.** With no free key, the newest was given whether or not it had a label.

@@ -1,24 +1,29 @@
 //! `kestrel receive`: addresses to be paid at.
 
+use clap::ArgGroup;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kestrel_wallet::api::{AddressKind, Addresses, Receive};
 
 use crate::cli::Context;
 
 #[derive(clap::Args)]
+#[command(group = ArgGroup::new("payer").multiple(true))]
 pub struct Args {
-    /// Give new addresses even if the last ones are still unpaid
-    #[arg(long)]
+    /// Give addresses for one payer, which nobody has had or will get
+    #[arg(long, group = "payer")]
     fresh: bool,
-    /// Renew only this address, so that the other kind is not used up
-    #[arg(long, requires = "fresh", ignore_case = true, value_parser = kind_parser())]
+    /// Give the addresses at this index, from 1 to 499, for one payer
+    #[arg(long, group = "payer")]
+    index: Option<u32>,
+    /// Give only this kind, so that the other is not used up
+    #[arg(long, ignore_case = true, value_parser = kind_parser())]
     only: Option<AddressKind>,
-    /// Label the new addresses, for example with the payer's name
-    #[arg(long, requires = "fresh", value_name = "TEXT")]
+    /// Label the payer's addresses, for example with a name
+    #[arg(long, requires = "payer", value_name = "TEXT")]
     label: Option<String>,
-    /// Also give addresses that a restored wallet withholds, since no earlier invoice is still open
-    #[arg(long, requires = "fresh")]
-    reclaim: bool,
+    /// Tell a restored or copied wallet the first index that no other copy has given out
+    #[arg(long, value_name = "INDEX")]
+    resume_from: Option<u32>,
 }
 
 fn kind_parser() -> impl TypedValueParser<Value = AddressKind> {
@@ -29,21 +34,26 @@ fn kind_parser() -> impl TypedValueParser<Value = AddressKind> {
     })
 }
 
-pub fn run(Args { fresh, only, label, reclaim }: Args, context: &Context) -> anyhow::Result<()> {
-    let request = Receive { fresh, only, label, reclaim };
+pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let Args { fresh, index, only, label, resume_from } = args;
+    let request = Receive { fresh, index, only, label, resume_from };
     let addresses: Addresses = context.client()?.post("/v1/wallet/receive", &request)?;
     context.show(&addresses, |to| {
-        let lines = [("KST      ", &to.token_address), ("base coin", &to.coin_address)];
-        let lines = lines.iter().filter(|(_, address)| !address.is_empty());
-        let mut text =
-            Vec::from_iter(lines.map(|(kind, address)| format!("{kind}  {address}"))).join("\n");
-        let kinds = [(AddressKind::Token, to.token_reused), (AddressKind::Coin, to.coin_reused)];
-        for (kind, _) in kinds.into_iter().filter(|&(_, is_reused)| is_reused) {
-            text += &format!(
-                "\nThe wallet has used all its {} addresses, so this one has been paid before.",
-                kind.name()
-            );
+        let kinds = [
+            (AddressKind::Token, "KST      ", &to.token_address, to.token_index, to.token_reused),
+            (AddressKind::Coin, "base coin", &to.coin_address, to.coin_index, to.coin_reused),
+        ];
+        let (mut lines, mut notes) = (Vec::new(), Vec::new());
+        for (kind, heading, address, at, is_reused) in kinds {
+            let (name, Some(at)) = (kind.name(), at) else { continue };
+            lines.push(format!("{heading}  {address}"));
+            if fresh && only.is_none_or(|only| only == kind) {
+                notes.push(format!("The {name} address has index {at}."));
+            }
+            if is_reused {
+                notes.push(format!("The {name} address has been paid before."));
+            }
         }
-        text
+        [lines, notes].concat().join("\n")
     })
 }

@@ -10,6 +10,10 @@ fn a_customer_pays_a_link_and_the_shop_sees_whose_deposit_it_is() {
     let floor = Floor::new();
     let [shop, customer] = floor.traders(["shop", "customer"]);
     let to = shop.run::<Addresses>("receive --fresh --only token --label Ann").token_address;
+    assert_ne!(shop.run::<Addresses>("receive").token_address, to);
+    assert_eq!(shop.run::<Addresses>("receive --index 30 --label Bob").coin_index, Some(30));
+    refuses(&mut shop.command("receive --index 30 --label Eve"), "has another label");
+    assert!(shop.text("receive --fresh --resume-from 70").unwrap().contains("has index 70"));
     let PaymentLink { link, .. } = shop.run(&format!("link {to} 40 --message order#7"));
     assert_eq!(link, format!("kestrel:{to}?amount=40&message=order%237"));
     let shown = customer.text(&format!("link {link} --qr")).unwrap();
@@ -29,13 +33,14 @@ fn a_customer_pays_a_link_and_the_shop_sees_whose_deposit_it_is() {
 
     shop.text(&format!("label set {} shipped", item.id)).unwrap();
     let (labels, file) = (shop.run::<Labels>("label list"), shop.text("label export").unwrap());
-    for subject in [to, item.id.to_string()] {
+    let bob: Addresses = shop.run("receive --index 30");
+    for subject in [to, bob.token_address, bob.coin_address, item.id.to_string()] {
         shop.text(&format!("label remove {subject}")).unwrap();
     }
     assert_eq!(shop.run::<Labels>("label list").labels, []);
     // PowerShell saves a command's output as UTF-16.
     let saved = Vec::from_iter(format!("\u{feff}{file}").encode_utf16().flat_map(u16::to_le_bytes));
     std::fs::write(shop.folder().join("labels.jsonl"), saved).unwrap();
-    assert!(shop.text("label import labels.jsonl").unwrap().contains("Imported: 2."));
+    assert!(shop.text("label import labels.jsonl").unwrap().contains("Imported: 4."));
     assert_eq!(shop.run::<Labels>("label list"), labels);
 }

@@ -158,7 +158,7 @@ export class Litecoin {
 
   /** An address of each kind that is no trader's. @returns {Promise<Addresses>} */
   elsewhere() {
-    return this.#nodes[0].call("/v1/wallet/receive", { fresh: true });
+    return this.#nodes[0].call("/v1/wallet/receive", { fresh: true, resume_from: 0 });
   }
 
   /**

@@ -306,7 +306,7 @@ export function oddReplies(world, browser) {
   it("says when an address is reused, and renews one kind once the other has run out", async () => {
     await tab.page.route("**/v1/wallet/receive", async (route) => {
       const { fresh, only } = route.request().postDataJSON();
-      const error = { code: "no_fresh_address", message: "all addresses are still unpaid" };
+      const error = { code: "no_fresh_address", message: "all addresses have been used" };
       if (fresh && !only) return route.fulfill({ status: 409, json: error });
       const real = await (await route.fetch()).json();
       return route.fulfill({ json: { ...real, token_reused: only === "token" } });
@@ -314,7 +314,7 @@ export function oddReplies(world, browser) {
     await tab.press("Receive");
     await tab.sees("For KST");
     await tab.press("New addresses");
-    await tab.sees("still unpaid");
+    await tab.sees("have been used");
     await tab.press("New KST address only");
     await tab.sees("has been paid before");
   });

@@ -117,6 +117,24 @@ export function shops(world, browser) {
     await tab.close();
   });
 
+  it("gives a restored wallet's new addresses only once it is told where to resume", async () => {
+    const node = await world.join();
+    await node.call("/v1/wallet/restore", { words: "zoo ".repeat(11) + "wrong", passphrase: "" });
+    await eventually(() => node.call("/v1/wallet/balance"));
+    await eventually(async () => (await node.call("/v1/wallet")).rescanning_from === null);
+    const tab = await Tab.open(await browser, node.link);
+    await tab.order("Receive");
+    await tab.press("New addresses");
+    await tab.sees("was restored or copied");
+    await tab.fill({ "First index that no payer was given": "30" });
+    await tab.press("Resume from there");
+    await eventually(async () => !(await tab.page.getByText("was restored or copied").count()));
+    await tab.press("New addresses");
+    await tab.sees("Give these to one payer.");
+    assert.equal((await node.call("/v1/wallet/receive", { fresh: true })).token_index, 31);
+    await tab.close();
+  });
+
   it("shows no address that has been given a payer's label", async () => {
     const node = await world.trader("", 1);
     await eventually(async () => (await node.call("/v1/wallet/balance")).tokens.total > 0);

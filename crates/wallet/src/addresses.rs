@@ -1,22 +1,16 @@
 //! Handing out addresses to be paid at.
 
-use std::cell::LazyCell;
-use std::collections::BTreeSet;
-
-use bitcoin::Txid;
-
 use crate::api::{AddressKind, Addresses, Receive};
-use crate::graph::Known;
-use crate::keys::{Branch, KeyId, owner};
-use crate::labels::read_label;
-use crate::limits::FINAL_DEPTH;
+use crate::handouts::{Handout, Handouts};
+use crate::keys::{Branch, KeyId, Keychain, owner};
+use crate::labels::{Labels, read_label};
 use crate::record::Record;
 use crate::{Error, Wallet};
 
 const KINDS: [AddressKind; 2] = [AddressKind::Token, AddressKind::Coin];
 
 impl AddressKind {
-    fn branch(self) -> Branch {
+    pub(crate) fn branch(self) -> Branch {
         match self {
             Self::Token => Branch::Token,
             Self::Coin => Branch::Coin,
@@ -24,41 +18,175 @@ impl AddressKind {
     }
 }
 
-impl Wallet {
-    /// Addresses to be paid at. A fresh one is refused unless no earlier payer can still be using it.
-    /// A labelled one is never given again: it is refused, or left out if `only` names the other kind.
-    pub fn addresses(
-        &mut self,
-        Receive { fresh, only, label, reclaim }: Receive,
-    ) -> Result<Addresses, Error> {
-        let options = [("only", only.is_some()), ("label", label.is_some()), ("reclaim", reclaim)];
-        if let Some((name, _)) = options.into_iter().find(|&(_, is_given)| is_given && !fresh) {
-            return Err(Error::BadRequest(format!("`{name}` goes with `fresh`")));
+/// Chooses among the addresses of one receiving chain. It changes nothing, so a refusal uses none up.
+struct Chooser<'a> {
+    kind: AddressKind,
+    keys: &'a Keychain,
+    labels: &'a Labels,
+    handouts: &'a Handouts,
+    /// The index from which this very request says to go on.
+    resumes_from: Option<u32>,
+}
+
+impl Chooser<'_> {
+    fn size(&self) -> u32 {
+        self.keys.ring(self.kind.branch()).size()
+    }
+
+    fn label(&self, index: u32) -> Option<String> {
+        self.labels.of_script(&self.keys.script(KeyId { branch: self.kind.branch(), index }))
+    }
+
+    fn is_paid(&self, index: u32) -> bool {
+        self.keys.ring(self.kind.branch()).is_paid(index)
+    }
+
+    fn is_unused(&self, index: u32) -> bool {
+        self.handouts.get(index).is_none() && !self.is_paid(index) && self.label(index).is_none()
+    }
+
+    /// Key 0 goes to a payer only as the very last, and only if it has never been the usual address.
+    fn fresh(&self) -> Result<u32, Error> {
+        let (kind, next) = (self.kind, self.handouts.next(self.keys.top(self.kind.branch())));
+        if self.handouts.awaits_resumption() && self.resumes_from.is_none() {
+            return Err(Error::ResumeRequired { kind, next });
         }
-        let label = read_label(&label.unwrap_or_default()).map_err(Error::BadRequest)?;
-        if fresh && self.coverage().is_rescanning {
-            // The search has yet to show how far other copies have handed keys out.
+        let mut left = (next.max(self.resumes_from.unwrap_or(0))..self.size()).chain([0]);
+        let unused = left.find(|&index| self.is_unused(index));
+        unused.ok_or(Error::NoFreshAddress { kind, count: self.size() })
+    }
+
+    fn named(&self, index: u32, label: &str) -> Result<u32, Error> {
+        let (name, last) = (self.kind.name(), self.size() - 1);
+        if !(1..=last).contains(&index) {
+            return Err(Error::BadRequest(format!("`index` must be from 1 to {last}")));
+        }
+        let taken = |why: &str| {
+            Err(Error::WrongState(format!("{name} address {index} {why}; name another index")))
+        };
+        match (self.handouts.get(index), self.label(index)) {
+            (Some(Handout::Usual), _) => taken("has been the wallet's usual one"),
+            (Some(Handout::Fresh), _) => taken("has been given out without an index"),
+            (_, Some(own)) if !label.is_empty() && own != label => taken("has another label"),
+            _ => Ok(index),
+        }
+    }
+
+    /// The usual address, while it is unpaid and nobody's in particular.
+    fn standing(&self) -> Option<u32> {
+        self.handouts.usual().filter(|&it| !self.is_paid(it) && self.label(it).is_none())
+    }
+
+    /// A paid address stays the usual one where the next might be a payer's: in a copy, and on a chain
+    /// whose owner chooses the indexes.
+    fn usual(&self) -> Result<u32, Error> {
+        if let Some(index) = self.standing().or(self.is_unused(0).then_some(0)) {
+            return Ok(index);
+        }
+        match self.handouts.usual().filter(|&it| self.label(it).is_none()) {
+            Some(paid) if self.handouts.has(Handout::Named) => Ok(paid),
+            Some(paid) => self.fresh().or(Ok(paid)),
+            None => self.fresh(),
+        }
+    }
+}
+
+impl Wallet {
+    /// Addresses to be paid at: the usual ones, or with `fresh` or `index` ones for a single payer.
+    pub fn addresses(&mut self, request: Receive) -> Result<Addresses, Error> {
+        let Receive { fresh, index, only, ref label, resume_from } = request;
+        let is_for_payer = fresh || index.is_some();
+        if label.is_some() && !is_for_payer {
+            return Err(Error::BadRequest("`label` goes with `fresh` or `index`".into()));
+        }
+        if only.is_some() && !is_for_payer && resume_from.is_none() {
+            return Err(Error::BadRequest(
+                "`only` goes with `fresh`, `index` or `resume_from`".into(),
+            ));
+        }
+        if resume_from > Some(self.network.ring_keys) {
+            let most = self.network.ring_keys;
+            return Err(Error::BadRequest(format!("`resume_from` must be at most {most}")));
+        }
+        if self.coverage().is_rescanning && (fresh && index.is_none() || resume_from.is_some()) {
+            // The search has yet to show which addresses other copies' payers have used.
             return Err(Error::Rescanning(self.scanned()));
         }
-        let is_fresh = |kind| fresh && only.is_none_or(|only| only == kind);
-        let renewed = || KINDS.into_iter().filter(|&kind| is_fresh(kind));
-        for kind in KINDS {
-            if (fresh || self.is_newest_used(kind)) && self.require_deposits_known().is_ok() {
-                self.take_ring_over(kind.branch());
+        self.hand_out(request)
+    }
+
+    fn hand_out(&mut self, request: Receive) -> Result<Addresses, Error> {
+        let Receive { fresh, index, only, label, resume_from } = request;
+        let label = read_label(&label.unwrap_or_default()).map_err(Error::BadRequest)?;
+        let resumes_from = resume_from.or(self.is_new_to_its_signer().then_some(0));
+        let is_asked = |kind| only.is_none_or(|only| only == kind);
+        let [token, coin] = KINDS.map(|kind| {
+            let (keys, labels, handouts) =
+                (&self.keys, &self.labels, &self.handouts[kind as usize]);
+            let chooser = Chooser { kind, keys, labels, handouts, resumes_from };
+            Ok(match index {
+                _ if !is_asked(kind) => chooser.standing().map(|it| (it, Handout::Usual)),
+                Some(index) => Some((chooser.named(index, &label)?, Handout::Named)),
+                None if fresh => Some((chooser.fresh()?, Handout::Fresh)),
+                None => Some((chooser.usual()?, Handout::Usual)),
+            })
+        });
+        let chosen: [Option<(u32, Handout)>; 2] = [token?, coin?];
+        for (kind, chosen) in KINDS.into_iter().zip(chosen).filter(|&(kind, _)| is_asked(kind)) {
+            if let Some(from) = resumes_from {
+                self.record(Record::Resumed { kind, from });
             }
-            if is_fresh(kind) || only.is_none() && self.is_newest_labelled(kind) {
-                self.require_free_key(kind, reclaim || !fresh)?;
+            let (index, handout) = chosen.expect("each kind that was asked for has an address");
+            if self.handouts[kind as usize].get(index).is_none() {
+                self.record(Record::Gave { kind, index, handout });
+            }
+            if !label.is_empty() {
+                let script = self.keys.script(KeyId { branch: kind.branch(), index });
+                self.label_own_script(script, label.clone());
             }
         }
-        let addresses = self.hand_out(is_fresh, only, reclaim);
-        for kind in renewed().filter(|_| !label.is_empty()) {
-            let script = match kind {
-                AddressKind::Token => &addresses.token_script,
-                AddressKind::Coin => &addresses.coin_script,
-            };
-            self.label_own_script(script.clone(), label.clone());
+        Ok(self.describe_addresses(chosen.map(|it| it.map(|(index, _)| index))))
+    }
+
+    /// The same for a simulated trader, who has no open invoices and can do with any address.
+    pub fn receive(&mut self, fresh: bool) -> Addresses {
+        let is_copy = self.handouts.iter().any(Handouts::awaits_resumption);
+        let resume_from = is_copy.then_some(0);
+        self.hand_out(Receive { fresh, resume_from, ..Receive::default() })
+            .or_else(|_| self.hand_out(Receive::default()))
+            .unwrap_or_else(|_| self.describe_addresses([Some(0); 2]))
+    }
+
+    /// Descriptors are the only way to begin a watch-only wallet, so one with no past is no copy.
+    fn is_new_to_its_signer(&self) -> bool {
+        let is_untouched = |it: &Handouts| it.awaits_resumption() && it.next(0) == 1;
+        self.vault().is_err()
+            && self.graph.txs.is_empty()
+            && self.entries.is_empty()
+            && !self.coverage().is_rescanning
+            && self.handouts.iter().all(is_untouched)
+    }
+
+    fn describe_addresses(&self, [token_index, coin_index]: [Option<u32>; 2]) -> Addresses {
+        let describe = |branch, index: Option<u32>| {
+            let key = KeyId { branch, index: index? };
+            let is_paid = self.keys.ring(branch).is_paid(key.index);
+            Some((self.address_of(key), self.keys.script(key), is_paid))
+        };
+        let (token_address, token_script, token_reused) =
+            describe(Branch::Token, token_index).unwrap_or_default();
+        let (coin_address, coin_script, coin_reused) =
+            describe(Branch::Coin, coin_index).unwrap_or_default();
+        Addresses {
+            token_address,
+            coin_address,
+            token_script,
+            coin_script,
+            token_index,
+            coin_index,
+            token_reused,
+            coin_reused,
         }
-        Ok(addresses)
     }
 
     /// A key's address, in the form in which the wallet hands it out.
@@ -68,114 +196,5 @@ impl Wallet {
             true => self.network.coin_address(&script),
             false => owner(&script).to_string(),
         }
-    }
-
-    /// The same for a caller that can do with a repeated address if no fresh one is left.
-    pub fn receive(&mut self, fresh: bool) -> Addresses {
-        self.hand_out(|_| fresh, None, false)
-    }
-
-    fn hand_out(
-        &mut self,
-        is_fresh: impl Fn(AddressKind) -> bool,
-        only: Option<AddressKind>,
-        reclaim: bool,
-    ) -> Addresses {
-        let [token, coin] = KINDS.map(|kind| {
-            let branch = kind.branch();
-            let is_used = self.is_newest_used(kind);
-            if is_used && only.is_some_and(|only| only != kind) {
-                // A key that goes to no payer is never paid, and so never comes free.
-                return Default::default();
-            }
-            // The usual address may be a withheld one. It would otherwise never change again.
-            if (is_fresh(kind) || is_used)
-                && let Some(index) = self.free_key(kind, reclaim || !is_fresh(kind))
-            {
-                self.record(Record::HandedOut(KeyId { branch, index }));
-            }
-            if self.is_newest_labelled(kind) {
-                return Default::default();
-            }
-            let ring = self.keys.ring(branch);
-            let key = KeyId { branch, index: ring.newest() };
-            (self.address_of(key), self.keys.script(key), ring.has_come_round())
-        });
-        let ((token_address, token_script, token_reused), (coin_address, coin_script, coin_reused)) =
-            (token, coin);
-        Addresses {
-            token_address,
-            coin_address,
-            token_script,
-            coin_script,
-            token_reused,
-            coin_reused,
-        }
-    }
-
-    pub(crate) fn note_handed_out(&mut self, key: KeyId) -> Option<()> {
-        self.keys.hand_out(key)?;
-        if let Some(tip) = self.search.tip().filter(|_| self.keys.ring(key.branch).has_come_round())
-        {
-            // The earlier payer's deposits are final, and a fork may put the next one's in any later block.
-            self.labels.pass_on(self.keys.script(key), tip.height.saturating_sub(FINAL_DEPTH));
-        }
-        Some(())
-    }
-
-    fn is_newest_used(&self, kind: AddressKind) -> bool {
-        self.is_newest_labelled(kind) || !self.keys.ring(kind.branch()).awaits_payment()
-    }
-
-    fn is_newest_labelled(&self, kind: AddressKind) -> bool {
-        let branch = kind.branch();
-        self.is_labelled(KeyId { branch, index: self.keys.ring(branch).newest() })
-    }
-
-    /// An address must not pass to another payer while its last one may have paid it again unseen.
-    fn require_deposits_known(&self) -> Result<(), Error> {
-        let tip = self.search.tip().filter(|_| self.postings.is_synced).ok_or(Error::Unsynced)?;
-        (self.scanned() >= tip.height).then_some(()).ok_or(Error::Rescanning(self.scanned()))
-    }
-
-    fn require_free_key(&self, kind: AddressKind, reclaim: bool) -> Result<(), Error> {
-        if self.free_key(kind, reclaim).is_some() {
-            return Ok(());
-        }
-        if self.settled_key(kind, true, true).is_none() {
-            return Err(Error::NoFreshAddress { kind, count: self.network.ring_keys });
-        }
-        self.require_deposits_known().and(Err(Error::AddressesWithheld(kind)))
-    }
-
-    fn free_key(&self, kind: AddressKind, reclaim: bool) -> Option<u32> {
-        self.settled_key(kind, self.require_deposits_known().is_ok(), reclaim)
-    }
-
-    /// A labelled address stays its payer's, or the next payer's deposits would be credited to that one.
-    fn settled_key(&self, kind: AddressKind, may_reuse: bool, reclaim: bool) -> Option<u32> {
-        let is_final = |known: &Known| {
-            let ends = known.block.zip(self.search.tip());
-            ends.is_some_and(|(block, tip)| block.height + FINAL_DEPTH <= tip.height)
-        };
-        // A fork can put an earlier payment behind a key's newest.
-        let unsettled = LazyCell::new(|| {
-            let recent = self.graph.txs.values().filter(|it| it.block.is_some() && !is_final(it));
-            BTreeSet::from_iter(recent.flat_map(|it| &it.tx.output).map(|to| &to.script_pubkey))
-        });
-        let branch = kind.branch();
-        let is_settled = |(index, txid): (u32, &Txid)| {
-            may_reuse
-                && is_final(&self.graph.txs[txid])
-                && !unsettled.contains(&self.keys.script(KeyId { branch, index }))
-        };
-        let ring = self.keys.ring(branch);
-        ring.free(is_settled)
-            .filter(|&index| reclaim || !ring.is_withheld(index))
-            .find(|&index| !self.is_labelled(KeyId { branch, index }))
-    }
-
-    pub(crate) fn is_labelled(&self, key: KeyId) -> bool {
-        self.labels.of_script(&self.keys.script(key)).is_some()
     }
 }

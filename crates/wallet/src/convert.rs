@@ -5,6 +5,7 @@
 //! | 5b2e521 | Rings of keys, findings of the search, the master fingerprint, quotes' settings, and whether an offer was live. Idempotency keys stand for addresses as they were typed |
 //! | Up to 7457b59 | The chain on which a wallet was made, and the blocks from there to its first sync. Some strangers' payments read as offers |
 //! | Up to a42652a4 | Writes have version 1, with records that have since been retired |
+//! | Up to a72569ad | Whom an address was given to. After the last address, they gave paid ones to further payers |
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,9 @@ use bitcoin::{OutPoint, Txid};
 use serde::Deserialize;
 
 use crate::coverage::Gap;
-use crate::keys::DerivedKeys;
+use crate::handouts::Handout;
+use crate::keys::{Branch, DerivedKeys, KeyId};
+use crate::limits::FINAL_DEPTH;
 use crate::postings::{Quota, Settings};
 use crate::record::Record;
 use crate::{ProviderKey, Wallet};
@@ -85,6 +88,35 @@ impl Wallet {
         self.derive();
         self.unlist_invented_offers();
         self.upgrade_quotes();
+    }
+
+    /// Any address that those releases gave out may be a payer's.
+    pub(crate) fn replay_old_issue(&mut self, key: KeyId) {
+        if let Some(kind) = key.branch.address_kind() {
+            self.handouts[kind as usize].note(key.index, Handout::Fresh);
+        }
+    }
+
+    /// If the address had an earlier payer, its deposits so far keep that payer's label.
+    pub(crate) fn replay_old_handout(&mut self, key: KeyId) -> Option<()> {
+        let kind = key.branch.address_kind().filter(|_| self.keys.is_in_ring(key))?;
+        let is_again = key.index < self.keys.top(key.branch);
+        self.keys.mark_issued(key)?;
+        self.replay_old_issue(key);
+        // A copy that has given out addresses is the one that knows of them.
+        self.handouts[kind as usize].resume(0);
+        if let Some(tip) = self.search.tip().filter(|_| is_again) {
+            // The earlier payer's deposits were final, and a fork may put the next one's in any later block.
+            self.labels.pass_on(self.keys.script(key), tip.height.saturating_sub(FINAL_DEPTH));
+        }
+        Some(())
+    }
+
+    /// `next` is set if the original had used up the ring.
+    pub(crate) fn replay_old_takeover(&mut self, branch: Branch, next: Option<u64>) -> Option<()> {
+        let from = next.map_or(0, |_| self.network.ring_keys);
+        self.handouts[branch.address_kind()? as usize].resume(from);
+        Some(())
     }
 
     /// Takes over a wallet of release 5b2e521. It may be an old copy of one that went past the ring.

@@ -92,15 +92,15 @@ pub enum Error {
     #[error("{0}")]
     PartlyPlaced(String),
     #[error(
-        "all {count} of the wallet's {} addresses have been handed out and are still unpaid or have labels; remove the label of a paid one, share one between payers, or use a second wallet",
+        "all {count} of the wallet's {} addresses have been used, and none goes to a second payer; they keep working, so use a second wallet for further payers",
         .kind.name()
     )]
     NoFreshAddress { kind: AddressKind, count: u32 },
     #[error(
-        "this wallet was restored or copied, and the earlier copy may have given each of its free {} addresses to a payer who has yet to pay; if you await no such payment, add `--reclaim` to `kestrel receive --fresh`, or `reclaim` to the request",
-        .0.name()
+        "this wallet was restored or copied, so it can't tell which {} addresses from index {next} on have been given to payers; name the first index that was not, with `kestrel receive --resume-from INDEX` or `resume_from`. That is {next} if you await no payment",
+        .kind.name()
     )]
-    AddressesWithheld(AddressKind),
+    ResumeRequired { kind: AddressKind, next: u32 },
     #[error("the history has no item {0}")]
     NotFound(u64),
     #[error("{0}")]
@@ -179,7 +179,8 @@ impl Error {
             Self::Crossed(_) => "crossed",
             Self::Unsafe(_) => "unsafe",
             Self::PartlyPlaced(_) => "partly_placed",
-            Self::NoFreshAddress { .. } | Self::AddressesWithheld(_) => "no_fresh_address",
+            Self::NoFreshAddress { .. } => "no_fresh_address",
+            Self::ResumeRequired { .. } => "resume_required",
             Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",
             Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",
             Self::Stopping => "stopping",

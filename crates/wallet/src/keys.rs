@@ -10,11 +10,12 @@ use std::sync::{Arc, LazyLock};
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
 use bitcoin::key::TapTweak;
 use bitcoin::secp256k1::{All, Secp256k1};
-use bitcoin::{NetworkKind, OutPoint, Script, ScriptBuf, Transaction, Txid};
+use bitcoin::{NetworkKind, OutPoint, Script, ScriptBuf, Transaction};
 use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::api::AddressKind;
 use crate::limits::{GAP, LOOKAHEAD, TOKEN_ACCOUNT};
 use crate::ring::Ring;
 use crate::{Signer, Table};
@@ -39,6 +40,15 @@ impl Branch {
 
     pub fn is_coin(self) -> bool {
         matches!(self, Self::Coin | Self::CoinChange)
+    }
+
+    /// None unless payers are given its addresses.
+    pub(crate) fn address_kind(self) -> Option<AddressKind> {
+        match self {
+            Self::Coin => Some(AddressKind::Coin),
+            Self::Token => Some(AddressKind::Token),
+            _ => None,
+        }
     }
 
     /// Other BIP86 wallets stop looking after [`GAP`] unpaid keys. Where none looks and no stranger pays,
@@ -157,8 +167,9 @@ impl Keychain {
         &self.branches[branch as usize].ring
     }
 
-    pub fn ring_mut(&mut self, branch: Branch) -> &mut Ring {
-        &mut self.branches[branch as usize].ring
+    /// One past the highest index that is known to have been used.
+    pub fn top(&self, branch: Branch) -> u32 {
+        self.branches[branch as usize].top
     }
 
     /// How many keys past the highest paid one every copy watches.
@@ -281,26 +292,13 @@ impl Keychain {
         Some(())
     }
 
-    /// None for a key outside the ring.
-    pub fn hand_out(&mut self, key: KeyId) -> Option<()> {
-        self.is_in_ring(key).then(|| self.branches[key.branch as usize].ring.hand_out(key.index))
-    }
-
-    /// Notes a transaction that has just been found in a block. `first` is its id, unless it has
-    /// been on the chain before.
-    pub fn mark_paid(&mut self, transaction: &Transaction, first: Option<Txid>) {
+    /// Notes a transaction that has just been found in a block. One from before the genesis may be
+    /// found after any later one, and so is not `in_order`.
+    pub fn mark_paid(&mut self, transaction: &Transaction, in_order: bool) {
         for key in self.paid_by(transaction).collect::<SmallVec<[_; 4]>>() {
-            let ring = &mut self.branches[key.branch as usize].ring;
-            ring.mark_paid(key.index);
-            first.into_iter().for_each(|txid| ring.note_payment(key.index, txid));
-            self.mark_used(key);
-        }
-    }
-
-    /// The same for a block from before the genesis, which may be found after any later one.
-    pub fn mark_paid_before_genesis(&mut self, transaction: &Transaction, txid: Txid) {
-        for key in self.paid_by(transaction).collect::<SmallVec<[_; 4]>>() {
-            self.branches[key.branch as usize].ring.note_older_payment(key.index, txid);
+            if in_order {
+                self.branches[key.branch as usize].ring.mark_paid(key.index);
+            }
             self.mark_used(key);
         }
     }

@@ -26,7 +26,7 @@ pub(crate) struct Text {
     token_address: Option<String>,
 }
 
-/// The payer who had an address until it was handed out again.
+/// The payer who had an address until an [earlier release](crate::convert) gave it to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EarlierPayer {
     /// The last block whose deposits are that payer's.
@@ -37,7 +37,7 @@ pub(crate) struct EarlierPayer {
 #[derive(Default)]
 pub(crate) struct Labels {
     texts: BTreeMap<Labelled, Text>,
-    /// The label that each address had last. Its owner removes that to free the address.
+    /// The label that each address had last, which was its earlier payer's.
     removed: BTreeMap<ScriptBuf, String>,
     /// Oldest first.
     earlier: BTreeMap<ScriptBuf, Vec<EarlierPayer>>,

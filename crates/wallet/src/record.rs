@@ -7,7 +7,7 @@ use kestrel_ledger::SpendProof;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Negotiation, Role};
-use crate::api::{Kind, Purpose, State};
+use crate::api::{AddressKind, Kind, Purpose, State};
 use crate::entries::HeldChange;
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
@@ -178,7 +178,7 @@ pub(crate) enum Record {
         txid: Txid,
         refusal: Option<kestrel_messages::Refusal>,
     },
-    /// The owner was given this key's address. Keys that it skips are still unpaid.
+    /// An earlier release gave out this key's address.
     HandedOut(KeyId),
     /// The blocks that were searched for too few keys are searched again.
     RingSearched,
@@ -267,14 +267,26 @@ pub(crate) enum Record {
     },
     /// How far the search of the blocks before the genesis has come.
     SearchedOlder(kestrel_search::OlderFindings),
-    /// From here on this copy is the one that hands out a ring's addresses.
+    /// A copy began to give out a ring's addresses, under an earlier release.
     TookOver {
         branch: Branch,
-        succession: crate::succession::Succession,
+        next: Option<u64>,
+        withheld: Vec<u32>,
     },
     /// Providers have accepted what they had refused. Unlike `Answered`, it tells the next run nothing more.
     RefusalEnded {
         txid: Txid,
+    },
+    /// An address has been given out.
+    Gave {
+        kind: AddressKind,
+        index: u32,
+        handout: crate::handouts::Handout,
+    },
+    /// No other copy has given out an address from this index on.
+    Resumed {
+        kind: AddressKind,
+        from: u32,
     },
 }
 

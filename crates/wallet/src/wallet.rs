@@ -15,8 +15,9 @@ use crate::descriptor;
 use crate::ending::Endings;
 use crate::entries::Entries;
 use crate::graph::Graph;
+use crate::handouts::Handouts;
 use crate::idempotency::Requests;
-use crate::keys::{Branch, DerivedKeys, KeyId, Keychain};
+use crate::keys::{DerivedKeys, KeyId, Keychain};
 use crate::labels::Labels;
 use crate::limit_order::{LimitOrders, Tips};
 use crate::outbox::Outbox;
@@ -46,6 +47,8 @@ pub struct Wallet {
     pub(crate) network: Network,
     pub(crate) custody: Custody,
     pub(crate) keys: Keychain,
+    /// For each [`AddressKind`](crate::api::AddressKind).
+    pub(crate) handouts: [Handouts; 2],
     pub(crate) graph: Graph,
     pub(crate) entries: Entries,
     pub(crate) provenance: Provenance,
@@ -211,6 +214,7 @@ impl Wallet {
             network,
             custody: Custody::new(vault),
             keys: Keychain::new(public, network.ring_keys, network.far_keys),
+            handouts: Default::default(),
             graph: Graph::default(),
             activities: Activities::default(),
             batches: Batches::default(),
@@ -280,15 +284,21 @@ impl Wallet {
             Record::Extended => self.custody.note_extension(),
             Record::Renumbered { base } => self.activities.events.renumber(base)?,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
-            Record::HandedOut(key) => self.note_handed_out(key)?,
-            Record::TookOver { branch, succession } => {
-                self.keys.ring_mut(branch).take_over(succession)
+            Record::HandedOut(key) => self.replay_old_handout(key)?,
+            Record::TookOver { branch, next, .. } => self.replay_old_takeover(branch, next)?,
+            Record::Gave { kind, index, handout } => {
+                (index < self.network.ring_keys).then_some(())?;
+                self.handouts[kind as usize].note(index, handout)
             }
+            Record::Resumed { kind, from } => self.handouts[kind as usize].resume(from),
             Record::EarlierPayers { script, payers } => self.labels.set_earlier(script, payers),
             Record::Accounts(accounts) => self.keys.accounts = Some(*accounts),
             Record::LookedFurther => self.keys.has_looked_further = true,
             Record::RingSearched => self.keys.is_ring_unsearched = false,
-            Record::Issued(key) => self.keys.mark_issued(key)?,
+            Record::Issued(key) => {
+                self.keys.mark_issued(key)?;
+                self.replay_old_issue(key)
+            }
             Record::Transaction { tx, made } => {
                 let (tx, made) = self.endings.recognise(&tx).unwrap_or((tx, made));
                 let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());
@@ -303,10 +313,7 @@ impl Wallet {
             Record::Doubted { txid } => self.graph.txs.get_mut(&txid)?.moved = None,
             Record::Mined { block, time, txid, proof } => {
                 let known = self.graph.txs.get(&txid)?;
-                match block.height < self.network.genesis_height {
-                    true => self.keys.mark_paid_before_genesis(&known.tx, txid),
-                    false => self.keys.mark_paid(&known.tx, (!known.was_mined).then_some(txid)),
-                }
+                self.keys.mark_paid(&known.tx, block.height >= self.network.genesis_height);
                 self.note_unreplayed(txid);
                 self.verdicts.end_refusal(txid);
                 self.graph.note_mined(block, time, txid, proof);
@@ -403,9 +410,7 @@ impl Wallet {
             }
             Record::Copied => {
                 self.copies.note_copy();
-                for branch in [Branch::Coin, Branch::Token] {
-                    self.keys.ring_mut(branch).note_copy(self.graph.txs.len());
-                }
+                self.handouts.iter_mut().for_each(Handouts::note_copy);
                 self.limit_orders.stop_all();
             }
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
@@ -459,8 +464,9 @@ impl Wallet {
         ItemView { item, items: &self.activities, graph: &self.graph, view: self.view() }
     }
 
+    /// Notes a key that one of the wallet's transactions pays. Receiving addresses are [handed out](crate::handouts).
     pub(crate) fn issue(&mut self, key: KeyId) {
-        if !self.keys.is_issued(key) {
+        if key.branch.address_kind().is_none() && !self.keys.is_issued(key) {
             self.record(Record::Issued(key));
         }
     }

@@ -107,7 +107,7 @@ async def addresses_outlast_the_ring(stage: Stage) -> None:
     for number in range(1, RING_KEYS + 80):
         addresses = await merchant.addresses(fresh=True)
         if addresses is None and number > RING_KEYS:
-            # After a lap it gives only the addresses that were paid, and those have run out.
+            # No address goes to a second payer.
             break
         # A wallet hands out only so many addresses past the last that it has seen paid.
         if number % _UNPAID_ADDRESSES == 0:

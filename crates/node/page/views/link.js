@@ -4,6 +4,7 @@ import { post, readAmount } from "../api.js";
 import { h, svg } from "../dom.js";
 import { Task } from "../task.js";
 import { choice, copyable, field, form, note, submitButton } from "../widgets.js";
+import { resumeForm } from "./resume.js";
 
 const task = new Task();
 /** The newest link of each wallet that has answered at this page's address. @type {Map<string, PaymentLink>} */
@@ -72,6 +73,7 @@ export function requestForm(wallet) {
         copyable("payment link", made.link),
       ],
     ),
+    resumeForm("resume-link", task),
   );
 }
 

@@ -1,4 +1,4 @@
-// The wallet's addresses. The node replaces one that is paid or labelled, so the page keeps asking for them.
+// The wallet's addresses. The node replaces a usual one that is paid or labelled, so the page keeps asking for them.
 
 import { post } from "../api.js";
 import { h } from "../dom.js";
@@ -6,14 +6,15 @@ import { feeds, redraw, state } from "../state.js";
 import { Task } from "../task.js";
 import { button, copyable, note, unknown } from "../widgets.js";
 import { requestForm } from "./link.js";
+import { resumeForm } from "./resume.js";
 import { unminedForm } from "./unmined.js";
 
-const REUSED = "The wallet has used all its addresses, so this one has been paid before.";
+const REUSED = "This address has been paid before.";
 
 /** How often the addresses are asked for again while they are in sight. */
 const RECHECK_MS = 2_000;
 
-/** @typedef {{ occasion: string, at: number, addresses: Addresses }} Answer Its occasion is a wallet and a visit. */
+/** @typedef {{ occasion: string, at: number, isFresh: boolean, addresses: Addresses }} Answer Its occasion is a wallet and a visit. */
 
 const task = new Task();
 /** @type {Answer | undefined} */
@@ -25,14 +26,16 @@ let last;
  */
 async function fetchAddresses(occasion, request) {
   const addresses = await post("/v1/wallet/receive", request);
-  return { occasion, at: performance.now(), addresses };
+  // With `only`, the other kind is the usual address, which is no single payer's.
+  if (request.only) addresses[request.only === "coin" ? "token_address" : "coin_address"] = "";
+  return { occasion, at: performance.now(), isFresh: Boolean(request.fresh), addresses };
 }
 
 /** @param {Answer} shown */
 async function recheck(shown) {
   shown.at = performance.now();
   const answer = await fetchAddresses(shown.occasion, {}).catch((cause) =>
-    cause.code === "no_fresh_address" ? undefined : shown,
+    ["no_fresh_address", "resume_required"].includes(cause.code) ? undefined : shown,
   );
   if (last !== shown) return;
   last = answer;
@@ -49,8 +52,7 @@ export function receive() {
     task.run(async () => (last = await fetchAddresses(occasion, request)));
   // Drawing must not change the state, so the first call waits until it is done.
   if (!shown && !task.error) queueMicrotask(() => ask({}));
-  const hasBoth = addresses?.coin_address && addresses.token_address;
-  if (shown && hasBoth && performance.now() > shown.at + RECHECK_MS) void recheck(shown);
+  if (shown && !shown.isFresh && performance.now() > shown.at + RECHECK_MS) void recheck(shown);
   return h(
     "div.stack",
     { key: "receive" },
@@ -64,9 +66,11 @@ export function receive() {
       copyable("token address", addresses.token_address),
       addresses.token_reused && note(REUSED),
     ],
+    shown?.isFresh && h("p.hint", {}, "Give these to one payer. They are shown only once."),
     addresses &&
       h("p.hint", {}, "A payment shows once it is in a block. Old addresses keep working."),
     task.problem(),
+    resumeForm("resume", task),
     button("New addresses", () => ask({ fresh: true }), { key: "fresh" }),
     task.code === "no_fresh_address" && [
       button("New KST address only", () => ask({ fresh: true, only: "token" })),

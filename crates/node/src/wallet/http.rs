@@ -31,7 +31,7 @@ impl From<Error> for ApiError {
                 StatusCode::CONFLICT
             }
             NoFreshAddress { .. }
-            | AddressesWithheld(_)
+            | ResumeRequired { .. }
             | Crossed(_)
             | StalePsbt(_)
             | OtherOrder(_)

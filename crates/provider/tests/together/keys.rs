@@ -290,7 +290,7 @@ fn a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers() {
     for failures in 1..24 {
         disk.fail_calls(0..failures, ENOSPC);
         // A write that fails makes the node read the wallet anew.
-        copy.post("/receive", None, json!({ "fresh": true }));
+        copy.post("/receive", None, json!({ "fresh": true, "resume_from": 0 }));
         let reply = eventually(|| match copy.post("/send", Some("rent"), rent.clone()) {
             (500.., reply) => Err(reply.to_string()),
             (_, reply) => Ok(reply),

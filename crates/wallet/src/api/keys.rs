@@ -156,18 +156,22 @@ pub struct Info {
 #[derive(Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receive {
-    /// Give new addresses even if the last ones are still unpaid.
+    /// Give addresses for one payer, which nobody has had or will get. Otherwise the usual ones are given.
     #[serde(default)]
     pub fresh: bool,
-    /// Renew only this address, so that the other kind is not used up by addresses that nobody pays.
+    /// Give the addresses at this index, from 1 to 499, for one payer. A repeat gives the same ones.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub index: Option<u32>,
+    /// Apply the request to this kind alone, so that the other is not used up by addresses that nobody pays.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub only: Option<AddressKind>,
-    /// Labels the fresh addresses. The wallet gives no labelled address out as fresh again.
+    /// Labels the payer's addresses.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub label: Option<String>,
-    /// Also give addresses that a restored wallet withholds. Set it only if no invoice of the earlier copy is open.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub reclaim: bool,
+    /// No other copy of the wallet has given out an address at this index or above. A restored or
+    /// copied wallet needs it once. The wallet also skips all that it knows to have been used.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resume_from: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -193,7 +197,7 @@ impl AddressKind {
     }
 }
 
-/// The kind that `only` does not name is empty if the wallet has only labelled addresses of it left.
+/// The kind that `only` does not name is the usual address if one is out and unpaid, and is otherwise empty.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Addresses {
     pub token_address: String,
@@ -202,7 +206,10 @@ pub struct Addresses {
     pub token_script: ScriptBuf,
     #[schema(value_type = String)]
     pub coin_script: ScriptBuf,
-    /// The ring has come round: an earlier payer has had this token address, and has paid it.
+    /// The token address's place on its chain. Keep it with an invoice, to know where to resume.
+    pub token_index: Option<u32>,
+    pub coin_index: Option<u32>,
+    /// This token address has been paid before. A `fresh` one never has.
     #[serde(default)]
     pub token_reused: bool,
     /// The same for the base-coin address.

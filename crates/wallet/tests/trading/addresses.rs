@@ -1,22 +1,46 @@
-//! A shop that gives each customer a fresh address.
+//! A shop that gives each customer an address.
 
 use std::collections::BTreeSet;
 
-use kestrel_wallet::Error;
+use bitcoin::ScriptBuf;
 use kestrel_wallet::api::{AddressKind, Addresses, Label, Receive};
 use kestrel_wallet::limits::FINAL_DEPTH;
+use kestrel_wallet::{Error, backup};
+use proptest::prelude::*;
 
+use crate::reach::script_at;
 use crate::trader::Trader;
 use crate::world::World;
 
-fn fresh(shop: &mut Trader, only: Option<AddressKind>) -> Result<Addresses, Error> {
-    let addresses =
-        shop.wallet.addresses(Receive { fresh: true, reclaim: false, only, label: None });
+fn ask(shop: &mut Trader, request: Receive) -> Result<Addresses, Error> {
+    let addresses = shop.wallet.addresses(request);
     shop.save();
     addresses
 }
 
-/// A shop that has handed out its whole ring.
+fn fresh(shop: &mut Trader, only: Option<AddressKind>) -> Result<Addresses, Error> {
+    ask(shop, Receive { fresh: true, only, ..Receive::default() })
+}
+
+fn named(shop: &mut Trader, index: u32, label: &str) -> Result<Addresses, Error> {
+    ask(shop, Receive { index: Some(index), label: Some(label.into()), ..Receive::default() })
+}
+
+fn usual(shop: &mut Trader) -> Addresses {
+    ask(shop, Receive::default()).unwrap()
+}
+
+fn resume(shop: &mut Trader, from: u32) -> Result<Addresses, Error> {
+    ask(shop, Receive { resume_from: Some(from), ..Receive::default() })
+}
+
+fn pay(world: &mut World, shop: &mut Trader, to: &ScriptBuf) {
+    world.pay(to, 546, 5);
+    world.mine(FINAL_DEPTH + 1);
+    shop.sync(world);
+}
+
+/// A shop that has handed out all its addresses.
 fn exhausted() -> (World, Trader, Vec<Addresses>) {
     let mut world = World::new();
     let mut shop = Trader::new(&mut world, 1);
@@ -30,93 +54,123 @@ fn assert_none_left(shop: &mut Trader, only: Option<AddressKind>) {
 }
 
 #[test]
-fn an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so() {
+fn no_address_comes_again_however_it_is_paid() {
     let ((mut world, mut shop, given), token) = (exhausted(), Some(AddressKind::Token));
     let distinct = BTreeSet::from_iter(given.iter().map(|to| &to.token_address));
     assert_eq!([given.len(), distinct.len()], [world.network.ring_keys as usize; 2]);
     assert!(given.iter().all(|to| !to.token_reused && !to.coin_reused));
-    assert_eq!(shop.wallet.addresses(Receive::default()).ok().as_ref(), given.last());
-
+    let mut image = shop.copied(&world);
     for paid in [37, 2, 37] {
-        world.pay(&given[paid].token_script, 546, 5);
-        world.mine(FINAL_DEPTH);
-        shop.sync(&mut world);
+        pay(&mut world, &mut shop, &given[paid].token_script);
         assert_none_left(&mut shop, token);
-        world.mine(1);
-        shop.sync(&mut world);
-        // The base-coin addresses are all unpaid, and that refusal uses up no token address.
-        assert_none_left(&mut shop, None);
-        let again = fresh(&mut shop, token).unwrap();
-        assert_eq!(again.token_address, given[paid].token_address);
-        assert!(again.token_reused && !again.coin_reused);
         shop.restart(&world);
-        assert_eq!(shop.wallet.addresses(Receive::default()), Ok(again));
         assert_none_left(&mut shop, token);
     }
+    image.sync(&mut world);
+    assert_none_left(&mut image, token);
+    assert!(matches!(ask(&mut shop, Receive::default()), Err(Error::NoFreshAddress { .. })));
 }
 
 #[test]
-fn a_payment_frees_an_address_only_while_it_is_mined_and_only_once() {
-    let ((mut world, mut shop, given), coin) = (exhausted(), Some(AddressKind::Coin));
-    world.pay(&given[7].coin_script, 5_000, 0);
-    for is_taken in [false, true] {
-        world.mine(FINAL_DEPTH + 1);
-        shop.sync(&mut world);
-        if is_taken {
-            assert_eq!(fresh(&mut shop, coin).unwrap().coin_address, given[7].coin_address);
-        }
-        world.reorganise(FINAL_DEPTH + 1, Vec::new());
-        shop.sync(&mut world);
-        assert_none_left(&mut shop, coin);
+fn the_usual_address_is_no_invoices_and_changes_once_paid_until_none_is_left() {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    let mut seen = BTreeSet::from([fresh(&mut shop, None).unwrap().token_address]);
+    let first = usual(&mut shop);
+    assert!(seen.insert(first.token_address.clone()));
+    assert!(seen.insert(fresh(&mut shop, None).unwrap().token_address));
+    assert_eq!(usual(&mut shop), first);
+    pay(&mut world, &mut shop, &first.token_script);
+    let second = usual(&mut shop);
+    assert!(seen.insert(second.token_address.clone()) && !second.token_reused);
+    while let Ok(invoice) = fresh(&mut shop, Some(AddressKind::Token)) {
+        assert!(seen.insert(invoice.token_address));
     }
-    world.mine(FINAL_DEPTH + 1);
-    shop.wallet.rescan(0);
-    shop.sync(&mut world);
-    assert_eq!(shop.balance(&world).coin.total.unwrap().0, 5_000);
-    assert_none_left(&mut shop, coin);
+    assert_eq!(seen.len(), world.network.ring_keys as usize);
+    pay(&mut world, &mut shop, &second.token_script);
+    assert_eq!(usual(&mut shop), Addresses { token_reused: true, ..second });
 }
 
 #[test]
-fn a_restore_takes_the_keys_before_the_last_paid_one_for_handed_out() {
-    let ((mut world, shop, given), coin) = (exhausted(), Some(AddressKind::Coin));
-    let last = given.last().unwrap();
-    world.pay(&last.coin_script, 5_000, 0);
-    world.mine(FINAL_DEPTH + 1);
-    let mut found = shop.restored_unsynced(&world, 0);
-    assert!(matches!(fresh(&mut found, coin), Err(Error::Rescanning(_))));
-    found.sync(&mut world);
-    assert_eq!(fresh(&mut found, coin).unwrap().coin_address, last.coin_address);
-    assert_none_left(&mut found, coin);
+fn every_known_copy_refuses_until_it_is_told_where_to_resume() {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    let (backup, mut folder) = (shop.backed_up(&world), shop.copied(&world));
+    folder.wallet.mark_as_copy();
+    let invoices = [(); 3].map(|()| fresh(&mut shop, None).unwrap());
+    pay(&mut world, &mut shop, &invoices[0].token_script);
+    let mut early = shop.restored_unsynced(&world, 0);
+    assert!(matches!(resume(&mut early, 4), Err(Error::Rescanning(_))));
+    let mut copies = [early, shop.watched(&mut world), backup, folder];
+    pay(&mut world, &mut shop, &script_at(&copies[0], 2, 0));
+    for copy in &mut copies {
+        copy.sync(&mut world);
+        let refusal = Err(Error::ResumeRequired { kind: AddressKind::Token, next: 2 });
+        assert_eq!(fresh(copy, None), refusal);
+        let own = usual(copy);
+        assert_eq!((own.token_index, own.token_reused), (Some(0), true));
+        copy.restart(&world);
+        assert_eq!(fresh(copy, None), refusal);
+        assert_eq!(resume(copy, 4).unwrap().token_index, Some(4));
+        copy.restart(&world);
+        let next = fresh(copy, None).unwrap();
+        assert_eq!((next.token_index, next.coin_index), (Some(5), Some(4)));
+        let mut again = copy.backed_up(&world);
+        again.sync(&mut world);
+        assert!(matches!(fresh(&mut again, None), Err(Error::ResumeRequired { next: 6, .. })));
+    }
 }
 
 #[test]
-fn a_labelled_address_goes_to_no_second_payer() {
-    let ((mut world, mut shop, given), token) = (exhausted(), Some(AddressKind::Token));
-    let address = Some(given[7].token_address.clone());
-    let label = |label: &str| Label { address: address.clone(), item: None, label: label.into() };
-    shop.wallet.set_label(label("Ann")).unwrap();
-    world.pay(&given[7].token_script, 546, 5);
-    world.mine(FINAL_DEPTH + 1);
-    shop.sync(&mut world);
-    assert_none_left(&mut shop, token);
-    shop.wallet.set_label(label("")).unwrap();
-    assert_eq!(Some(fresh(&mut shop, token).unwrap().token_address), address);
+fn a_watch_only_wallet_with_no_past_needs_no_resuming() {
+    let mut world = World::new();
+    let mut watcher = Trader::new(&mut world, 1).watched(&mut world);
+    assert_eq!(fresh(&mut watcher, None).unwrap().token_index, Some(1));
+    let mut copy = watcher.backed_up(&world);
+    copy.sync(&mut world);
+    assert!(matches!(fresh(&mut copy, None), Err(Error::ResumeRequired { .. })));
 }
 
 #[test]
-fn a_labelled_address_is_given_to_nobody_else_when_the_others_have_run_out() {
+fn a_named_index_gives_one_address_in_every_copy_and_to_nobody_else() {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    let (own, taken) = (usual(&mut shop), fresh(&mut shop, None).unwrap());
+    let mut copies = [shop.copied(&world), shop.restored_unsynced(&world, 0)];
+    let ann = named(&mut shop, 7, "Ann").unwrap();
+    assert_eq!(ann.token_script, script_at(&shop, 2, 7));
+    for copy in copies.iter_mut().chain([&mut shop]) {
+        assert_eq!(named(copy, 7, "Ann").as_ref(), Ok(&ann));
+    }
+    for (index, cause) in [
+        (7, "has another label"),
+        (taken.token_index.unwrap(), "without an index"),
+        (0, "from 1 to 49"),
+        (50, "from 1 to 49"),
+    ] {
+        let refusal = named(&mut shop, index, "Bob").unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    // The next index is the shop's to name, so the usual address stays.
+    pay(&mut world, &mut shop, &own.token_script);
+    assert_eq!(usual(&mut shop).token_address, own.token_address);
+    assert_eq!(fresh(&mut shop, None).unwrap().token_index, Some(8));
+}
+
+#[test]
+fn a_labelled_address_is_given_to_nobody_else() {
     let mut shop = Trader::new(&mut World::new(), 1);
-    let labelled = || Receive {
-        fresh: true,
-        reclaim: false,
-        only: Some(AddressKind::Coin),
-        label: Some("Ann".into()),
-    };
+    let (only, label) = (Some(AddressKind::Coin), || Some("Ann".to_owned()));
+    let address = Some(usual(&mut shop).coin_address);
+    shop.wallet.set_label(Label { address, item: None, label: "Bob".into() }).unwrap();
+    let labelled = || Receive { fresh: true, only, label: label(), ..Receive::default() };
     while shop.wallet.addresses(labelled()).is_ok() {}
     let usual = shop.wallet.addresses(Receive::default());
     assert!(matches!(usual, Err(Error::NoFreshAddress { kind: AddressKind::Coin, .. })));
+    // That refusal uses up no token address.
+    assert_none_left(&mut shop, None);
     let for_tokens = fresh(&mut shop, Some(AddressKind::Token)).unwrap();
-    assert!(for_tokens.token_address.starts_with("kst1") && for_tokens.coin_address.is_empty());
+    assert!(for_tokens.token_index == Some(1) && for_tokens.coin_address.is_empty());
 }
 
 #[test]
@@ -130,30 +184,32 @@ fn a_payees_token_address_stays_one_through_an_export_of_the_labels() {
     assert_eq!(restored.wallet.labels()[0].address, shop.wallet.labels()[0].address);
 }
 
+/// Release a72569ad made the fixtures in this world. In the first it gave out every address, and then
+/// Ann's again to Bob. The second is a restore of that wallet, which has given out one more.
 #[test]
-fn an_earlier_payers_deposit_keeps_that_payers_label_when_the_address_goes_to_the_next() {
-    let (mut world, mut shop, given) = exhausted();
-    let address = Some(given[7].token_address.clone());
-    for (payer, tokens) in [("Ann", 40), ("Bob", 5)] {
-        let label = |text: &str| Label { address: address.clone(), item: None, label: text.into() };
-        shop.wallet.set_label(label(payer)).unwrap();
-        world.pay(&given[7].token_script, 546, tokens);
+fn a_wallet_that_went_round_its_ring_keeps_each_payers_deposits_and_gives_no_address_again() {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    for tokens in [40, 5] {
+        world.pay(&script_at(&shop, 2, 7), 546, tokens);
         world.mine(FINAL_DEPTH + 1);
-        shop.sync(&mut world);
-        if payer == "Ann" {
-            shop.wallet.set_label(label("")).unwrap();
-            assert_eq!(
-                Some(fresh(&mut shop, Some(AddressKind::Token)).unwrap().token_address),
-                address
-            );
-        }
     }
-    shop.restart(&world);
-    let mut restored = shop.restored(&mut world, 0);
-    restored.wallet.import_labels(&shop.wallet.export_labels()).unwrap();
-    restored.save();
-    restored.restart(&world);
-    for mut copy in [shop, restored] {
+    let mut open = |fixture| {
+        shop.writes = backup::decode(fixture).unwrap();
+        shop.restart(&world);
+        shop.sync(&mut world);
+        assert_eq!(shop.balance(&world).tokens.total.0, 45);
+        shop.copied(&world)
+    };
+    let mut successor = open(include_str!("../fixtures/a72569ad/taken-over.backup"));
+    let mut shop = open(include_str!("../fixtures/a72569ad/second-lap.backup"));
+    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)).unwrap().token_index, Some(9));
+    assert_none_left(&mut shop, Some(AddressKind::Token));
+    assert!(matches!(ask(&mut shop, Receive::default()), Err(Error::NoFreshAddress { .. })));
+    successor.wallet.import_labels(&shop.wallet.export_labels()).unwrap();
+    successor.save();
+    successor.restart(&world);
+    for mut copy in [shop, successor] {
         copy.sync(&mut world);
         let deposits = copy.items().into_iter().flat_map(|item| item.received);
         let outputs = copy.wallet.outputs(&world.shown()).unwrap().outputs;
@@ -170,58 +226,18 @@ fn an_earlier_payers_deposit_keeps_that_payers_label_when_the_address_goes_to_th
 }
 
 #[test]
-fn an_address_passes_on_only_when_its_deposits_are_known_and_no_fork_mixes_up_its_payers() {
-    let (mut world, mut shop, given) = exhausted();
-    let address = Some(given[7].token_address.clone());
-    let label = |text: &str| Label { address: address.clone(), item: None, label: text.into() };
-    shop.wallet.set_label(label("Ann")).unwrap();
-    world.pay(&given[7].token_script, 546, 40);
-    world.mine(FINAL_DEPTH + 2);
-    shop.sync(&mut world);
-    shop.wallet.set_label(label("")).unwrap();
-    shop.wallet.follow(&world.shown().synced_for(0));
-    assert_eq!(fresh(&mut shop, Some(AddressKind::Token)).unwrap_err().code(), "unsynced");
-    shop.sync(&mut world);
-    fresh(&mut shop, Some(AddressKind::Token)).unwrap();
-    shop.wallet.set_label(label("Bob")).unwrap();
-    let paid = world.pay(&given[7].token_script, 546, 5).txid;
-    world.reorganise(1, vec![world.transaction(paid).unwrap().clone()]);
-    shop.sync(&mut world);
-    let deposits = shop.items().into_iter().flat_map(|item| item.received);
-    assert_eq!(
-        BTreeSet::from_iter(deposits.map(|it| (it.tokens.unwrap().0, it.label))),
-        BTreeSet::from([(40, Some("Ann".into())), (5, Some("Bob".into()))])
-    );
-}
-
-#[test]
-fn an_address_stays_with_its_payer_while_a_deposit_that_a_fork_has_delayed_is_not_final() {
-    let (mut world, mut shop, given) = exhausted();
-    let [first, second] = [8, 9].map(|number| {
-        let mut payer = Trader::funded(&mut world, number);
-        let paid = payer.place(&mut world, crate::trader::send(&given[7].token_address, 5));
-        world.base.forget_pending();
-        crate::steps::signed(&world, &paid)
-    });
-    world.mine_only(vec![first.clone()]);
-    shop.sync(&mut world);
-    world.reorganise(1, vec![second]);
-    world.mine_only(vec![first]);
-    for (blocks, is_free) in [(FINAL_DEPTH - 1, false), (1, true)] {
-        world.mine(blocks);
-        shop.sync(&mut world);
-        assert_eq!(fresh(&mut shop, Some(AddressKind::Token)).is_ok(), is_free);
-    }
-}
-
-#[test]
 fn payers_of_each_kind_in_turn_get_every_address_of_both_rings() {
     let mut world = World::new();
     let mut shop = Trader::new(&mut world, 1);
     for turn in 0..2 * world.network.ring_keys {
         let only = Some([AddressKind::Token, AddressKind::Coin][turn as usize % 2]);
         shop.wallet
-            .addresses(Receive { fresh: true, reclaim: false, only, label: Some("payer".into()) })
+            .addresses(Receive {
+                fresh: true,
+                only,
+                label: Some("payer".into()),
+                ..Receive::default()
+            })
             .unwrap();
     }
 }
@@ -238,4 +254,42 @@ fn an_early_payers_deposit_costs_none_of_the_last_addresses() {
         shop.sync(&mut world);
     }
     assert_eq!((0..9).map_while(|_| fresh(&mut shop, coin).ok()).count(), 5);
+}
+
+proptest! {
+    #![proptest_config(crate::random::config())]
+
+    /// The shop's books know only the highest index that it has been given.
+    #[test]
+    fn no_invoices_address_is_given_again_across_payments_forks_and_restores(
+        steps in prop::collection::vec((0..10u8, any::<prop::sample::Index>()), 1..60),
+    ) {
+        let mut world = World::new();
+        let mut shop = Trader::new(&mut world, 1);
+        let (mut backup, mut highest) = (shop.backed_up(&world), 0);
+        let (mut invoices, mut given) = (BTreeSet::new(), Vec::new());
+        for (step, pick) in steps {
+            match step {
+                0..5 => {
+                    let is_invoice = step < 3;
+                    let request = Receive { fresh: is_invoice, ..Receive::default() };
+                    let Ok(to) = ask(&mut shop, request) else { continue };
+                    prop_assert!(!invoices.contains(&to.token_script));
+                    prop_assert!(!is_invoice || !given.contains(&to.token_script));
+                    highest = highest.max(to.token_index.unwrap());
+                    invoices.extend(is_invoice.then(|| to.token_script.clone()));
+                    given.push(to.token_script);
+                }
+                5 if !given.is_empty() => pay(&mut world, &mut shop, pick.get(&given)),
+                6 => {
+                    world.mine(1);
+                    world.reorganise(1, Vec::new());
+                }
+                7 => shop = shop.restored(&mut world, 0),
+                8 => (backup, shop) = (shop.backed_up(&world), backup),
+                _ => _ = resume(&mut shop, highest + 1),
+            }
+            shop.sync(&mut world);
+        }
+    }
 }

@@ -8,9 +8,8 @@ use crate::trader::{Trader, market, send};
 fn address_for(shop: &mut Trader, payer: &str) -> Addresses {
     let to = shop.wallet.addresses(Receive {
         fresh: true,
-        reclaim: false,
-        only: None,
         label: Some(payer.into()),
+        ..Receive::default()
     });
     shop.save();
     to.unwrap()

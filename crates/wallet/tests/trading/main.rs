@@ -52,7 +52,6 @@ mod revoked;
 mod searching;
 mod standby;
 mod steps;
-mod succession;
 mod telling;
 mod trader;
 mod truth;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::consensus::encode::deserialize_hex;
 use kestrel_chain::BlockId;
-use kestrel_wallet::api::{Balance, Kind, Outcome, State, Units};
+use kestrel_wallet::api::{Balance, Kind, Outcome, Receive, State, Units};
 use kestrel_wallet::{Action, Destination, Error, Ledger, Network, Order, Origin, Wallet, backup};
 use serde::Deserialize;
 use serde_json::Value;
@@ -234,11 +234,9 @@ fn a_migration_costs_what_it_previews_and_leaves_nothing_that_needs_far_keys() {
     assert_eq!(rings.balance(&world).tokens.total, old.tokens);
     rings.sync(&mut world);
     assert_eq!(rings.balance(&world).coin.spendable, moved.coin.spendable);
-    let next = trader.wallet.receive(true).token_script;
-    assert_eq!(
-        next,
-        Trader::with(&world, 1, Origin::New { height: 0 }).wallet.receive(true).token_script
-    );
+    // That release gave out every address of the ring.
+    let fresh = trader.wallet.addresses(Receive { fresh: true, ..Receive::default() });
+    assert!(matches!(fresh, Err(Error::NoFreshAddress { .. })), "{fresh:?}");
 }
 
 /// Words whose only tokens lie past all the keys that a restore tries.

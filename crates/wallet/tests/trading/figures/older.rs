@@ -336,8 +336,9 @@ fn an_earlier_tokens_transfers_move_no_tokens_and_open_no_offer() {
 #[test]
 fn an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since() {
     let (world, mut found, mut line) = beside_liars_and_no_older_index();
-    let labelled = Receive { fresh: true, label: Some("Alice".into()), ..Receive::default() };
-    let given = found.wallet.addresses(labelled).unwrap();
+    let given = found.wallet.addresses(Receive::default()).unwrap();
+    let (address, label) = (Some(given.coin_address.clone()), "Alice".into());
+    found.wallet.set_label(kestrel_wallet::api::Label { address, item: None, label }).unwrap();
     line.providers[2] = Provider::honest();
     listen(&mut line, &world, &mut found, 100);
     let deposit = found.items().remove(0).received.remove(0);
@@ -348,8 +349,8 @@ fn an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since() {
 fn an_older_deposit_frees_no_address_that_awaits_its_payer() {
     let (world, mut found, mut line) = beside_liars_and_no_older_index();
     let only = Some(AddressKind::Coin);
-    let fresh = || Receive { fresh: true, only, reclaim: true, ..Receive::default() };
-    for _ in 0..RING_KEYS {
+    let fresh = || Receive { fresh: true, only, resume_from: Some(0), ..Receive::default() };
+    for _ in 1..RING_KEYS {
         found.wallet.addresses(fresh()).unwrap();
     }
     line.providers[2] = Provider::honest();
