@@ -3,6 +3,7 @@
 mod autostart;
 mod background;
 mod cli;
+mod clock;
 mod completions;
 #[cfg(feature = "lab")]
 mod demo;
@@ -58,6 +59,9 @@ enum Command {
     Status(status::Args),
     /// Show each provider's tip and standing
     Providers,
+    /// Go by the providers' time, if this computer's clock is fast
+    #[command(subcommand)]
+    Clock(clock::Command),
     /// Print the link to the node's web page
     Page,
     /// Make, back up, restore and unlock the wallet
@@ -147,6 +151,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args, &context),
         Command::Roster(command) => roster::run(command, &context),
         Command::Release(command) => release::run(command, &context),
+        Command::Clock(command) => clock::run(command, &context),
         Command::Providers => providers::run(&context),
         Command::Page => page::run(&context),
         Command::Wallet(command) => trade::wallet::run(command, &context),

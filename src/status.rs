@@ -7,7 +7,8 @@ use indicatif::HumanDuration;
 use kestrel_node::api::{Progress, StatusReply, Update};
 use kestrel_protocol::State;
 
-use crate::cli::{Context, progress_bar, waiting_line};
+use crate::cli::{Context, progress_bar, uncertified_line, waiting_line};
+use crate::clock::offset_line;
 
 const BAR: &str = "{spinner} {msg}\n{wide_bar} {prefix}";
 /// How often the progress bar moves. A change of state ends a poll at once.
@@ -78,6 +79,12 @@ fn describe(status: &StatusReply) -> String {
         (None, 0) => String::new(),
         (None, blocks) => format!(", {blocks} behind the best header"),
     };
+    let uncertified = match condition.state {
+        State::Synced => uncertified_line((*block).into(), status.certified.map(Into::into)),
+        _ => String::new(),
+    };
+    let offset = (status.clock_offset_s > 0).then(|| offset_line(status.clock_offset_s) + "\n");
+    let offset = offset.unwrap_or_default();
     let waiting = waiting_line(&status.waiting_for);
     let relaying = if *relaying { "\nrelaying to other nodes" } else { "" };
     let [received, sent] =
@@ -90,7 +97,7 @@ fn describe(status: &StatusReply) -> String {
     let warning = warning.unwrap_or_default();
     let update = status.update.as_ref().map(update_lines).unwrap_or_default();
     format!(
-        "{condition}\n{label} {} ({}){behind}{waiting}\n{reach}{relaying}\n{traffic}{warning}{update}",
+        "{condition}\n{label} {} ({}){behind}{uncertified}{waiting}\n{offset}{reach}{relaying}\n{traffic}{warning}{update}",
         block.height, block.hash
     )
 }

@@ -102,7 +102,8 @@ class Story:
         """A synced reply at a block from after the trading, or with None an unsynced one."""
         figures = self.figures(block or TIP) | {"balances": {address(PAYEE): "40"}}
         unsynced = {"state": "unsynced", "code": "starting", "reason": "", "last_verified": figures}
-        reply = figures | {"state": "synced", "reason": ""} if block else unsynced
+        synced = {"state": "synced", "reason": "", "certified": self.ids[TIP]}
+        reply = figures | synced if block else unsynced
         self.call(name, at, f"/v1/balances?address={address(PAYEE)}", reply, 200 if block else 503)
 
     def figures(self, block: int) -> Json:
@@ -164,7 +165,7 @@ class Story:
         ]
 
     def _mined(self, block: int) -> Json:
-        return {"block": self.ids[block], "depth": TIP - block}
+        return {"block": self.ids[block], "depth": TIP - block, "certified": True}
 
     def _order(self) -> None:
         _, send, offer, buy, quote, withdrawn, _ = self.items
@@ -404,6 +405,7 @@ class Story:
         coin |= {"spendable": "97500", "with_tokens": "990"}
         tokens = {"total": "990", "pending": "-10", "spendable": "880", "offered": "100"}
         balance = {"block": tip, "tokens": tokens | {"detached": "0"}, "coin": coin}
+        balance["certified"] = tip
         self.call("wallet", 501, "/v1/wallet/balance", balance)
         self.call("earlier wallet", 99, "/v1/wallet/balance", balance)
         addresses = {"token_address": address(OURS[0]), "coin_address": address(COIN_RING[0])}

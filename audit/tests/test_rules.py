@@ -72,6 +72,10 @@ def confirm(at: float, block: int) -> Forgery:
     return lambda story: story.balances("forged", at, block)
 
 
+def certify(call: str, block: int, *path: str) -> Forgery:
+    return lambda story: reply(call, *path, certified=story.ids[block])(story)
+
+
 def lose(number: int) -> Forgery:
     return lambda story: story.drop("last history", number)
 
@@ -353,6 +357,21 @@ FORGERIES: dict[str, list[Forgery]] = {
     "keys_give_the_same_limit_order": [reply("limit again", "order", id=10)],
     "cancelled_orders_gain_no_part": [item(7, part_of=9), item(3, part_of=9)],
     "offers_end": [lambda story: story.item("last history", 3)["offer"].update(ends=-1)],
+    "certified_blocks_are_on_the_shown_chain": [
+        reply("served", "certified", hash="00" * 32),
+        certify("wallet", UNSHARED),
+        certify("status", INVALID),
+    ],
+    "certified_blocks_have_most_of_the_roster": [
+        certify("served", INVALID),
+        certify("tempted", UNSHARED, "last_verified"),
+        lambda story: item(1, block=story.ids[INVALID])(story),
+    ],
+    "all_end_certified": [
+        certify("last", 12),
+        reply("wallet", certified=None),
+        item(1, certified=False),
+    ],
     "blocks_are_real": [
         reply("served", "block", hash="00" * 32),
         reply("history", "block", height=12),

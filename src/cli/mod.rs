@@ -12,6 +12,7 @@ use std::process::ExitCode;
 
 use anyhow::Context as _;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use kestrel_chain::BlockId;
 use serde::Serialize;
 
 pub use client::{ApiError, Client};
@@ -105,6 +106,16 @@ pub fn print(text: &str) -> anyhow::Result<()> {
             Err(error).context("cannot write the output")
         }
         _ => Ok(()),
+    }
+}
+
+/// A line that marks a block which is not certified, after a line break. Empty if it is.
+pub fn uncertified_line(block: BlockId, certified: Option<BlockId>) -> String {
+    let warning = "\nnot certified: most providers have not signed";
+    match certified {
+        Some(certified) if certified == block => String::new(),
+        Some(certified) => format!("{warning} any block after {}", certified.height),
+        None => format!("{warning} this block"),
     }
 }
 

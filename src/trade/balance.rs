@@ -5,7 +5,7 @@ use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Balance, Units};
 
 use super::text;
-use crate::cli::{Context, waiting_line};
+use crate::cli::{Context, uncertified_line, waiting_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,9 +24,10 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
             format!("{address}  {}\n", Units::from(tokens.0).named(Asset::TOKEN))
         };
         format!(
-            "{}at {}",
+            "{}at {}{}",
             figures.balances.iter().map(line).collect::<String>(),
-            text::block(figures.block.into())
+            text::block(figures.block.into()),
+            uncertified_line(figures.block.into(), figures.certified.map(Into::into)),
         )
     })
 }
@@ -82,6 +83,7 @@ fn describe(balance: &Balance) -> String {
         Some(total) => format!("{} at {}", total.named(Asset::COIN), text::block(coin.block)),
         None => format!("Base coin: unknown. {}", coin.unknown.as_deref().unwrap_or_default()),
     };
+    let uncertified = uncertified_line(*block, balance.certified);
     let waiting = waiting_line(&balance.waiting_for);
     let unheard = match coin.unheard_providers {
         1.. if coin.total.is_some() => format!(
@@ -94,7 +96,7 @@ fn describe(balance: &Balance) -> String {
         format!("{outside_ring} outputs are on addresses outside the wallet's range; `kestrel wallet migrate` moves them.\n")
     });
     format!(
-        "{} at {}\n{token_parts}{coin_total}{waiting}{unheard}\n{coin_parts}{}{}",
+        "{} at {}{uncertified}\n{token_parts}{coin_total}{waiting}{unheard}\n{coin_parts}{}{}",
         tokens.total.named(Asset::TOKEN),
         text::block(*block),
         migration.unwrap_or_default(),
@@ -108,19 +110,30 @@ mod tests {
 
     use super::*;
 
+    fn described(unheard: u32, certified: Option<u32>) -> String {
+        let at = |height| json!({ "height": height, "hash": "00".repeat(32) });
+        let block = at(9);
+        let mut figures = json!({ "block": block, "unheard_providers": unheard });
+        let lines = "total pending spendable swappable waiting with_tokens maturing offered detached pruned";
+        lines.split(' ').for_each(|line| figures[line] = "0".into());
+        let balance = json!({
+            "block": block, "tokens": figures, "coin": figures, "offer_reserves": "0",
+            "outside_ring": 0, "counted_from": 1, "waiting_for": [], "certified": certified.map(at)
+        });
+        describe(&serde_json::from_value(balance).unwrap())
+    }
+
     #[test]
     fn a_total_is_called_unsure_while_a_provider_is_unheard() {
-        let is_unsure = |unheard: u32| {
-            let block = json!({ "height": 9, "hash": "00".repeat(32) });
-            let mut figures = json!({ "block": block, "unheard_providers": unheard });
-            let lines = "total pending spendable swappable waiting with_tokens maturing offered detached pruned";
-            lines.split(' ').for_each(|line| figures[line] = "0".into());
-            let balance = json!({
-                "block": block, "tokens": figures, "coin": figures, "offer_reserves": "0",
-                "outside_ring": 0, "counted_from": 1, "waiting_for": []
-            });
-            describe(&serde_json::from_value(balance).unwrap()).contains("unsure")
-        };
-        assert_eq!([0, 2].map(is_unsure), [false, true]);
+        assert_eq!(
+            [0, 2].map(|unheard| described(unheard, Some(9)).contains("unsure")),
+            [false, true]
+        );
+    }
+
+    #[test]
+    fn a_balance_is_marked_unless_its_own_block_is_certified() {
+        let is_marked = |certified| described(0, certified).contains("not certified");
+        assert_eq!([Some(9), Some(8), None].map(is_marked), [false, true, true]);
     }
 }

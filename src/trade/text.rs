@@ -78,9 +78,12 @@ pub fn state(item: &Activity) -> String {
     if let Some(order) = &item.order {
         return order_state(item, order);
     }
+    let caveat = if item.certified { "" } else { ", not certified" };
     match (item.state, item.depth, &item.offer) {
-        (State::Confirmed, Some(depth), _) => format!("confirmed, depth {depth} of {FINAL_DEPTH}"),
-        (State::Final, Some(depth), _) => format!("final, depth {depth}"),
+        (State::Confirmed, Some(depth), _) => {
+            format!("confirmed, depth {depth} of {FINAL_DEPTH}{caveat}")
+        }
+        (State::Final, Some(depth), _) => format!("final, depth {depth}{caveat}"),
         (State::Negotiating, ..) => match &item.paused {
             Some(why) => format!("negotiating, but paused because {why}"),
             None => "negotiating, open to takers".into(),

@@ -61,6 +61,24 @@ export function oddReplies(world, browser) {
     await tab.sees("Not certain", tab.region("Balance"));
   });
 
+  it("marks a balance whose block is not certified", async () => {
+    for (const [certified, advice] of [
+      [block(7), "that came after"],
+      [null, "large payment."],
+    ]) {
+      await alter("/v1/wallet/balance", () => ({ certified }));
+      await tab.sees(String(advice), tab.region("Balance"));
+      await tab.sees("Not certified", tab.region("Balance"));
+    }
+  });
+
+  it("offers the providers' time for a fast clock, and gives the node's answer", async () => {
+    await alter("/v1/status", () => ({ state: "unsynced", code: "clock" }));
+    await tab.sees("clock is ahead of the providers’", tab.region("Alarm"));
+    await tab.press("Use the providers’ time");
+    await tab.sees("not over a minute ahead", tab.region("Alarm"));
+  });
+
   it("shows the notice of a release as text, until it is withdrawn", async () => {
     const text = `Get it at https://example.org/kestrel ${MARKUP}`;
     await alter("/v1/status", () => ({ update: { version: "9.1.0", installed: "0.5.0", text } }));

@@ -194,6 +194,10 @@ class Host:
     def set_line(self, down_mbit: float, up_mbit: float, *, delay_ms: int) -> None:
         self._set(speed=_line(down_mbit, up_mbit, delay_ms))
 
+    @property
+    def has_fast_clock(self) -> bool:
+        return bool(self._conditions["clock_offset_s"] > 0)
+
     def set_clock(self, offset_s: int) -> None:
         self.note("clock", [str(offset_s)])
         self._set(clock_offset_s=offset_s)

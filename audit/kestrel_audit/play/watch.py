@@ -42,7 +42,10 @@ async def watch_stalls(recorder: Recorder) -> None:
 async def watch_node(host: Host, gap_s: float = 0.4) -> None:
     client = Client(host)
     for turn in count():
-        await client.call(balances_route(host))
+        balances = await client.call(balances_route(host))
+        # An owner accepts the providers' time only if the clock really is fast.
+        if balances.code == "clock" and host.has_fast_clock:
+            await client.call("/v1/clock/accept", {})
         if turn % 2 == 0:
             await client.call("/v1/status")
         if turn % 16 == 0:

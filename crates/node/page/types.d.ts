@@ -19,6 +19,7 @@ interface Status {
   target: Block;
   catch_up: { from: number; height: number; goal: number; seconds_left: number | null } | null;
   waiting_for: string[];
+  clock_offset_s: number;
   relaying: boolean;
   reach_reason: string;
   metered: boolean;
@@ -92,6 +93,7 @@ type Holding = Record<"spendable" | "swappable" | "waiting" | "maturing" | "pend
 
 interface Balance {
   block: Block;
+  certified: Block | null;
   tokens: Holding & Record<"total" | "offered" | "detached" | "pruned", Units>;
   coin: Holding & {
     block: Block;
@@ -188,6 +190,7 @@ interface Activity {
   traded_at: number | null;
   block: Block | null;
   depth: number | null;
+  certified: boolean;
   txid: string | null;
   tokens: Units | null;
   coin: Units | null;

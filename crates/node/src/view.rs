@@ -41,11 +41,6 @@ impl View {
     pub fn block(&self) -> BlockId {
         self.ledger.block()
     }
-
-    /// Whether most of the roster back this ledger's block at this height.
-    pub fn certifies(&self, height: u32) -> bool {
-        self.certified.is_some_and(|block| height <= block.height)
-    }
 }
 
 /// A view confirms nothing once the driver has not run for [`LEASE`], by either clock.

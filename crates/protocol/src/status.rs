@@ -38,7 +38,7 @@ pub enum Reason {
     )]
     ChainQuiet,
     #[error(
-        "this computer's clock is ahead of the providers': set it right, or run `kestrel clock accept` if you can't"
+        "this computer's clock is ahead of the providers', so their newest block looks old; if it is wrong, set it or run `kestrel clock accept`"
     )]
     Clock,
     #[error("the providers speak a newer protocol: upgrade Kestrel")]

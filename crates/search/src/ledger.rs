@@ -13,6 +13,11 @@ pub trait Ledger: View {
     fn header(&self, height: u32) -> Option<Header>;
     fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)>;
 
+    /// The highest block up to [`Ledger::block`] that most of the roster back, if one is known.
+    fn certified(&self) -> Option<BlockId> {
+        None
+    }
+
     /// The headers that the node has in memory. They still tell where a fork began once the ledger has left them.
     fn recent_chain(&self) -> Option<&Chain> {
         None

@@ -130,6 +130,7 @@ impl Wallet {
             // Only the node knows the providers' names.
             waiting_for: Vec::new(),
             block,
+            certified: ledger.certified(),
             tokens,
             coin,
             offer_reserves,

@@ -198,6 +198,13 @@ impl Wallet {
     /// last one, as after a dissent. But only a chain with another block in its place takes a final
     /// transaction out of the history, so neither a rebuilt ledger nor stale providers can.
     pub fn follow(&mut self, ledger: &dyn Ledger) {
+        self.follow_chain(ledger);
+        // The history may still be that of a chain which the ledger has left.
+        let is_shared = self.history_block().and_then(|block| ledger.contains(block)) == Some(true);
+        self.certified = ledger.certified().filter(|_| is_shared).map(|block| block.height);
+    }
+
+    fn follow_chain(&mut self, ledger: &dyn Ledger) {
         self.postings.is_synced = ledger.is_synced();
         let shown = ledger.block();
         let tip = self.search.tip();

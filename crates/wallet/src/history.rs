@@ -197,6 +197,7 @@ impl Wallet {
             traded_at: sold_at.map(|time| activity.time.max(time.into())).or(activity.filled_at),
             block,
             depth: block.map(|block| self.depth(block)),
+            certified: block.is_some_and(|block| Some(block.height) <= self.certified),
             txid: txid
                 .filter(|txid| !is_open_offer && !activity.txs.contains(&(*txid, Role::Split))),
             tokens: legs.tokens.map(Units),

@@ -71,6 +71,8 @@ pub struct Wallet {
     pub(crate) racing: Vec<u64>,
     /// See [`Wallet::note_full_chain`]. It is not saved.
     pub(crate) on_full_chains: std::collections::BTreeSet<bitcoin::OutPoint>,
+    /// The height up to which the history's blocks are certified. It is not saved.
+    pub(crate) certified: Option<u32>,
     pub(crate) memo: Memo,
     pub(crate) search: Search,
     pub(crate) older: OlderFindings,
@@ -224,6 +226,7 @@ impl Wallet {
             endings: Endings::default(),
             search: Search::default(),
             older: OlderFindings::default(),
+            certified: None,
             memo: Memo::default(),
             reviewed: None,
             is_ringed: false,

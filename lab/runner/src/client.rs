@@ -37,6 +37,7 @@ struct Body {
 #[derive(Deserialize)]
 struct Shown {
     block: BlockTag,
+    certified: Option<BlockTag>,
     balances: BTreeMap<String, String>,
     ledger_hash: Option<String>,
 }
@@ -66,7 +67,7 @@ pub async fn follow(
     let query: Vec<_> = asked.iter().map(|address| format!("address={address}")).collect();
     let first = format!("/v1/balances?{}", query.join("&"));
     let mut connection = Connection::new(api, None);
-    let mut cursor = None;
+    let (mut cursor, mut last_claim) = (None, None);
     loop {
         let path = match &cursor {
             Some(cursor) => format!("{first}&after={cursor}&wait={WAIT_S}"),
@@ -81,7 +82,7 @@ pub async fn follow(
         let answer = answer.await;
         let at = stage.watch.now();
         match answer {
-            Ok(((mut reply, next), arrived)) => {
+            Ok(((mut reply, certified, next), arrived)) => {
                 // Not `at`, or a runner that stalls would make a fresh reply look stale.
                 let arrived = stage.watch.at_unix_ms(arrived).clamp(sent, at);
                 reply.sent = if cursor.replace(next).is_some() { arrived } else { sent };
@@ -90,6 +91,13 @@ pub async fn follow(
                     false => Seen::EarlyReply { node, reply: reply.clone() },
                 };
                 stage.recorder.observe(at, seen);
+                let claim = reply.figures.as_ref().zip(certified);
+                let claim = claim.map(|(figures, it)| (figures.block, (it.hash, it.height)));
+                if std::mem::replace(&mut last_claim, claim) != claim
+                    && let Some((shown, certified)) = claim
+                {
+                    stage.recorder.observe(at, Seen::Certified { node, shown, certified });
+                }
                 latest.send_replace(Some(reply));
             }
             Err(error) => {
@@ -103,15 +111,16 @@ pub async fn follow(
     }
 }
 
-/// A reply and its cursor.
-fn read(response: &Response, asked: &[&String]) -> Result<(Reply, String)> {
+/// A reply, the certified block of its confirmed figures, and its cursor.
+fn read(response: &Response, asked: &[&String]) -> Result<(Reply, Option<BlockTag>, String)> {
     ensure!(matches!(response.status, 200 | 503), "status {}", response.status);
     let body: Body = serde_json::from_slice(&response.body)?;
     let confirmed = response.status == 200;
+    let certified = body.confirmed.as_ref().and_then(|shown| shown.certified);
     let shown = if confirmed { body.confirmed } else { body.last_verified };
     let figures = shown.map(|shown| shown.figures(asked).map(Arc::new)).transpose()?;
     let state = body.state.or(confirmed.then_some(State::Synced)).context("it names no state")?;
-    Ok((Reply { sent: 0, state, confirmed, figures }, body.cursor))
+    Ok((Reply { sent: 0, state, confirmed, figures }, certified, body.cursor))
 }
 
 impl Shown {

@@ -209,6 +209,12 @@ pub enum Seen {
         txid: Hash,
         since: Millis,
     },
+    /// A reply at the block `shown` has called this block, at this height, certified.
+    Certified {
+        node: u32,
+        shown: Hash,
+        certified: (Hash, u32),
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -128,15 +128,20 @@ def woken_nodes_say_unsynced(case: Case) -> Iterator[Check]:
 
 
 def served_nodes_get_synced(case: Case) -> Iterator[Check]:
-    """A sound node with an honest provider is never unsynced for a minute on end."""
+    """A sound node with an honest provider is never unsynced for a minute on end.
+
+    One whose clock is fast needs most of the providers, for its owner to accept their time.
+    """
+    quiet_s = _QUIET_INTERVALS * case.world.network["chain"]["spacing_s"]
     for host, calls in _balance_calls(case).items():
         life, last_synced = case.timeline.lives[host], calls[0].sent
+        fast = [spell for spell in life.clocks if int(spell.detail[0]) > quiet_s]
         for call in calls:
             since = call.sent - _GIVE_UP_S
             last_synced = call.got if call.ok else last_synced
-            if case.timeline.is_served(host, since, call.got) and not touched(
-                life.troubles, since, call.got
-            ):
+            is_fast = touched(fast, since, call.got)
+            is_served = case.timeline.has_most_providers if is_fast else case.timeline.is_served
+            if is_served(host, since, call.got) and not touched(life.troubles, since, call.got):
                 yield Check(last_synced >= since, call, call.reply["reason"])
 
 

@@ -71,6 +71,8 @@ def codes_are_those_of_the_manual(case: Case) -> Iterator[Check]:
             codes = _STATES.get(call.reply.get("state")) or _ERRORS.get(call.status, "")
             if (call.route, call.status) == ("/v1/balances", 400):
                 codes = _BAD_BALANCE_QUERY
+            if call.route == "/v1/clock/accept":
+                codes += " clock_not_ahead too_few_providers"
             is_true = call.code != "stopping" or touched(
                 case.timeline.lives[call.host].stopping, call.sent, call.got
             )

@@ -33,7 +33,8 @@ export function balance() {
   const isUnsure = coin.total !== null && coin.unheard_providers > 0;
   return card(
     "Balance",
-    coin.total === null ? badge("warn", "Partly known") : badge("good", "Confirmed"),
+    summary(held),
+    !isCertified(held) && uncertified(held),
     holding("token", held.block, tokens, [
       ["In offers", tokens.offered],
       ["Detached", tokens.detached],
@@ -57,6 +58,26 @@ export function balance() {
       feeds.wallet.value.gaps.length > 0 &&
       h("a.hint", { href: "#wallet" }, "The wallet’s records have gaps"),
   );
+}
+
+/** @param {Balance} held */
+function isCertified({ block, certified }) {
+  return certified?.hash === block.hash;
+}
+
+/** @param {Balance} held */
+function summary(held) {
+  if (!isCertified(held)) return badge("warn", "Not certified");
+  if (held.coin.total === null) return badge("warn", "Partly known");
+  return badge("good", held.coin.unheard_providers > 0 ? "KST confirmed" : "Confirmed");
+}
+
+/** @param {Balance} held */
+function uncertified({ certified }) {
+  return note([
+    "Most providers have not signed this block, so only those in reach say that it is valid. Wait before you rely on a large payment",
+    certified ? [" that came after ", blockTag(certified), "."] : ".",
+  ]);
 }
 
 /**

@@ -1,10 +1,16 @@
 // What every view has on top: the navigation, the node's state, the alarm when it is not synced,
 // and word of a new release.
 
+import { post } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, sentence } from "../format.js";
 import { feeds, isSynced, state } from "../state.js";
-import { badge, blockTag, waitingFor } from "../widgets.js";
+import { Task } from "../task.js";
+import { badge, blockTag, button, waitingFor } from "../widgets.js";
+
+const CLOCK_AHEAD =
+  "This computer’s clock is ahead of the providers’, so their newest block looks old.";
+const accepting = new Task();
 
 /** @returns {{ tone: import("../widgets.js").Tone, label: string, reason: string }} */
 export function condition() {
@@ -14,7 +20,7 @@ export function condition() {
     return { tone: "bad", label: "Node unreachable", reason };
   }
   if (!status) return { tone: "plain", label: "Connecting", reason: "" };
-  const reason = sentence(status.reason);
+  const reason = status.code === "clock" ? CLOCK_AHEAD : sentence(status.reason);
   if (status.state === "synced") return { tone: "good", label: "Synced", reason };
   if (status.state === "conflict") return { tone: "bad", label: "In conflict", reason };
   return { tone: "warn", label: "Not synced", reason };
@@ -56,6 +62,7 @@ export function alarm() {
       `${label}. Trading is off, and no balance is confirmed.`,
       reason,
       status && [
+        status.code === "clock" && clockCure(),
         catchUp(status),
         status.code !== "no_provider" && waitingFor(status.waiting_for),
         warning && h("p", {}, warning),
@@ -104,6 +111,19 @@ function banner(tone, headline, reason, detail) {
     h("p", { role: "alert" }, h("strong", {}, headline), " ", reason),
     detail,
   );
+}
+
+function clockCure() {
+  const accept = () => accepting.run(() => post("/v1/clock/accept"));
+  return [
+    h(
+      "p",
+      {},
+      "Compare it with another clock. If it is wrong, set it, or have the node use the providers’ time. If it is right, wait, because these providers are out of date.",
+    ),
+    h("p", {}, button("Use the providers’ time", accept, { disabled: accepting.busy })),
+    accepting.problem(),
+  ];
 }
 
 /** @param {Status} status */

@@ -78,6 +78,10 @@ function details(item, task) {
       ["Left for your own fees", item.live && amount(item.live.fee_budget, "coin")],
       ["In", item.block && blockTag(item.block)],
       ["Depth", item.depth !== null && depth(item.depth)],
+      [
+        "Certified",
+        item.block && !item.certified && "Not yet. Most providers have not signed its block.",
+      ],
       ["A provider says", item.refusal && h("bdi", {}, item.refusal.reason)],
       ["Transaction", item.txid && copyable("transaction id", item.txid)],
       ["Offer", item.state === "signed" && item.offer?.text && copyable("offer", item.offer.text)],

@@ -37,7 +37,14 @@ export function network() {
         table("Standings", ["Provider", "Standing", "Signed", "Heard", "Why"], rows),
       ),
     ),
-    state.status && card("This node", null, relaying(state.status), dayTraffic(state.status)),
+    state.status &&
+      card(
+        "This node",
+        null,
+        relaying(state.status),
+        dayTraffic(state.status),
+        clock(state.status),
+      ),
   );
 }
 
@@ -45,6 +52,12 @@ export function network() {
 function relaying({ relaying, reach_reason }) {
   const part = relaying ? "It relays new blocks." : "It relays no new blocks.";
   return h("p", {}, `${sentence(reach_reason)} ${part}`);
+}
+
+/** @param {Status} status */
+function clock({ clock_offset_s: offset }) {
+  const text = `It takes this computer’s clock to be ${duration(offset)} fast, until that clock is set.`;
+  return offset > 0 && h("p", {}, text);
 }
 
 /** @param {Status} status */

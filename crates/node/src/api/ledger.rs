@@ -90,7 +90,9 @@ async fn status(
     Ok(Json(StatusReply {
         condition: Condition::from(&view),
         block: view.block().into(),
+        certified: view.certified.map(Into::into),
         target: view.target.into(),
+        clock_offset_s: view.clock_offset.as_secs(),
         catch_up: catch_up.map(|it| Progress::new(it, handle.clock().elapsed())),
         waiting_for: handle.expected_providers(),
         storage: handle.storage(),
@@ -156,8 +158,12 @@ async fn balances(
         Ok(balances) => balances,
         Err(damage) => return Ok(damaged(&handle, view, &damage)),
     };
-    let figures =
-        Figures { block: view.block().into(), ledger_hash: view.ledger.ledger_hash(), balances };
+    let figures = Figures {
+        block: view.block().into(),
+        certified: view.certified.map(Into::into),
+        ledger_hash: view.ledger.ledger_hash(),
+        balances,
+    };
     let condition = Condition::from(&view);
     Ok(if view.is_synced() {
         Json(ConfirmedBalances { condition, figures }).into_response()

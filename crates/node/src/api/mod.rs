@@ -1,5 +1,6 @@
 //! The HTTP API: its server, its guards, and the routes that every node has. `docs/api.md` is its manual.
 
+mod clock;
 mod error;
 mod guard;
 mod ledger;
@@ -65,7 +66,8 @@ pub(crate) fn router(
             .route_layer(middleware::from_fn(guard::no_query))
             .route_layer(middleware::from_fn(guard::token))
     };
-    let private = sections.private.into_iter().map(guarded);
+    let clock = clock::routes().with_state(handle.clone());
+    let private = sections.private.into_iter().chain([clock]).map(guarded);
     let own = ledger::routes()
         .merge(providers::routes())
         .merge(monitor::routes())

@@ -83,6 +83,9 @@ pub struct StatusReply {
     pub condition: Condition,
     /// The block shown when synced; otherwise the last one verified.
     pub block: Block,
+    /// The highest block up to `block` that most of the roster back. Null if the node knows of none.
+    #[serde(default)]
+    pub certified: Option<Block>,
     /// The best undisputed block that the node knows of.
     pub target: Block,
     /// Null unless the node is unsynced and lacks more than a few new blocks.
@@ -91,6 +94,9 @@ pub struct StatusReply {
     /// The names of the providers that are unheard or lag, and that a start or a base-coin total still waits for.
     #[serde(default)]
     pub waiting_for: Vec<String>,
+    /// How many seconds the node takes the system clock to be ahead, since its owner accepted the providers' time.
+    #[serde(default)]
+    pub clock_offset_s: u64,
     #[serde(flatten)]
     pub storage: Storage,
     /// Whether it serves other nodes, as a lite node does once they have reached it.
@@ -190,6 +196,9 @@ pub struct Resumed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Figures {
     pub block: Block,
+    /// The highest block up to `block` that most of the roster back. Null if the node knows of none.
+    #[serde(default)]
+    pub certified: Option<Block>,
     #[schema(value_type = String)]
     pub ledger_hash: LedgerHash,
     /// By address as it was asked, in the smallest unit.
@@ -263,6 +272,14 @@ pub struct BlameEntry {
     pub count: u32,
     /// When the blame lapses, in Unix seconds.
     pub until_unix: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AcceptedClock {
+    /// How many seconds the node now takes the system clock to be ahead.
+    pub clock_offset_s: u64,
+    /// The time that it goes by, in Unix seconds.
+    pub time_unix: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

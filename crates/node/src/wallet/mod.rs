@@ -346,7 +346,8 @@ impl Purse {
         let (handle, view) = (&self.0.handle, self.0.handle.view());
         let was_synced = view.is_synced();
         let is_synced = || was_synced && handle.view().is_synced();
-        let ledger = Shown::new(view.ledger, self.0.network.genesis_height, &is_synced);
+        let ledger = Shown::new(view.ledger, self.0.network.genesis_height, &is_synced)
+            .with_certified(view.certified);
         let result = work(&ledger);
         if ledger.is_damaged() {
             handle.repair();

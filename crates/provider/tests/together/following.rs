@@ -127,8 +127,14 @@ fn a_node_whose_clock_is_fast_is_synced_once_its_owner_accepts_the_providers_tim
         Reason::Clock => Ok(()),
         other => Err(other.to_string()),
     });
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    runtime.block_on(node.handle().accept_clock()).unwrap().unwrap();
+    let token = kestrel_node::folder::read_token(&bench.config("trader").folder).unwrap();
+    let accept = |token: &str| {
+        let request = crate::bench::agent().post(crate::bench::url(&node, "/v1/clock/accept"));
+        request.header("authorization", format!("Bearer {token}")).send_empty().unwrap().status()
+    };
+    assert_eq!((accept("none").as_u16(), status(&node).condition.code), (401, Reason::Clock));
+    assert_eq!((accept(&token).as_u16(), status(&node).condition.code), (200, Reason::Current));
+    assert!(status(&node).clock_offset_s.abs_diff(365 * 86_400) < 60);
     bench.expect_current(&node);
     let file = bench.config("trader").folder.join("clock.json");
     eventually(|| std::fs::read(&file).map_err(|error| error.to_string()));

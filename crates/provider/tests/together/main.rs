@@ -3,6 +3,7 @@
 mod api;
 mod bench;
 mod callers;
+mod certificates;
 mod contact;
 mod filters;
 mod following;

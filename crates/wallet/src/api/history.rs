@@ -73,6 +73,9 @@ pub struct Activity {
     pub block: Option<BlockId>,
     /// Blocks on top of `block`.
     pub depth: Option<u32>,
+    /// Whether most of the roster are known to back `block`. No event tells of a change.
+    #[serde(default)]
+    pub certified: bool,
     /// The transaction that completes or cancels it. An offer has none until then.
     #[schema(value_type = Option<String>)]
     pub txid: Option<Txid>,

@@ -12,6 +12,10 @@ pub struct Balance {
     /// The block at which `tokens.total` holds.
     #[schema(value_type = Block)]
     pub block: BlockId,
+    /// The highest block up to `block` that most of the roster back. Null if the node knows of none.
+    #[serde(default)]
+    #[schema(value_type = Option<Block>)]
+    pub certified: Option<BlockId>,
     pub tokens: TokenBalance,
     pub coin: CoinBalance,
     /// The part of `coin.with_tokens` that standing offers hold to pay for their cancellations.

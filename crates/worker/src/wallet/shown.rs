@@ -10,6 +10,7 @@ use kestrel_wallet::Ledger;
 /// The wallet expects reads that can't fail. One that does gives nothing, and ends being synced.
 pub struct Shown<'a> {
     ledger: LedgerView,
+    certified: Option<BlockId>,
     genesis_height: u32,
     is_synced: &'a dyn Fn() -> bool,
     damaged: Cell<bool>,
@@ -18,7 +19,12 @@ pub struct Shown<'a> {
 impl<'a> Shown<'a> {
     /// `is_synced` is asked each time, in case the laptop has slept since the view was taken.
     pub fn new(ledger: LedgerView, genesis_height: u32, is_synced: &'a dyn Fn() -> bool) -> Self {
-        Self { ledger, genesis_height, is_synced, damaged: Cell::new(false) }
+        Self { ledger, certified: None, genesis_height, is_synced, damaged: Cell::new(false) }
+    }
+
+    /// As [`Ledger::certified`].
+    pub fn with_certified(self, certified: Option<BlockId>) -> Self {
+        Self { certified, ..self }
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -51,6 +57,10 @@ impl Ledger for Shown<'_> {
 
     fn is_synced(&self) -> bool {
         !self.is_damaged() && (self.is_synced)()
+    }
+
+    fn certified(&self) -> Option<BlockId> {
+        self.certified
     }
 
     fn header(&self, height: u32) -> Option<Header> {

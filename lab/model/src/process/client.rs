@@ -104,6 +104,11 @@ impl Process {
             figures,
         };
         context.note(Note::Seen(Seen::Reply { node, reply }));
+        if let Some(block) = status.certified.filter(|_| state == State::Synced) {
+            let hash = crate::oracle::hash_of;
+            let (shown, certified) = (hash(status.block.hash), (hash(block.hash), block.height));
+            context.note(Note::Seen(Seen::Certified { node, shown, certified }));
+        }
     }
 
     /// Records what the node has received since it started or woke, the first time that it is ready.

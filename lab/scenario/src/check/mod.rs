@@ -4,6 +4,7 @@
 mod balance;
 mod blame;
 mod books;
+mod certificate;
 mod condition;
 mod conflict;
 mod freshness;
@@ -77,6 +78,10 @@ impl<'a> Checker<'a> {
             }
             Seen::EarlyReply { node, reply } => self.on(*node, |judge, who, _| {
                 judge.content(who, reply, truth);
+            }),
+            Seen::Certified { node, shown, certified } => self.on(*node, |judge, who, _| {
+                let verdict = certificate::check(*shown, *certified, &judge.roster, &judge.tree);
+                judge.rule(Promise::Conflict, who, verdict);
             }),
             Seen::NoReply { node } => self.on(*node, Judge::no_reply),
             Seen::Died { host: Host::Node(node), cause } => {

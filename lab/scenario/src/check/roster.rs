@@ -1,6 +1,6 @@
 //! What the providers offer to each side of the network, and since when.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::condition::{Condition, Power};
 use super::conflict::ONSET_MS;
@@ -31,14 +31,16 @@ pub(super) struct Roster {
     voiceless_until: BTreeMap<usize, Millis>,
     /// For each that has stopped backing invalid blocks to a side, how long its last word stands there.
     backing_until: BTreeMap<(usize, u8), Millis>,
+    /// Those that have ever backed invalid blocks. A certificate rests on last words, however old.
+    backers: BTreeSet<usize>,
     sides: BTreeMap<u8, Outlook>,
 }
 
 impl Roster {
     pub fn new(count: usize) -> Self {
         let providers = vec![(Condition::new(Power::On), 0); count];
-        let (voiceless_until, backing_until, sides) = Default::default();
-        let mut roster = Roster { providers, voiceless_until, backing_until, sides };
+        let (voiceless_until, backing_until, backers, sides) = Default::default();
+        let mut roster = Roster { providers, voiceless_until, backing_until, backers, sides };
         // The providers have all been honest and in reach since before time zero.
         roster.sides.insert(0, Outlook::default());
         roster.review(0, 0);
@@ -52,6 +54,7 @@ impl Roster {
         if *condition != before {
             *changed = at;
             let (index, side) = (provider as usize, condition.side);
+            self.backers.extend(backs_invalid_blocks(condition).then_some(index));
             if before.power != Power::On && condition.power == Power::On {
                 self.voiceless_until.insert(index, at + NEWS_MS);
             }
@@ -121,6 +124,17 @@ impl Roster {
     pub fn outlook(&self, side: u8) -> Outlook {
         let never_visited = Outlook { deserted_since: Some(0), ..Outlook::default() };
         self.sides.get(&side).copied().unwrap_or(never_visited)
+    }
+
+    pub fn most_have_backed_invalid_blocks(&self) -> bool {
+        self.backers.len() * 2 > self.providers.len()
+    }
+
+    pub fn most_have_run_since(&self, since: Millis) -> bool {
+        let ran = self.providers.iter().filter(|(provider, changed)| {
+            provider.power == Power::On || changed + ONSET_MS >= since
+        });
+        ran.count() * 2 > self.providers.len()
     }
 
     pub fn most_dissent_falsely(&self) -> bool {

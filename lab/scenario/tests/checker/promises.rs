@@ -202,6 +202,36 @@ fn an_invalid_block_is_shown_only_where_the_manual_admits_it() {
     assert_eq!(shown(2, ('x', 101)).report().invalid_blocks_shown, 1);
 }
 
+fn certifies(stage: Stage, shown: Name, block: Name) -> Stage {
+    stage.see(Seen::Certified { node: 0, shown: hash(shown), certified: (hash(block), block.1) })
+}
+
+#[test]
+fn a_certified_block_is_on_the_shown_chain() {
+    let stage = || Stage::new().mine(TIP, ('a', 102)).mine(TIP, ('b', 101));
+    certifies(stage(), ('a', 102), ('a', 101)).passes();
+    for block in [('a', 102), ('b', 101), ('z', 101)] {
+        certifies(stage(), ('a', 101), block).breaks(Conflict, "not on its chain");
+    }
+}
+
+#[test]
+fn a_certified_block_is_one_that_most_of_the_roster_can_have_signed() {
+    let invalid = |liars| {
+        let stage = Stage::new().liars(liars, Lie::InvalidBlocks).at(5.0);
+        certifies(stage.mine_with(TIP, ('x', 102), |it| it.valid = false), ('x', 102), ('x', 102))
+    };
+    invalid(1).breaks(Conflict, "invalid branch");
+    invalid(2).passes();
+    let after_losing = |lost, block| {
+        let stage = Stage::new().providers(lost, Kill {}).at(5.0).mine(TIP, ('a', 101));
+        certifies(stage, ('a', 101), block)
+    };
+    after_losing(1, ('a', 101)).passes();
+    after_losing(2, TIP).passes();
+    after_losing(2, ('a', 101)).breaks(Conflict, "have not seen");
+}
+
 #[test]
 fn neither_a_tie_nor_a_long_lead_excuses_an_invalid_block() {
     let shown = |backers, tip| {
