@@ -102,7 +102,7 @@ class Story:
         """A synced reply at a block from after the trading, or with None an unsynced one."""
         figures = self.figures(block or TIP) | {"balances": {address(PAYEE): "40"}}
         unsynced = {"state": "unsynced", "code": "starting", "reason": "", "last_verified": figures}
-        synced = {"state": "synced", "reason": "", "certified": self.ids[TIP]}
+        synced = {"state": "synced", "reason": "", "certified": dict(self.ids[TIP])}
         reply = figures | synced if block else unsynced
         self.call(name, at, f"/v1/balances?address={address(PAYEE)}", reply, 200 if block else 503)
 
@@ -299,6 +299,7 @@ class Story:
         terms = {"side": "buy", "tokens": "10", "price": "100"}
         lines = {"total": "0", "pending": "0", "spendable": "0"}
         empty: Json = {"block": self.ids[TIP], "tokens": lines | {"detached": "0"}}
+        empty["certified"] = self.ids[TIP]
         empty["coin"] = {**lines, "block": self.ids[TIP], "unheard_providers": 0}
         for call in (
             self.call("bid", 182, "/v1/market/quotes", quote, body=terms, key="bid"),
@@ -405,7 +406,7 @@ class Story:
         coin |= {"spendable": "97500", "with_tokens": "990"}
         tokens = {"total": "990", "pending": "-10", "spendable": "880", "offered": "100"}
         balance = {"block": tip, "tokens": tokens | {"detached": "0"}, "coin": coin}
-        balance["certified"] = tip
+        balance["certified"] = dict(tip)
         self.call("wallet", 501, "/v1/wallet/balance", balance)
         self.call("earlier wallet", 99, "/v1/wallet/balance", balance)
         addresses = {"token_address": address(OURS[0]), "coin_address": address(COIN_RING[0])}

@@ -16,3 +16,5 @@ With such a block they could already deceive it, by showing the parent first and
 
 The audit met a similar wait when a node's clock was set 9,000 s ahead between two blocks, and the node restarted before the next. A running node now saves the new difference when its clock jumps, if the last block that it saw arrive is still recent.
 A clock that jumps while the node is off leaves it as at [a first start](fast-clock-waits-at-a-first-start.md).
+
+A fast clock has since been [left to its owner](../clock.md), and the tests begin with that step.

@@ -1,6 +1,6 @@
 # fast-miners-hold-fast-node: a node whose clock is fast stays unsynced once most miners have agreed with it
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it`
 - **Found by:** a model that read a fix; no release had it
 
@@ -8,7 +8,7 @@ A laptop is a day fast, and the miners' clocks are an hour fast for 11 blocks. O
 
 **Cause.** [The least time](trailing-liars-keep-node-synced.md) takes the median of 11 headers wherever the node's own clock has reached it, and goes on from there. So it stays an hour ahead.
 
-It ends when the laptop's clock is put right, or the node has been off or asleep for as long as the miners were fast (`such_a_node_recovers_once_its_clock_is_put_right_or_it_has_slept_as_long`). Full nodes limit that to 2 hours.
+It ended when the laptop's clock is put right, or the node has been off or asleep for as long as the miners were fast. Full nodes limit that to 2 hours.
 
 | Option | Why it lost |
 |---|---|
@@ -16,4 +16,6 @@ It ends when the laptop's clock is put right, or the node has been off or asleep
 | Do not go on from the median, or only as far as the providers' clocks | Liars that trail could then fall behind without bound, as before the least time. Not built |
 | Deduct 2 hours from the median | Liars could trail every node by 2 hours more. Not built |
 
-Each trades this refusal for a stale answer, so the bug stays open.
+Each trades this refusal for a stale answer.
+
+**Fix.** [The least time is gone](../clock.md). A fast clock is corrected by its owner, and no header changes that correction. The test's node has had that step.

@@ -16,3 +16,5 @@ In the other the block is a day old, all are frozen, and that one provider's clo
 A second reader upheld the argument. Release 0.5.0 chose the other way, and was synced in both worlds.
 
 It stays open although no fix is known, since it breaks a promise.
+
+[The single rule for a block's age](../clock.md) makes the same choice by the lower median, so nothing has changed here.

@@ -1,0 +1,51 @@
+# The age of a block, and a wrong clock
+
+## The problem
+
+Frozen providers can sign an old tip for ever, so a node refuses a block that is over 13 intervals old. That needs the time, and a laptop's clock may be wrong.
+
+Release 0.6.0 let most of the roster's clocks correct a fast clock at each new block. Liars could use the same correction to pass on old blocks one by one, which was
+[a wrong answer](bugs/trailing-liars-keep-node-synced.md). Each patch added state: a saved block with its deadline and lead, a least time that was saved with the votes, and a table of each provider's lead.
+That came to 299 lines and three saved figures, and four bugs stayed open. The least time caused [one of them](bugs/fast-miners-hold-fast-node.md) itself.
+
+No rule can do without the owner. A node whose clock is a day fast beside honest providers has the same bytes as one whose clock is right beside providers that trail by a day.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Keep the correction, and patch it further | The two worlds above stay alike, so the wrong answer stays. Three further patches are in [the miners' bug](bugs/fast-miners-hold-fast-node.md), and each trades a refusal for a stale answer |
+| Go by the roster's median alone | In a prototype the trailing liars still won, and at least six tests that demand a refusal read `synced` |
+| Let providers only make a block older, and leave a fast clock to be set | In the prototype, 20 tests turned into refusals and none into a wrong answer. An owner who can't set the clock is locked out |
+| **The same, and the owner can accept the providers' time** | Chosen. The node asks the only party that can tell the two worlds apart |
+
+## The rule
+
+The time is the later of the node's clock and the providers'. For a block that the node saw arrive, theirs is the earliest, so one right clock stops liars from ageing it.
+For a block from a tip round it is the lower median, because one slow liar could otherwise join a slow laptop in [passing off a frozen tip](bugs/N6.md).
+
+The reason is `clock` only if the median calls the block recent and the node's clock is over a minute ahead of it. Going by the earliest clock would let one slow provider blame every laptop on a quiet chain.
+Without the minute, a right clock would be blamed for the instant in which it is the first to pass the limit.
+
+The owner accepts the latest clock that is heard, and not the median. One honest provider then keeps 13 liars from gaining anything, even from an owner who accepts without looking.
+A blamed provider's clock counts towards the latest, since it may have been repaired, but not towards the majority that must be heard. Nothing is accepted during a tip round, in which the honest provider may be the last to answer.
+
+An offset that outlives the error makes the clock slow. The node drops it at any of three signs:
+
+| Sign | What it catches |
+|---|---|
+| The wall clock moves by over a minute against elapsed time | A clock that is set while the node runs |
+| The wall clock at a start is below the last one saved, which is at most a minute old | A clock that is set back during a short stop |
+| Most of the roster are heard, and all are over a minute ahead of the corrected clock | A clock that is set back during a longer stop |
+
+A header that is ahead of the corrected clock is no such sign. Miners may be two hours fast, and would then cost the owner the cure again and again.
+
+## What it costs
+
+- A fast clock no longer recovers at the next block. Its owner acts once.
+- A provider whose clock is about 14 minutes fast now [ages every block](bugs/lone-fast-provider-ages-new-block.md) while no right clock is heard. The table of leads covered most of that case. It is a refusal, and `provider check` reports such a clock.
+- One liar with a fast clock can make the node refuse the owner's step. Setting the clock still works.
+- An offset survives if the clock was set back during a stop that was longer than the step, and a provider with a slow clock is heard or most are not. The providers' clocks then decide, as for any slow laptop.
+- A jump forwards drops the offset too, although keeping it would be safe. A virtual machine with a fast clock needs its owner after each long pause.
+
+The rule and the offset take 182 lines, and the age no longer depends on anything that an earlier block left behind.
