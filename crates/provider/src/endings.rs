@@ -34,6 +34,8 @@ struct Held {
     ending: Ending,
     /// The offer's own ending, if that is a spare. A spare may be too cheap to be mined by the offer's end.
     later: Option<Ending>,
+    /// How often a dearer ending has taken the earliest one's place.
+    raises: u32,
     /// The height since which the ledger has lacked the offer's tokens.
     absent_since: Option<u32>,
     /// The offer's tokens at the last block.
@@ -101,7 +103,7 @@ impl Endings {
 
 impl Held {
     fn new(ending: Ending, tokens: u64) -> (OutPoint, Self) {
-        (ending.lot(), Self { ending, later: None, absent_since: None, tokens })
+        (ending.lot(), Self { ending, later: None, raises: 0, absent_since: None, tokens })
     }
 
     /// Whether another ending is worth a write to the disk. None if it may be so once it is due.
@@ -113,7 +115,10 @@ impl Held {
             return Some(self.later.as_ref().is_none_or(is_spare));
         }
         let is_sooner = other.time() < self.ending.time() && !is_due(&self.ending);
-        match is_sooner || is_dearer(other, &self.ending) {
+        // The first step admits the least raise of a fee. Each next one is twice as large, up to a half,
+        // so that an output with the largest reserve causes a dozen writes at most.
+        let step = left_by(&self.ending) >> 8_u32.saturating_sub(self.raises).max(1);
+        match is_sooner || is_dearer(other, &self.ending, step) {
             true => is_due(other).then_some(true),
             false => Some(false),
         }
@@ -121,7 +126,9 @@ impl Held {
 
     /// Keeps the earliest and the latest. Of two with one time, the [dearer](is_dearer) counts.
     fn take(&mut self, mut other: Ending) {
-        if other.time() < self.ending.time() || is_dearer(&other, &self.ending) {
+        let is_raise = is_dearer(&other, &self.ending, 0);
+        self.raises += u32::from(is_raise);
+        if other.time() < self.ending.time() || is_raise {
             std::mem::swap(&mut self.ending, &mut other);
         }
         if other.time() > self.last_time() {
@@ -139,9 +146,9 @@ impl Held {
     }
 }
 
-/// Whether an ending has the time of the `held` one, and pays as much more as any raised fee does.
-fn is_dearer(ending: &Ending, held: &Ending) -> bool {
-    ending.time() == held.time() && 256 * left_by(ending) < 255 * left_by(held)
+/// Whether an ending has the time of the `held` one, and pays over `step` more.
+fn is_dearer(ending: &Ending, held: &Ending, step: u128) -> bool {
+    ending.time() == held.time() && left_by(ending) + step < left_by(held)
 }
 
 fn left_by(ending: &Ending) -> u128 {
@@ -305,6 +312,31 @@ mod tests {
             assert_eq!(Some(&shelf.held[&ending(0).lot()].ending), leaving(kept).as_ref());
         }
         assert_eq!(saved(&disk), [leaving(660).unwrap()]);
+    }
+
+    #[test]
+    fn ever_dearer_endings_cause_a_dozen_writes_for_an_output() {
+        let (mut shelf, disk) = shelf_with(0);
+        shelf.review(1, END + 1, |_| Some(9));
+        for sats in (660..19_660).rev().step_by(10) {
+            shelf.add(vec![leaving(sats)]).unwrap();
+        }
+        let time = std::time::Duration::from_secs(2);
+        let writes = Register::open(Arc::new(disk), "endings", time).unwrap().1.len();
+        assert!(writes <= 12, "{writes}");
+    }
+
+    #[test]
+    fn the_spare_keeps_up_with_a_fee_that_is_raised_by_the_usual_quarter() {
+        for held in [2_560, 19_660] {
+            let (mut shelf, _) = shelf_with(0);
+            shelf.review(1, END + 1, |_| Some(9));
+            let fees = std::iter::successors(Some(380), |fee| Some((fee + 190) * 5 / 4));
+            for fee in fees.take_while(|fee| fee + 660 <= held).take(6) {
+                shelf.add(vec![leaving(held - fee)]).unwrap();
+                assert_eq!(left_by(&shelf.held[&ending(0).lot()].ending), (held - fee).into());
+            }
+        }
     }
 
     #[test]
