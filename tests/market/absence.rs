@@ -17,14 +17,33 @@ fn offers_are_still_listed_after_all_who_carry_the_book_have_restarted() {
     floor.mine(1);
     seller.holdings();
     let unmined: Activity = seller.run("sell 200 --for 0.003 --yes");
-    floor.await_handover(&unmined);
     seller.stop();
-    [mined, unmined].iter().for_each(|item| floor.await_saved("offers-", item));
+    for item in [mined, unmined] {
+        assert!(floor.has_saved("offers-", &item), "it was acknowledged before it was saved");
+    }
     floor.stop_relay();
     floor.restart_provider();
     floor.await_listings(1);
     floor.mine(1);
     floor.newcomer("buyer").expect_book(&[(100, 100_000), (200, 300_000)], &[]);
+}
+
+#[test]
+fn a_provider_that_stops_saves_the_offers_that_only_peers_have_told_it_of() {
+    let floor = Floor::new();
+    let [mut seller] = floor.traders(["seller"]);
+    let item: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.mine(1);
+    seller.stop();
+    floor.stop_relay();
+    floor.stop_provider();
+    for file in floor.providers_files("offers-") {
+        std::fs::remove_file(file).unwrap();
+    }
+    floor.start_provider();
+    floor.list_at_provider(&item);
+    floor.restart_provider();
+    floor.await_listings(1);
 }
 
 fn copy_block(from: &Process, to: &Process, height: u32) {

@@ -146,16 +146,33 @@ impl Floor {
         self.bench.stop(self.relay.lock().unwrap().take().unwrap());
     }
 
-    /// Waits until the provider's files of one `kind` name an offer's output.
-    pub fn await_saved(&self, kind: &str, item: &Activity) {
+    pub fn providers_files(&self, kind: &str) -> Vec<PathBuf> {
+        let files = std::fs::read_dir(self.bench.config("p0").folder).unwrap().flatten();
+        let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(kind));
+        files.map(|file| file.path()).collect()
+    }
+
+    /// Whether the provider's files of one `kind` name an offer's output.
+    pub fn has_saved(&self, kind: &str, item: &Activity) -> bool {
         let txid = bitcoin::consensus::serialize(&item.offer.as_ref().unwrap().outpoint.txid);
+        let mut contents = self.providers_files(kind).into_iter().flat_map(std::fs::read);
+        contents.any(|bytes| bytes.windows(32).any(|it| it == txid))
+    }
+
+    pub fn await_saved(&self, kind: &str, item: &Activity) {
         eventually(|| {
-            let files = std::fs::read_dir(self.bench.config("p0").folder).unwrap().flatten();
-            let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(kind));
-            let mut contents = files.filter_map(|file| std::fs::read(file.path()).ok());
-            let is_saved = contents.any(|bytes| bytes.windows(32).any(|it| it == txid));
+            let is_saved = self.has_saved(kind, item);
             is_saved.then_some(()).ok_or(format!("the provider has not saved item {}", item.id))
         });
+    }
+
+    /// Puts a mined offer in the provider's book, as a peer's note does.
+    pub fn list_at_provider(&self, item: &Activity) {
+        let offer = item.offer.as_ref().unwrap().text.as_ref().unwrap().parse().unwrap();
+        let listing = kestrel_market::Listing::offer(offer, self.bench.tip().height);
+        let provider = self.provider.lock().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        runtime.block_on(provider.as_ref().unwrap().market().publish(vec![listing]));
     }
 
     /// Its node has no wallet.

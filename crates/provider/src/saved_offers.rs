@@ -7,7 +7,8 @@ use bitcoin::OutPoint;
 use kestrel_market::Offer;
 use kestrel_node::{Handle, Market, Setup, blocking};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::BaseNode;
 use crate::limits::OFFER_CHECK;
@@ -35,7 +36,10 @@ enum Record {
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let (handle, market) = (setup.handle(), setup.market());
     match Register::open(setup.disk(), "offers", handle.unix_time()) {
-        Ok((register, records)) => setup.spawn(run(handle, market, base, register, read(&records))),
+        Ok((register, records)) => {
+            let requests = market.keep_offers();
+            setup.spawn(run(handle, market, base, register, read(&records), requests))
+        }
         Err(error) => tracing::error!(%error, "cannot keep the book's offers"),
     }
 }
@@ -46,12 +50,14 @@ async fn run(
     base: BaseNode,
     mut register: Register,
     mut saved: Saved,
+    mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
 ) {
     // These have yet to be listed in this run. Some have openings that are not mined.
     let (mut unlisted, mut tried_at) = (saved.offers.clone(), None);
+    let mut waiting = Vec::<oneshot::Sender<()>>::new();
     loop {
-        let view = handle.wait_for(|view| view.is_synced()).await;
-        if tried_at.replace(view.block()) != tried_at && !unlisted.is_empty() {
+        let view = handle.view();
+        if view.is_synced() && tried_at.replace(view.block()) != tried_at && !unlisted.is_empty() {
             market.relist(unlisted.values().cloned().collect()).await;
             // After a power cut a full node lacks its last blocks for a time, and so their openings.
             if view.block().height >= saved.height {
@@ -61,18 +67,28 @@ async fn run(
                 forget(&mut unlisted, &gone);
             }
         }
-        let offers = unlisted.values().cloned().chain(market.standing_offers().await);
+        // A book that is not synced may lack offers that still stand.
+        let others = if view.is_synced() { &unlisted } else { &saved.offers };
+        let offers = others.values().cloned().chain(market.standing_offers().await);
         let offers = Offers::from_iter(offers.map(|listed| (listed.0.outpoint, listed)));
-        let height = saved.height.max(if offers.is_empty() { 0 } else { view.block().height });
-        let all = Saved { offers, height };
+        let is_followed = view.is_synced() && !offers.is_empty();
+        let height = saved.height.max(if is_followed { view.block().height } else { 0 });
+        let (all, mut is_saved) = (Saved { offers, height }, true);
         if all != saved {
-            (register, saved) = blocking(move || {
-                let saved = if save(&mut register, &saved, &all).is_some() { all } else { saved };
-                (register, saved)
+            (register, saved, is_saved) = blocking(move || {
+                let is_saved = save(&mut register, &saved, &all).is_some();
+                (register, if is_saved { all } else { saved }, is_saved)
             })
             .await;
         }
-        sleep(OFFER_CHECK).await;
+        waiting.drain(..).filter(|_| is_saved).for_each(|request| _ = request.send(()));
+        let next = async {
+            tokio::select! {
+                _ = requests.recv_many(&mut waiting, usize::MAX) => {}
+                _ = handle.wait_for(|view| view.is_synced()), if !view.is_synced() => {}
+            }
+        };
+        let _ = timeout(OFFER_CHECK, next).await;
     }
 }
 

@@ -106,10 +106,13 @@ pub(super) async fn run(
 }
 
 impl Market {
+    /// The seller may leave once it has the answer.
     async fn expect(self, call: Call, offer: Offer) {
         if self.read(|gossip, ledger, now| gossip.expect(offer, ledger, now)).await {
             self.0.stir.notify_one();
-            call.answer(Bytes::new());
+            if self.save_offers().await {
+                call.answer(Bytes::new());
+            }
         }
     }
 

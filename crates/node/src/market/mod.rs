@@ -28,7 +28,7 @@ use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, api, f
 use kestrel_messages::outspend::{OutspendQuery, Outspends};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::{Error, Ledger, Offer, Side, Wallet};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::fair::Turns;
@@ -58,6 +58,8 @@ struct Shared {
     closed: tokio::sync::OnceCell<Vec<u64>>,
     /// Only a provider has one.
     full_node: OnceLock<(Box<OutputLookup>, Turns)>,
+    /// Only a provider has one. The calls that it takes at once bound how many can wait.
+    keeper: OnceLock<mpsc::UnboundedSender<oneshot::Sender<()>>>,
 }
 
 type OutputLookup = dyn Fn(&OutspendQuery) -> Option<Outspends> + Send + Sync;
@@ -88,6 +90,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         under_way: Default::default(),
         closed: Default::default(),
         full_node: OnceLock::new(),
+        keeper: OnceLock::new(),
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
     let mailbox = setup.mailbox(Service::Market);
@@ -129,6 +132,20 @@ impl Market {
     /// The offers that this provider lists or expects, each with the last height of its listing.
     pub async fn standing_offers(&self) -> Vec<(Offer, u32)> {
         self.0.gossip.lock().await.standing_offers()
+    }
+
+    /// Gives the requests to save those offers. Answer each once all that the book had by then is on disk.
+    pub fn keep_offers(&self) -> mpsc::UnboundedReceiver<oneshot::Sender<()>> {
+        let (keeper, requests) = mpsc::unbounded_channel();
+        self.0.keeper.get_or_init(|| keeper);
+        requests
+    }
+
+    /// False if this node keeps offers, and could not save them.
+    async fn save_offers(&self) -> bool {
+        let Some(keeper) = self.0.keeper.get() else { return true };
+        let (request, saved) = oneshot::channel();
+        keeper.send(request).is_ok() && saved.await.is_ok()
     }
 
     /// Lists such offers again after a restart, as far as the ledger bears them out.

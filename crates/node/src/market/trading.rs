@@ -79,6 +79,9 @@ impl Market {
                 "no provider has confirmed these items; start the node again to hand them over"
             );
         }
+        if timeout(HANDOVER_TIME, self.save_offers()).await != Ok(true) {
+            tracing::warn!("could not save the book's newest offers");
+        }
         self.0.handle.stop();
     }
 }
