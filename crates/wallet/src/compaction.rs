@@ -20,6 +20,7 @@ enum Topic {
     Terms(u64),
     Serial,
     Stake,
+    Retraction,
 }
 
 fn topic(record: &Record) -> Option<Topic> {
@@ -30,6 +31,7 @@ fn topic(record: &Record) -> Option<Topic> {
         }
         Record::Serial(_) => Some(Topic::Serial),
         Record::Staked(_) => Some(Topic::Stake),
+        Record::Retractable(_) => Some(Topic::Retraction),
         _ => None,
     }
 }

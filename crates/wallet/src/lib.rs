@@ -128,7 +128,7 @@ pub use steps::count_steps;
 pub use swap::{FeeLimit, TakersInputs};
 pub use terms::{Side, Terms};
 pub use ties::{Fate, Ties};
-pub use voucher::{Bond, Voucher};
+pub use voucher::{Bond, Retraction, Voucher};
 pub use wallet::{Origin, Wallet};
 
 /// For the largest maps, where a tree's lookups would take most of a start. It keeps the order of

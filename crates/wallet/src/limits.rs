@@ -98,8 +98,8 @@ pub const UNSAVED_BUNDLE_BYTES: usize = 16_000_000;
 pub(crate) const MAX_EVENTS: usize = 10_000;
 /// How many of them a stream takes in one turn at the wallet.
 pub const EVENTS_AT_ONCE: usize = 64;
-/// About what one change of a quote adds to the file, and how many of those a compaction waits for.
-pub(crate) const QUOTE_CHANGE_BYTES: u64 = 80;
+/// About what one change of a quote and its listing add to the file, and how many of those a compaction waits for.
+pub(crate) const QUOTE_CHANGE_BYTES: u64 = 190;
 pub(crate) const COMPACTED_CHANGES: u64 = 20_000;
 pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// For how long new keys go by the same lists of providers' mempools, so that a burst of orders

@@ -8,7 +8,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::Terms;
+use crate::{Retraction, Terms};
 
 /// The part of a quote that its item shows.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,8 @@ pub struct QuoteSession {
     pub(crate) active: BTreeSet<u64>,
     /// The elapsed time at which each quote ends, however the wall clock is set back.
     pub(crate) deadlines: BTreeMap<u64, Duration>,
+    /// The offers that were as good as sold or cancelled when a bid was compared with the book.
+    pub(crate) written_off: BTreeSet<u64>,
 }
 
 /// A quote is known by the id of its first item.
@@ -104,6 +106,7 @@ pub(crate) struct Postings {
     pub stake: Option<OutPoint>,
     /// That of the newest listing.
     pub serial: u64,
+    pub retraction: Option<Retraction>,
     /// How often a quote has been changed since the file was last [compacted](crate::compaction).
     pub changes: u64,
     pub session: QuoteSession,

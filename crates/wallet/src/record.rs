@@ -288,6 +288,8 @@ pub(crate) enum Record {
         kind: AddressKind,
         from: u32,
     },
+    /// What takes the newest listing of the wallet's quotes off the book.
+    Retractable(crate::Retraction),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

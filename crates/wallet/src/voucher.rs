@@ -24,6 +24,15 @@ pub struct Voucher {
     pub proof: Option<Box<SpendProof>>,
 }
 
+/// An empty listing that replaces the one with the wallet's quotes. It is signed and saved with that,
+/// since a wallet that starts after a crash is locked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retraction {
+    pub until: u32,
+    pub serial: u64,
+    pub voucher: Voucher,
+}
+
 /// A taker's signature by one of its coins. Providers can tell whether that coin is unspent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bond {
@@ -77,6 +86,19 @@ impl Wallet {
         if self.postings.stake != stake {
             self.record(Record::Staked(stake));
         }
+    }
+
+    pub fn keep_retraction(&mut self, mut retraction: Retraction) {
+        // The file has the proof already.
+        retraction.voucher.proof = None;
+        self.record(Record::Retractable(retraction));
+    }
+
+    pub fn retraction(&self) -> Option<Retraction> {
+        let mut retraction = self.postings.retraction.clone()?;
+        retraction.voucher.proof =
+            self.coin_proof(retraction.voucher.outpoint).cloned().map(Box::new);
+        Some(retraction)
     }
 
     /// The serial for a new listing, which is at least `least`. It is saved, since the clock may be

@@ -389,6 +389,7 @@ impl Wallet {
             Record::Stopped { order } => self.limit_orders.stop(order),
             Record::Ending(ending) => self.endings.insert(*ending)?,
             Record::Staked(stake) => self.postings.stake = stake,
+            Record::Retractable(retraction) => self.postings.retraction = Some(retraction),
             Record::Serial(serial) => self.postings.serial = serial,
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
@@ -415,6 +416,7 @@ impl Wallet {
                 self.copies.note_copy();
                 self.handouts.iter_mut().for_each(Handouts::note_copy);
                 self.limit_orders.stop_all();
+                self.postings.retraction = None;
             }
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
             Record::Prepared(prepared) => self.waiting.push(*prepared),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bitcoin::OutPoint;
 use kestrel_chain::BlockId;
-use kestrel_wallet::Quote;
+use kestrel_wallet::{Quote, Retraction};
 
 use super::counter::Counter;
 use super::hosts::Hosts;
@@ -31,6 +31,8 @@ pub(super) struct Publisher {
     /// The withdrawal of the sheet on the last stake. It waits for the new sheet, since orders wait
     /// for that only while they have the old one.
     abandoned: Option<Sheet>,
+    /// Whether it has taken over the last run's withdrawal, which a crash may have kept from getting out.
+    has_begun: bool,
     /// The serial of the sheet at whose renewal the hosts were last rotated.
     rotated: Option<u64>,
     /// The restored offers for whose prices the book has been fetched, and how long that is awaited.
@@ -83,6 +85,15 @@ impl Publisher {
             self.stock.iter_mut().for_each(|stock| stock.expires = Some(Duration::ZERO));
             let _ = self.has_quotes().then(|| self.hosts.poll(turn));
             return;
+        }
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.abandoned =
+                turn.wallet.retraction().map(|Retraction { until, serial, voucher }| Sheet {
+                    stall: Stall::default(),
+                    until,
+                    serial,
+                    voucher,
+                });
         }
         let kept = self.stock.take().filter(|stock| {
             stock.basis == basis(turn) && !stock.expires.is_some_and(|at| turn.has_reached(at))
@@ -215,7 +226,13 @@ impl Publisher {
             };
         self.published = turn.now();
         if let Some(sheet) = self.sheet.clone() {
-            turn.wallet.set_listed_stake((!sheet.stall.quotes.is_empty()).then_some(stake));
+            let has_quotes = !sheet.stall.quotes.is_empty();
+            turn.wallet.set_listed_stake(has_quotes.then_some(stake));
+            if has_quotes
+                && let Some(Sheet { until, serial, voucher, .. }) = self.withdrawal.clone()
+            {
+                turn.wallet.keep_retraction(Retraction { until, serial, voucher });
+            }
             turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
         }
     }

@@ -284,3 +284,26 @@ fn a_stop_waits_for_the_swap_that_an_order_has_signed_and_the_order_signs_no_oth
         assert_eq!(floor.tokens()[1], 1_100);
     }
 }
+
+#[test]
+fn a_locked_maker_takes_its_quotes_off_the_book_after_a_crash() {
+    for was_withdrawing in [false, true] {
+        let mut floor = Floor::new();
+        floor.use_lockable_maker();
+        floor.reprice(120);
+        floor.run(seconds(1.0));
+        if was_withdrawing {
+            floor.nodes[MAKER].trader.wallet.withdraw_all();
+            floor.turn(MAKER);
+            floor.effects.clear();
+        }
+        assert_eq!(floor.sheets.book().rows(Side::Sell, floor.now).len(), 1);
+        let maker = &mut floor.nodes[MAKER];
+        maker.trader.restart_paused(&floor.world);
+        assert_eq!(maker.trader.wallet.check_unlocked(), Err(Error::Locked));
+        (maker.trading, maker.gossip) =
+            (Trading::new([98; 32]), Gossip::new(Book::new(floor.world.network, 100), true));
+        floor.settle();
+        assert!(floor.sheets.book().rows(Side::Sell, floor.now).is_empty(), "{was_withdrawing}");
+    }
+}
