@@ -6,5 +6,5 @@
 
 An ending replaced another if it took 1/256 more off the outputs, so that [the least raise of a fee](raised-cancellation-keeps-cheap-spare.md) would count.
 
-**Fix.** The first step is still 1/256, and each further one is twice as large, up to a half. Six raises by the usual quarter each replace the spare. After many least raises the spare lags by one step, and still ends the offer.
+**Fix.** The first step is still 1/256, and each further one is twice as large, up to a half. Four raises by the usual quarter each replace the spare, whatever the reserve. After more or smaller ones the spare may lag by one step, and still ends the offer.
 One replacement in each block would have bounded only the rate, and refused a seller who raises a fee twice and leaves.

@@ -2,7 +2,7 @@
 
 use kestrel_wallet::Side;
 
-use super::market::{Deal, Live};
+use super::market::{Deal, Live, PriceFlag};
 use super::order::Consent;
 use crate::cli::Context;
 
@@ -14,7 +14,7 @@ pub struct Args {
     #[arg(allow_negative_numbers = true)]
     tokens: String,
     /// The most base coin to pay for all of them, fees aside [default: what the preview shows]
-    #[arg(long = "for", alias = "price", value_name = "COIN")]
+    #[arg(long = "for", value_name = "COIN")]
     price: Option<String>,
     /// Buy only from this row of `kestrel offer list --ids`
     #[arg(long, value_name = "ID")]
@@ -22,6 +22,8 @@ pub struct Args {
     /// If others get the previewed rows first, go on with any row within --for. --yes does so too
     #[arg(long, requires = "price", conflicts_with_all = ["row", "live"])]
     any_row: bool,
+    #[command(flatten)]
+    _slip: PriceFlag,
     #[command(flatten)]
     live: Live,
     #[command(flatten)]

@@ -36,6 +36,20 @@ impl Live {
     }
 }
 
+/// Refuses `--price` with its reason. Told only that the flag is unknown, a trader would give the
+/// price of one token to `--for`.
+#[derive(clap::Args)]
+pub struct PriceFlag {
+    #[arg(long = "price", hide = true, value_name = "COIN", value_parser = refuse_price)]
+    price_flag: Option<String>,
+}
+
+fn refuse_price(_: &str) -> Result<String, &'static str> {
+    Err(
+        "--price could mean one token or all of them; give --for with the base coin for the whole amount",
+    )
+}
+
 /// How a live quote trades.
 #[derive(clap::Args)]
 pub struct Settings {
@@ -73,7 +87,7 @@ pub struct Change {
     #[arg(allow_negative_numbers = true)]
     tokens: String,
     /// Base coin for all of them, such as 0.015
-    #[arg(long = "for", alias = "price", value_name = "COIN")]
+    #[arg(long = "for", value_name = "COIN")]
     price: String,
     /// Change only the rate, to that of these amounts, and trade no more than is left
     #[arg(long)]
@@ -81,6 +95,8 @@ pub struct Change {
     /// List at this price even if the other side of the book has a better one
     #[arg(long)]
     allow_crossing: bool,
+    #[command(flatten)]
+    _slip: PriceFlag,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]

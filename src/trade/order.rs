@@ -33,6 +33,9 @@ pub struct Consent {
     /// Sign without asking
     #[arg(long, short)]
     pub yes: bool,
+    /// Let --yes sign a trade whose price is far worse than recent swaps or the book
+    #[arg(long)]
+    pub allow_far_price: bool,
     /// An idempotency key: running the command again with it does nothing more. The key that --dry-run prints also holds in every other copy of the wallet
     #[arg(long, value_name = "TEXT", requires = "unasked", value_parser = parse::idempotency_key)]
     pub key: Option<String>,
@@ -146,6 +149,17 @@ impl Consent {
         describe: impl Fn(&P) -> String,
         advice: impl Fn(&P) -> &Advice,
     ) -> anyhow::Result<Option<P>> {
+        if let Ok(preview) = &preview
+            && advice(preview).far_price
+            && self.yes
+            && !self.allow_far_price
+        {
+            eprint!("{}", describe(preview));
+            bail!(
+                "nothing was signed, because the price is far from the market's. --for is the base \
+                 coin for the whole amount; if you mean this price, add --allow-far-price"
+            );
+        }
         if self.key.is_some() {
             eprint!("{}", preview.map_or(String::new(), |preview| warnings(advice(&preview))));
             return Ok(None);

@@ -3,7 +3,7 @@
 use kestrel_wallet::Side;
 use kestrel_wallet::api::{Options, Sell};
 
-use super::market::{Deal, Live};
+use super::market::{Deal, Live, PriceFlag};
 use super::order::Consent;
 use crate::cli::Context;
 
@@ -13,7 +13,7 @@ pub struct Args {
     #[arg(allow_negative_numbers = true)]
     tokens: String,
     /// Base coin for all of them, such as 0.015
-    #[arg(long = "for", alias = "price", value_name = "COIN", required_unless_present = "now")]
+    #[arg(long = "for", value_name = "COIN", required_unless_present = "now")]
     price: Option<String>,
     /// Sell at once to the best bids, for no less than --for or what the preview shows
     #[arg(long, conflicts_with_all = ["live", "rest", "minutes"])]
@@ -27,6 +27,8 @@ pub struct Args {
     /// How many standing lots all of a limit order would make, up to 8 [default: 4, or fewer for a small order]
     #[arg(long, value_name = "COUNT", requires = "rest", conflicts_with_all = ["live", "now"])]
     lots: Option<u32>,
+    #[command(flatten)]
+    _slip: PriceFlag,
     #[command(flatten)]
     live: Live,
     #[command(flatten)]

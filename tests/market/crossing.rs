@@ -3,12 +3,13 @@
 use kestrel_wallet::api::Activity;
 use serde_json::{Value, json};
 
+use crate::bench::eventually;
 use crate::floor::{Floor, Trader};
 
 #[track_caller]
 fn assert_refused(trader: &Trader, line: &str, row: &str) {
     let preview = trader.text(&format!("{line} --dry-run")).unwrap();
-    let refusal = trader.text(&format!("{line} --yes")).unwrap_err();
+    let refusal = trader.text(&format!("{line} --yes --allow-far-price")).unwrap_err();
     assert!(preview.contains(row), "{preview}");
     assert!(refusal.contains("--allow-crossing"), "{refusal}");
 }
@@ -126,6 +127,40 @@ fn a_makers_own_offer_that_is_taken_does_not_block_its_bid() {
     buyer.run::<Value>("buy 100 --for 0.01 --yes");
     maker.expect_book(&[], &[]);
     maker.run::<Activity>(&format!("{bid} --yes"));
+}
+
+#[test]
+fn a_bid_above_its_makers_taken_offer_is_listed_only_once_that_sale_is_mined() {
+    for backs_out in [true, false] {
+        let floor = Floor::new();
+        let [maker, buyer] = floor.traders(["maker", "buyer"]);
+        let ask = [(100, 1_000_000)];
+        maker.run::<Activity>("sell 100 --for 0.01 --yes");
+        floor.mine(1);
+        [&maker, &buyer].iter().for_each(|it| _ = it.expect_book(&ask, &[]));
+        let swap = buyer.run::<Value>("buy 100 --for 0.01 --yes")["fills"][0]["item"]["id"].take();
+        maker.expect_book(&[], &[]);
+        let bid = "buy 100 --for 0.012 --live --fee-budget 0";
+        assert!(maker.text(&format!("{bid} --dry-run")).unwrap().contains("is paused until"));
+        let bid: Activity = maker.run(&format!("{bid} --yes"));
+        if backs_out {
+            let txid = buyer.run::<Activity>(&format!("cancel {swap} --yes")).txid;
+            let base = floor.bench.base.client();
+            eventually(|| {
+                base.call::<Value>("getmempoolentry", json!([txid])).map_err(|it| it.to_string())
+            });
+        }
+        floor.mine(1);
+        // A later quote shows that the book has had its time.
+        maker.holdings();
+        maker.run::<Activity>("buy 100 --for 0.009 --live --fee-budget 0 --yes");
+        match backs_out {
+            true => buyer.expect_book(&ask, &[(100, 900_000)]),
+            false => buyer.expect_book(&[], &[(100, 1_200_000), (100, 900_000)]),
+        };
+        let paused = maker.item(bid.id).paused;
+        assert_eq!(paused.is_some_and(|why| why.contains("an offer of yours")), backs_out);
+    }
 }
 
 #[test]

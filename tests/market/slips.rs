@@ -173,3 +173,46 @@ fn a_restore_does_not_say_that_it_found_nothing_while_its_history_is_incomplete(
         String::from_utf8(trader.command(&line).arg(words).output().unwrap().stderr).unwrap();
     assert!(said.contains("not whole") && !said.contains("found nothing"), "{said}");
 }
+
+#[test]
+fn yes_signs_no_price_for_one_token_as_that_of_all() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    for line in ["sell 400", "buy 400", "offer change 1 400"] {
+        refuses(&mut trader.command(&format!("{line} --price 0.0001 --yes")), "whole amount");
+    }
+    let expect_refusals = |lines: &[&str], source: &str| {
+        let items = trader.run::<History>("history").items.len();
+        for line in lines {
+            let said = refuses(&mut trader.command(&format!("{line} --yes")), "--allow-far-price");
+            assert!(said.contains(source), "{said}");
+        }
+        assert_eq!(trader.run::<History>("history").items.len(), items);
+    };
+    let slips = [
+        "sell 400 --for 0.0001",
+        "sell 400 --for 0.0001 --key slip",
+        "sell 400 --for 0.0001 --rest",
+        "sell 400 --for 0.0001 --live",
+        "offer ladder --sell 100 0.02 --sell 400 0.0001",
+        "buy 4 --for 0.04 --rest",
+    ];
+    maker.text("sell 100 --for 0.01 --live --fee-budget 0 --yes").unwrap();
+    trader.expect_book(&[(100, 1_000_000)], &[]);
+    expect_refusals(&slips, "that of the book");
+
+    trader.text("buy 100 --for 0.01 --yes").unwrap();
+    floor.mine(1);
+    trader.holdings();
+    maker.holdings();
+    expect_refusals(&slips, "that of recent swaps");
+    maker.text("buy 100 --for 0.001 --live --fee-budget 0 --yes").unwrap();
+    trader.expect_book(&[], &[(100, 100_000)]);
+    let sale = "sell 100 --now --for 0.001";
+    expect_refusals(&[sale], "that of recent swaps");
+
+    let key = trader.run::<serde_json::Value>(&format!("{sale} --dry-run"))["key"].take();
+    let sale = format!("{sale} --yes --key {}", key.as_str().unwrap());
+    trader.text(&format!("{sale} --allow-far-price")).unwrap();
+    trader.text(&sale).expect("a repeat needs no consent");
+}

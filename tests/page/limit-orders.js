@@ -96,6 +96,24 @@ export function limitOrders(world, browser) {
     assert.deepEqual(holders, ["number"]);
   });
 
+  it("shows an order that the lock has paused, and unlocks for another order alone", async () => {
+    const owner = await world.trader("secret");
+    const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
+    const { order } = await eventually(() => owner.call("/v1/market/buy", wish));
+    await owner.call("/v1/wallet/lock", {});
+    const own = await Tab.open(await browser, owner.link);
+    // The node answers so if a stop has come between an order's first swap and its rest.
+    await own.page.route("**/v1/market/quotes", (route) =>
+      route.fulfill({ json: { items: [], orders: [order] } }),
+    );
+    await own.sees(/Limit order to buy.* is paused, because the wallet is locked/);
+    await own.order("Send");
+    await own.fill({ To: world.told(/address=(\w+)/), Amount: "0.0001" });
+    await own.press("Preview");
+    await own.sees("Passphrase (unlocks for this order)", own.dialog);
+    await own.close();
+  });
+
   it("says that providers refuse an order's cancellation", async () => {
     const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
     const { id } = (await eventually(() => node.call("/v1/market/buy", wish))).order;

@@ -435,6 +435,9 @@ impl Quote {
 pub struct OpenQuotes {
     /// Oldest first, with those that are paused.
     pub items: Vec<Activity>,
+    /// The limit orders that have more to trade or to list, and do so as soon as the wallet is unlocked.
+    #[serde(default)]
+    pub orders: Vec<Activity>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Advice, Preview, Units};
 use kestrel_wallet::{Asset, Error, Relisting, Side, Terms, Wallet};
@@ -15,13 +16,15 @@ use crate::row::{best_first, better};
 use crate::{Gossip, Row, coins_each};
 
 const UNKNOWN: &str = "The node has not heard the book yet, and can't compare your price with it.";
+const AWAITS_SALE: &str = "A buyer has taken an offer of yours that asks less than this bids, and can \
+    still back out. The bid is paused until that sale is mined.";
 
 /// Other traders' rows on both sides, copied so that they can be used without the book's lock.
 #[derive(Clone, Debug)]
 pub struct BestRows {
     levels: Vec<Level>,
-    /// The wallet's own standing offers in the book, each with whether providers say that it is taken.
-    own_offers: Vec<(Terms, bool)>,
+    /// The wallet's own standing offers in the book, each with its output if providers say that it is taken.
+    own_offers: Vec<(Terms, Option<OutPoint>)>,
     /// Whether a quorum of carriers have shown their rows, and whether any has.
     is_known: bool,
     is_heard: bool,
@@ -134,7 +137,9 @@ impl BestRows {
         let levels = side(Side::Sell).chain(side(Side::Buy)).collect();
         let asks = gossip.book().public_rows(Side::Sell, now);
         let own = asks.filter(|row| row.is_own && row.id.quote.is_none());
-        let own_offers = own.map(|row| (row.rate, gossip.vetting.hides(&row))).collect();
+        let own_offers = own
+            .map(|row| (row.rate, gossip.vetting.hides(&row).then_some(row.id.outpoint)))
+            .collect();
         let (is_known, is_heard) = (gossip.knows_best(1, now), gossip.has_heard_book());
         Self { levels, own_offers, is_known, is_heard }
     }
@@ -148,6 +153,17 @@ impl BestRows {
     pub(crate) fn with(mut self, rows: impl Iterator<Item = Terms>) -> Self {
         self.levels.extend(rows.map(|rate| Level { is_own: false, ..Level::own(rate) }));
         self
+    }
+
+    /// The mean price of one token in the best rows of `side`, as far as they hold `tokens`.
+    pub fn unit_price(&self, side: Side, tokens: Tokens) -> Option<f64> {
+        let (mut left, mut sum) = (tokens.0, 0.0);
+        for Level { rate, most, .. } in self.levels.iter().filter(|it| it.rate.side == side) {
+            let part = left.min(most.0);
+            left -= part;
+            sum += part as f64 * rate.price as f64 / rate.tokens.0 as f64;
+        }
+        (sum > 0.0).then(|| sum / (tokens.0 - left) as f64)
     }
 
     pub fn is_heard(&self) -> bool {
@@ -180,6 +196,15 @@ impl BestRows {
         }
     }
 
+    /// The same for listings that are then placed. The wallet learns which of its offers were left out.
+    pub fn admit(&self, wallet: &mut Wallet, listed: &Relisting) -> Result<(), Error> {
+        self.check(wallet, listed)?;
+        if listed.added.iter().any(|terms| terms.side == Side::Buy) {
+            wallet.write_off_offers(&Vec::from_iter(self.own_offers.iter().filter_map(|it| it.1)));
+        }
+        Ok(())
+    }
+
     /// Tells a preview whether [`BestRows::check`] would refuse it, and of any smaller crossing.
     pub fn advise(&self, wallet: &Wallet, listed: &Relisting, preview: &mut Preview) {
         preview.crosses = self.check(wallet, listed).is_err();
@@ -191,6 +216,10 @@ impl BestRows {
         if !self.is_known && !priced.is_empty() {
             advice.warn(UNKNOWN.into());
         }
+        let mut taken = self.own_offers.iter().filter(|(_, taken)| taken.is_some());
+        if taken.any(|&(ask, _)| priced.iter().any(|&bid| Level::own(ask).is_crossed_by(bid))) {
+            advice.warn(AWAITS_SALE.into());
+        }
         if let Some(crossing) = self.worst(&priced, &listed.kept) {
             advice.warn(format!("Check the price: {crossing}."));
         }
@@ -199,7 +228,7 @@ impl BestRows {
     /// The row to which the `new` listings together give away most, alone or on top of the `old` ones.
     fn worst(&self, new: &[Terms], old: &[Terms]) -> Option<Crossing> {
         let mut old = old.to_vec();
-        for (taken, _) in self.own_offers.iter().filter(|(_, is_taken)| *is_taken) {
+        for (taken, _) in self.own_offers.iter().filter(|(_, taken)| taken.is_some()) {
             old.iter().position(|kept| kept == taken).map(|place| old.swap_remove(place));
         }
         let all = || old.iter().chain(new);

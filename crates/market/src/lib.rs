@@ -40,7 +40,7 @@ pub use host::{Switchboard, Switched};
 pub use kestrel_wallet::{Offer, is_valid_ending};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Maker, Settlement, Step};
-pub use price::{coins_each, fee_warning, price_warning};
+pub use price::{Benchmarks, coins_each, fee_warning};
 pub use row::{Row, RowId, Source};
 pub use spends::WholeBlock;
 pub use trade::Trade;

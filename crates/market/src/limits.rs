@@ -244,6 +244,9 @@ pub(crate) const LIVE_VBYTES: u64 = 350;
 
 /// A price that is this much worse than the median of this many latest swaps is likely a slip.
 pub(crate) const ODD_PRICE_SHARE: f64 = 0.1;
+/// A price that is worse by this factor is signed only if its owner has seen it. The least slip of a
+/// unit or a digit is a factor of 2, and a market that has moved by less should stop no script.
+pub(crate) const FAR_PRICE_FACTOR: f64 = 1.5;
 pub const LATEST_SWAPS: usize = 25;
 /// The fee that a listing may give away by crossing is at no higher rate, since providers supply the estimate.
 pub(crate) const CROSSING_FEE_KVB: u64 = 10_000;

@@ -1,9 +1,9 @@
 //! Telling a trader that a price is far worse than what others have been getting.
 
-use kestrel_wallet::api::Units;
+use kestrel_wallet::api::{Advice, Units};
 use kestrel_wallet::{Asset, Side};
 
-use crate::limits::ODD_PRICE_SHARE;
+use crate::limits::{FAR_PRICE_FACTOR, ODD_PRICE_SHARE};
 
 /// Whole coins for one token, to five significant digits.
 pub fn coins_each(unit_price: f64) -> String {
@@ -11,10 +11,36 @@ pub fn coins_each(unit_price: f64) -> String {
     format!("{coins:.*}", (4.0 - coins.log10().floor()).clamp(0.0, 30.0) as usize)
 }
 
-/// A warning if `unit_price` is much worse for `side` than the median of the `recent` ones.
-pub fn price_warning(side: Side, unit_price: f64, mut recent: Vec<f64>) -> Option<String> {
-    recent.sort_by(f64::total_cmp);
-    let usual = *recent.get(recent.len() / 2)?;
+/// The prices that a trade is weighed against, in base units for one token.
+pub struct Benchmarks {
+    /// Those of the latest swaps.
+    pub swaps: Vec<f64>,
+    /// What the book would give for the trade's amount at once.
+    pub at_once: Option<f64>,
+    /// What others list that amount for, on the trade's own side. Anyone can list any price at no risk,
+    /// so it counts only if there is nothing else.
+    pub rivals: Option<f64>,
+}
+
+impl Benchmarks {
+    /// Warns of a `unit_price` that is much worse for `side`, and says whether it is far worse.
+    pub fn weigh(mut self, side: Side, unit_price: f64, advice: &mut Advice) {
+        self.swaps.sort_by(f64::total_cmp);
+        let median = self.swaps.get(self.swaps.len() / 2).copied();
+        let book = self.at_once.or(self.rivals.filter(|_| median.is_none()));
+        let is_far = |usual: &f64| match side {
+            Side::Buy => unit_price > usual * FAR_PRICE_FACTOR,
+            Side::Sell => unit_price * FAR_PRICE_FACTOR < *usual,
+        };
+        advice.far_price |= median.iter().chain(&book).any(is_far);
+        let of_swaps = median.and_then(|usual| warning(side, unit_price, usual, "recent swaps"));
+        // A nearer price is warned of if it crosses the book.
+        let of_book = || warning(side, unit_price, book.filter(is_far)?, "the book");
+        of_swaps.into_iter().chain(of_book()).for_each(|text| advice.warn(text));
+    }
+}
+
+fn warning(side: Side, unit_price: f64, usual: f64, source: &str) -> Option<String> {
     let (loss, way) = match side {
         Side::Buy => (unit_price / usual - 1.0, "above"),
         Side::Sell => (1.0 - unit_price / usual, "below"),
@@ -23,7 +49,7 @@ pub fn price_warning(side: Side, unit_price: f64, mut recent: Vec<f64>) -> Optio
     let percent = (loss * 100.0 + 1e-9).floor();
     (loss > ODD_PRICE_SHARE).then(|| {
         format!(
-            "Check the price: it is {percent}% {way} that of recent swaps, {} coin per KST.",
+            "Check the price: it is {percent}% {way} that of {source}, {} coin per KST.",
             coins_each(usual)
         )
     })
@@ -44,9 +70,35 @@ pub fn fee_warning(Units(coin): Units, Units(fee): Units) -> Option<String> {
 mod tests {
     use super::*;
 
+    fn weigh(side: Side, price: f64, swaps: &[f64], [at_once, rivals]: [Option<f64>; 2]) -> Advice {
+        let mut advice = Advice::default();
+        Benchmarks { swaps: swaps.into(), at_once, rivals }.weigh(side, price, &mut advice);
+        advice
+    }
+
+    #[test]
+    fn a_price_is_far_from_swaps_or_takers_and_from_rivals_only_if_there_are_neither() {
+        let (none, far) = (None, Some(200.0));
+        for (swaps, book, is_far) in [
+            (&[200.0][..], [none, none], true),
+            (&[140.0], [none, none], false),
+            (&[100.0], [far, none], true),
+            (&[], [none, far], true),
+            (&[100.0], [none, far], false),
+            (&[], [Some(100.0), far], false),
+            (&[], [none, none], false),
+        ] {
+            let advice = weigh(Side::Sell, 100.0, swaps, book);
+            assert_eq!(advice.far_price, is_far, "{swaps:?} {book:?}");
+            assert!(!is_far || advice.warning.unwrap().contains("50% below"));
+        }
+        let purchase = |price| weigh(Side::Buy, price, &[200.0], [none; 2]).far_price;
+        assert_eq!([1.0, 299.0, 301.0].map(purchase), [false, false, true]);
+    }
+
     #[test]
     fn only_a_price_that_is_much_worse_than_the_median_is_warned_of() {
-        let warning = |side, price| price_warning(side, price, vec![1e9, 200.0, 1.0]);
+        let warning = |side, price| weigh(side, price, &[1e9, 200.0, 1.0], [None; 2]).warning;
         for (side, price) in
             [(Side::Buy, 219.0), (Side::Buy, 2.0), (Side::Sell, 181.0), (Side::Sell, 1e6)]
         {
@@ -55,6 +107,6 @@ mod tests {
         assert!(warning(Side::Buy, 500.0).unwrap().contains("150% above"));
         let sale = warning(Side::Sell, 0.8).unwrap();
         assert!(sale.contains("99% below") && sale.contains("0.0000020000 coin"), "{sale}");
-        assert_eq!(price_warning(Side::Sell, 0.8, Vec::new()), None);
+        assert_eq!(weigh(Side::Sell, 0.8, &[], [None; 2]).warning, None);
     }
 }

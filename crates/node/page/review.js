@@ -32,6 +32,7 @@ const PASSING = { unreachable: "The node did not answer.", bad_token: "The node 
 const NEEDS_LINK = "The node has restarted. Close this, and give the page its link again.";
 const RESUMES =
   "Unlocking also resumes the quotes that the lock has paused, at their present prices.";
+const CONTINUES = "Unlocking also lets your paused limit orders trade again, within their limits.";
 const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
 
 /**
@@ -71,14 +72,14 @@ export function reviewFromButton(order) {
  * @param {Plan} [outdated] The preview that this one replaces.
  */
 export async function review(order, onPlaced, outdated) {
-  const [plan, hasQuotes] = await Promise.all([order(outdated !== undefined), mayHaveQuotes()]);
+  const [plan, waiting] = await Promise.all([order(outdated !== undefined), effectsOfUnlocking()]);
   const { title, path, body, key, terms, warnings, subject, unsigned } = plan;
   // Amending or withdrawing can't trade twice, and must never have to wait.
   if (isAnyUnderWay() && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
   const task = new Task();
-  // The owner's unlocking would list paused quotes again, at prices that may be stale. A holder's does not.
-  // It would also let a waiting limit order trade before its cancellation arrives.
-  const isBrief = (hasQuotes && plan.unlockS === undefined) || endsLimitOrder(plan);
+  // The owner's unlocking would list paused quotes again and set limit orders trading, at prices that
+  // may be stale. A holder's does not.
+  const isBrief = (waiting.length > 0 && plan.unlockS === undefined) || endsLimitOrder(plan);
   const holder =
     isBrief || plan.unlocksAfter ? crypto.getRandomValues(new Uint32Array(1))[0] : undefined;
   const unlockS = Math.max(isBrief ? 0 : UNLOCK_S, (plan.unlockS ?? 0) + UNLOCK_MARGIN_S);
@@ -154,10 +155,9 @@ export async function review(order, onPlaced, outdated) {
           h("input", { type: "checkbox", name: "crossing", required: true }),
           "List at this price, even if the book has a better one",
         ),
-      hasQuotes &&
-        !isBrief &&
+      !isBrief &&
         (feeds.wallet.value?.locked || feeds.wallet.value?.held) &&
-        note(RESUMES),
+        waiting.map((effect) => note(effect)),
       refusal && problem(refusal, "refusal"),
       attempt.doubt(),
       feeds.wallet.error?.code === "bad_token" && note(NEEDS_LINK),
@@ -174,11 +174,14 @@ function endsLimitOrder({ path, subject }) {
   return path.endsWith("/cancel") && Boolean(item?.order ?? typeof item?.part_of === "number");
 }
 
-/** Whether the wallet has a live quote. It is true too if the node does not say. */
-async function mayHaveQuotes() {
-  /** @type {{ items: Activity[] } | undefined} */
+/** What would trade once the owner unlocks the wallet, in words. It is all if the node does not say. */
+async function effectsOfUnlocking() {
+  /** @type {typeof feeds.quotes.value} */
   const open = await get("/v1/market/quotes").catch(() => {});
-  return open?.items.length !== 0;
+  return [
+    ...(open?.items.length === 0 ? [] : [RESUMES]),
+    ...(open?.orders.length === 0 ? [] : [CONTINUES]),
+  ];
 }
 
 /** @param {number} neededS How long the wallet must stay unlocked. */

@@ -102,7 +102,7 @@ export const feeds = {
     },
     ({ items }) => items.length === 0 && state.historyTrail.pop() !== undefined,
   ),
-  /** @type {Feed<{ items: Activity[] }>} */
+  /** @type {Feed<{ items: Activity[], orders: Activity[] }>} */
   quotes: new Feed(() => "/v1/market/quotes"),
   /** @type {Feed<{ orders: UnsignedOrder[] }>} */
   unsigned: new Feed(() => "/v1/wallet/unsigned"),

@@ -64,6 +64,7 @@ const FILES: &[(&str, &str)] = files![
     "views/own-quotes.js",
     "views/quotes.js",
     "views/receive.js",
+    "views/reminders.js",
     "views/resume.js",
     "views/seed.js",
     "views/standings.js",

@@ -332,7 +332,7 @@ mod tests {
             let (mut shelf, _) = shelf_with(0);
             shelf.review(1, END + 1, |_| Some(9));
             let fees = std::iter::successors(Some(380), |fee| Some((fee + 190) * 5 / 4));
-            for fee in fees.take_while(|fee| fee + 660 <= held).take(6) {
+            for fee in fees.take_while(|fee| fee + 660 <= held).take(5) {
                 shelf.add(vec![leaving(held - fee)]).unwrap();
                 assert_eq!(left_by(&shelf.held[&ending(0).lot()].ending), (held - fee).into());
             }

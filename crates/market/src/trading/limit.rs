@@ -171,7 +171,8 @@ fn list_rest(
     if !mandate.allow_crossing {
         let refused = ties.order.iter().flat_map(|&order| turn.wallet.rows_of_refused_swaps(order));
         let rows = filling.rows_left(turn, &[]).with(refused);
-        rows.check(turn.wallet, &turn.wallet.listed_by_adding(terms))?;
+        let listed = turn.wallet.listed_by_adding(terms);
+        rows.admit(turn.wallet, &listed)?;
     }
     turn.wallet.place_rest(turn.ledger, (turn.time(), ties), mandate, terms.tokens)
 }

@@ -24,15 +24,15 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
         .routes(routes!(withdraw_all))
 }
 
-/// The wallet's open quotes.
+/// The wallet's open quotes, and the limit orders that have more to place. Both trade while it is unlocked.
 #[utoipa::path(get, path = "/v1/market/quotes", tag = "market", security(("token" = [])),
     responses((status = OK, body = OpenQuotes), Refusal))]
 async fn open_quotes(State(market): State<Market>) -> Reply<OpenQuotes> {
-    market
-        .0
-        .purse
-        .reply(|wallet, _| Ok(OpenQuotes { items: wallet.items(wallet.quote_items())? }))
-        .await
+    let read = market.0.purse.reply(|wallet, _| {
+        let items = wallet.items(wallet.quote_items())?;
+        Ok(OpenQuotes { items, orders: wallet.items(wallet.orders_with_work())? })
+    });
+    read.await
 }
 
 /// Posts a live quote, as an item of the history that is `negotiating`.
@@ -164,8 +164,8 @@ impl Market {
         }
         let time = purse.time();
         let resume = purse.reply(move |wallet, _| {
-            rows.iter()
-                .try_for_each(|rows| rows.check(wallet, &wallet.listed_by_resuming(time, id)))?;
+            let listed = wallet.listed_by_resuming(time, id);
+            rows.iter().try_for_each(|rows| rows.admit(wallet, &listed))?;
             let ids = match id {
                 Some(id) => vec![wallet.resume(time, id)?],
                 None => wallet.resume_all(time),

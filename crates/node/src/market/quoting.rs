@@ -86,7 +86,7 @@ impl Market {
                     rows.advise(wallet, &listed, &mut preview);
                     return Ok(Outcome::Preview(preview.into()));
                 }
-                Some(listed) if !allows_crossing => rows.check(wallet, &listed)?,
+                Some(listed) if !allows_crossing => rows.admit(wallet, &listed)?,
                 _ => {}
             }
             let items = order.place(wallet, at, key)?;
@@ -107,13 +107,14 @@ impl Market {
         }))
     }
 
-    /// Weighs the order's best ask and its best bid against recent swaps.
+    /// Weighs the order's best ask and its best bid against the market.
     async fn advise_on_best(&self, listed: &Relisting, advice: &mut Advice) {
         for side in [Side::Sell, Side::Buy] {
             let priced = listed.added.iter().chain(&listed.eased).filter(|it| it.side == side);
             let Some(best) = priced.min_by(|a, b| a.cmp_for_taker(**b)) else { continue };
             let mut own = Advice::new(Some((best.tokens.0.into(), best.price.into())), Vec::new());
-            self.advise(side, &mut own).await;
+            self.advise(side, best.tokens.0.into(), &mut own).await;
+            advice.far_price |= own.far_price;
             own.warnings.into_iter().for_each(|warning| advice.warn(warning));
         }
     }

@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Traded, Trades};
 use kestrel_wallet::Side;
+use kestrel_wallet::api::Units;
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
@@ -142,7 +143,11 @@ async fn trade(market: Market, side: Side, order: Order, key: Option<String>) ->
     if dry_run {
         purse.issue_key(&mut traded.key);
         traded.fee_warning().into_iter().for_each(|text| traded.advice.warn(text));
-        market.advise(side, &mut traded.advice).await;
+        // A repeat signs nothing, whatever the market has done since.
+        if traded.order.is_none() && traded.fills.iter().all(|fill| fill.item.is_none()) {
+            let tokens = traded.tokens.0 + traded.rest.map_or(0, |rest| rest.tokens.0);
+            market.advise(side, Units(tokens), &mut traded.advice).await;
+        }
         earlier.into_iter().for_each(|warning| traded.advice.warn(warning));
     }
     Ok(Json(with_key(&traded, given.as_deref())))

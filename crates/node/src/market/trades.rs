@@ -5,10 +5,11 @@ use std::collections::btree_map::Entry;
 use std::time::Instant;
 
 use kestrel_chain::BlockId;
+use kestrel_ledger::Tokens;
 use kestrel_market::api::{self, Trades};
 use kestrel_market::limits::LATEST_SWAPS;
-use kestrel_market::{Trade, fee_warning, price_warning};
-use kestrel_wallet::api::{Advice, Outcome};
+use kestrel_market::{Benchmarks, Trade, fee_warning};
+use kestrel_wallet::api::{Advice, Outcome, Units};
 use kestrel_wallet::{Ledger, Side};
 
 use super::{Market, lock};
@@ -33,12 +34,13 @@ impl Market {
                     .for_each(|text| preview.advice.warn(text));
             }
             let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
-            self.advise(side, &mut preview.advice).await;
+            self.advise(side, preview.tokens, &mut preview.advice).await;
         }
         outcome
     }
 
-    pub(super) async fn advise(&self, side: Side, advice: &mut Advice) {
+    /// Weighs the price in `advice`, for a trade of `tokens` with any sign.
+    pub(super) async fn advise(&self, side: Side, tokens: Units, advice: &mut Advice) {
         let (Some(unit_price), market) = (advice.unit_price, self.clone()) else { return };
         let own = crate::blocking(move || market.latest_trades()).await;
         let mut recent = Vec::from_iter(own.trades.iter().map(|trade| trade.unit_price));
@@ -50,9 +52,10 @@ impl Market {
             Some(older) => recent.extend(older.into_iter().take(LATEST_SWAPS - recent.len())),
             None => advice.warn(UNCOMPARED.into()),
         }
-        if let Some(warning) = price_warning(side, unit_price, recent) {
-            advice.warn(warning);
-        }
+        let tokens = Tokens(tokens.0.unsigned_abs().try_into().unwrap_or(u64::MAX));
+        let rows = self.rows_at_hand().await;
+        let [at_once, rivals] = [side.opposite(), side].map(|side| rows.unit_price(side, tokens));
+        Benchmarks { swaps: recent, at_once, rivals }.weigh(side, unit_price, advice);
     }
 
     /// Those that a price is compared with. It blocks.

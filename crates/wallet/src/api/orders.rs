@@ -171,6 +171,10 @@ pub struct Agreed {
 pub struct Advice {
     /// For a trade, base units for one token. It is not exact: use it for display.
     pub unit_price: Option<f64>,
+    /// Whether that price is so much worse than recent swaps or the book that it is likely a slip. A
+    /// program should then place the order only if its owner says so.
+    #[serde(default)]
+    pub far_price: bool,
     /// Show all of these. The most urgent is first.
     pub warnings: Vec<String>,
     /// The same as one text.
@@ -183,6 +187,7 @@ impl Advice {
         let trade = trade.filter(|(tokens, _)| tokens.0 != 0);
         Self {
             unit_price: trade.map(|(tokens, coin)| (coin.0 as f64 / tokens.0 as f64).abs()),
+            far_price: false,
             warning: (!warnings.is_empty()).then(|| warnings.join(" ")),
             warnings,
         }
@@ -200,8 +205,8 @@ impl Advice {
 
     /// Puts a warning before the others.
     pub fn warn(&mut self, warning: String) {
-        let warnings = [warning].into_iter().chain(self.warnings.drain(..)).collect();
-        *self = Self { unit_price: self.unit_price, ..Self::new(None, warnings) };
+        self.warnings.insert(0, warning);
+        self.warning = Some(self.warnings.join(" "));
     }
 }
 

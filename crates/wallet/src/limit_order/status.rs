@@ -38,6 +38,15 @@ impl Wallet {
         self.limit_orders.working.iter().filter_map(until).collect()
     }
 
+    /// The orders that would sign something now, if they could.
+    pub fn orders_with_work(&self) -> Vec<u64> {
+        self.limit_orders.working.iter().copied().filter(|&order| self.has_work(order)).collect()
+    }
+
+    fn has_work(&self, order: u64) -> bool {
+        self.unplaced_tokens(order).is_some() || !self.revived_lots(order).is_empty()
+    }
+
     /// Whatever has ended one of an order's quotes has also stopped the order.
     pub(crate) fn is_working(&self, order: u64) -> bool {
         let has_ended = |(part, _)| self.postings.get(part).is_some() && self.has_ended(part);
@@ -269,10 +278,11 @@ impl Wallet {
     pub(crate) fn pause_of_order(&self, order: u64, stock: &SharedStock) -> Option<String> {
         let saved = self.limit_orders.get(order).ok()?;
         let locked = || self.check_unlocked().err().map(|error| error.to_string());
-        let has_work =
-            self.unplaced_tokens(order).is_some() || !self.revived_lots(order).is_empty();
         let held = || self.line_coin(order).err().map(|error| error.to_string());
-        let own = has_work.then(|| locked().or(saved.obstacle.clone()).or_else(held)).flatten();
+        let own = self
+            .has_work(order)
+            .then(|| locked().or(saved.obstacle.clone()).or_else(held))
+            .flatten();
         let mut open = saved.parts.iter().filter(|part| self.activities.unsettled.contains(part));
         let pause =
             |&part| self.why_unlisted(part).or_else(|| Some(self.pause_of(part, stock)?.into()));

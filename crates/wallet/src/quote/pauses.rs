@@ -19,6 +19,8 @@ const SUSPENDED: &str = "the node has restarted, or you have stopped a swap of i
     quote is listed again only when you resume it, on the page or with `kestrel offer resume`";
 const CROSSED: &str = "a failed swap has brought it back, and its price crosses another listing of \
     yours; change or withdraw either";
+const ABOVE_OWN_OFFER: &str = "it bids more than an offer of yours asks, and that offer's sale or \
+    cancellation is not mined; if the offer stays open, change or withdraw either";
 const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
 const SHARED_STOCK: &str = "your quotes that takers would choose first need all that is free";
 const CHEAP_PARENT: &str =
@@ -53,6 +55,8 @@ impl Wallet {
             Some(why)
         } else if !shared.has_stake.get_or_init(|| self.stake(None).is_some()) {
             Some(NO_STAKE)
+        } else if self.crosses_written_off_offer(posted.settings.quoted.rate) {
+            Some(ABOVE_OWN_OFFER)
         } else if self.is_paused_for_crossing(posted) {
             Some(CROSSED)
         } else {

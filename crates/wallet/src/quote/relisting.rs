@@ -1,7 +1,9 @@
 //! What an order would change among the wallet's listings, for comparing its prices with the book.
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
+use crate::activity::{Activity, is_on_offer};
 use crate::api::{Requote, State};
 use crate::postings::{Posted, Quoted, Settings};
 use crate::{Error, Ledger, Offer, Side, Terms, Wallet};
@@ -56,14 +58,40 @@ impl Wallet {
         })
     }
 
+    /// Notes that new bids have been compared with all of the wallet's offers but those that are sold,
+    /// cancelled or `taken`. Any of those may be open again, and a bid above it then waits.
+    pub fn write_off_offers(&mut self, taken: &[OutPoint]) {
+        let is_left_out = |id: &u64| {
+            let item = self.activities.get(*id).ok().filter(|item| !item.offers.is_empty());
+            item.is_some_and(|item| {
+                self.postings.session.written_off.contains(id)
+                    || self.takeable_offer(item).is_none_or(|it| taken.contains(&it.outpoint))
+            })
+        };
+        let left_out = self.activities.unsettled.iter().copied().filter(is_left_out).collect();
+        self.postings.session.written_off = left_out;
+    }
+
+    /// Whether a quote at `rate` is a bid above such an offer, which the wallet does not know to be gone.
+    pub(super) fn crosses_written_off_offer(&self, rate: Terms) -> bool {
+        let items =
+            self.postings.session.written_off.iter().flat_map(|&id| self.activities.get(id));
+        items.filter_map(|item| self.takeable_offer(item)).any(|it| crosses(rate, terms_of(it)))
+    }
+
     /// How much of a quote may be listed, if that leaves out what failed fills have given back. The wallet's
     /// newer listings were not compared with that amount, so it waits for as long as it would cross one.
     pub(crate) fn uncrossed_part(&self, posted: &Posted) -> Option<Tokens> {
         let Settings { quoted: Quoted { rate, .. }, quota, .. } = posted.settings;
-        let crosses =
-            |own: &Terms| own.side != rate.side && rate.cmp_for_taker(own.mirrored()).is_lt();
+        if self.crosses_written_off_offer(rate) {
+            return Some(Tokens::ZERO);
+        }
         let untraded = self.tally(posted, quota).left_without_returns()?;
-        self.listed_without(|_| false).kept.iter().any(crosses).then_some(untraded)
+        self.listed_without(|_| false)
+            .kept
+            .iter()
+            .any(|&own| crosses(rate, own))
+            .then_some(untraded)
     }
 
     pub(super) fn is_paused_for_crossing(&self, posted: &Posted) -> bool {
@@ -72,13 +100,20 @@ impl Wallet {
             .is_some_and(|it| it < least.min(self.tally(posted, quota).left()))
     }
 
-    /// The offers that buyers can take although they are cancelled, since that was refused or lost.
-    fn uncancelled_offers(&self) -> impl Iterator<Item = Offer> {
-        let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let cancelling = items.filter(|item| item.state == Some(State::Cancelling));
-        cancelling.filter_map(|item| self.listing(item)?.1.clone()).filter(|offer| {
-            self.is_mined_or_leading(offer.outpoint.txid) && !self.expects_spend_of(&offer.outpoint)
-        })
+    /// An item's offer, if buyers can take that now or once it is mined. They can take a cancelled one
+    /// if its cancellation was refused or lost.
+    fn takeable_offer<'a>(&self, item: &'a Activity) -> Option<&'a Offer> {
+        let offer = self.listing(item)?.1.as_ref()?;
+        let is_takeable = match item.state? {
+            State::Cancelling => {
+                self.is_mined_or_leading(offer.outpoint.txid)
+                    && !self.expects_spend_of(&offer.outpoint)
+            }
+            _ if item.has_ended => false,
+            State::Signed if self.graph.open.contains(&offer.outpoint.txid) => true,
+            state => is_on_offer(state) && self.entries.contains_key(&offer.outpoint),
+        };
+        is_takeable.then_some(offer)
     }
 
     /// Keeps what is left of the wallet's standing offers, and of its other active quotes.
@@ -88,12 +123,16 @@ impl Wallet {
         let quotes = active.map(|(_, posted @ Posted { settings, .. })| {
             settings.quoted.rate.part(self.tally(posted, settings.quota).left())
         });
-        let offers = self.open_offers().into_iter().chain(self.coming_offers());
-        let offers = offers.chain(self.uncancelled_offers()).map(|offer| Terms {
-            side: Side::Sell,
-            tokens: offer.tokens,
-            price: offer.price,
-        });
+        let items = self.activities.unsettled.iter().flat_map(|&id| self.activities.get(id));
+        let offers = items.filter_map(|item| self.takeable_offer(item)).map(terms_of);
         Relisting { added: Vec::new(), eased: Vec::new(), kept: quotes.chain(offers).collect() }
     }
+}
+
+fn terms_of(offer: &Offer) -> Terms {
+    Terms { side: Side::Sell, tokens: offer.tokens, price: offer.price }
+}
+
+fn crosses(one: Terms, other: Terms) -> bool {
+    one.side != other.side && one.cmp_for_taker(other.mirrored()).is_lt()
 }

@@ -225,10 +225,12 @@ fn a_rest_that_would_cross_a_row_waits_and_says_why() {
     floor.place_order(TAKER, Side::Buy, limit_order(400, 80_000)).unwrap();
     assert_eq!(floor.progress(), (State::Negotiating, [100, 0, 300]));
     assert!(floor.own_order().paused.unwrap().contains("over an ask"));
+    assert_eq!(floor.nodes[TAKER].trader.wallet.orders_with_work(), [floor.own_order().id]);
     floor.nodes[MAKER].trader.wallet.withdraw_all();
     floor.settle();
     floor.mine();
     floor.run(seconds(5.0));
+    assert!(floor.nodes[TAKER].trader.wallet.orders_with_work().is_empty());
     assert_eq!(floor.progress(), (State::Negotiating, [100, 300, 0]));
 }
 
