@@ -108,7 +108,7 @@ export function limitOrders(world, browser) {
     );
     await own.sees(/Limit order to buy.* is paused, because the wallet is locked/);
     await own.order("Send");
-    await own.fill({ To: world.told(/address=(\w+)/), Amount: "0.0001" });
+    await own.fill({ To: world.told(/address=(\w+)/), Amount: "1" });
     await own.press("Preview");
     await own.sees("Passphrase (unlocks for this order)", own.dialog);
     await own.close();
