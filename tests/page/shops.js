@@ -9,11 +9,30 @@ import { eventually } from "./world.js";
 const LABEL = "<b>Ann</b> & Co";
 
 /**
+ * The driver measures an element and then cuts that part out of the page. An alarm that comes or goes in
+ * between moves the element, so this takes the picture again unless the page has stood still.
+ * @param {import("playwright-core").Locator} element
+ */
+function photograph(element) {
+  return eventually(async () => {
+    const watch = await element.evaluateHandle((element) => {
+      element.scrollIntoView({ block: "center" });
+      const seen = { change: false };
+      const observer = new MutationObserver(() => (seen.change = true));
+      observer.observe(document.body, { subtree: true, childList: true, characterData: true });
+      return seen;
+    });
+    const png = await element.screenshot({ caret: "initial" });
+    return (await watch.evaluate((seen) => seen.change)) ? undefined : png;
+  });
+}
+
+/**
  * What a scanner reads from an element as it is drawn.
  * @param {import("playwright-core").Locator} element
  */
 async function scan(element) {
-  const png = [...(await element.screenshot())];
+  const png = [...(await photograph(element))];
   const { pixels, width, height } = await element.page().evaluate(async (png) => {
     const image = await createImageBitmap(new Blob([new Uint8Array(png)]));
     const { width, height } = image;
