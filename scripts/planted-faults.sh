@@ -4,8 +4,16 @@
 # and to report the patch's promise with it. A patch's name starts with that promise's number,
 # or with `trading`.
 #
-# Usage: scripts/planted-faults.sh [PATCH...]
+# With --quick it builds as the tests do, and plays only the `lab faults` commands, which are the same in every run.
+#
+# Usage: scripts/planted-faults.sh [--quick] [PATCH...]
 set -euo pipefail
+
+profile=release folder=release kind=
+if [ "${1:-}" = --quick ]; then
+  profile=dev folder=debug kind=faults
+  shift
+fi
 
 root=$(cd "$(dirname "$0")/.." && pwd)
 [ $# -gt 0 ] || set -- "$root"/scripts/planted-faults/*.patch
@@ -19,13 +27,13 @@ sed -i 's/^give_up_s = .*/give_up_s = 60/' scenarios/*.toml
 # Apart from the checkout's own, so that no faulty program is left where a sound one is expected.
 export CARGO_TARGET_DIR=$root/target/planted-faults
 
-build() { cargo build --release --locked --quiet 2>build.log || { cat build.log >&2; exit 1; }; }
-commands() { sed -n 's/^Caught by: //p' "$@" | sort -u; }
+build() { cargo build --profile "$profile" --locked --quiet 2>build.log || { cat build.log >&2; exit 1; }; }
+commands() { sed -n "s/^Caught by: \($kind\)/\1/p" "$@" | sort -u; }
 lab() {
   local words
   read -ra words <<<"$1"
   [ "${words[0]}" = faults ] || words+=(--out "$(mktemp -d -p "$work")")
-  "$CARGO_TARGET_DIR/release/kestrel" lab "${words[@]}" >lab.log 2>&1 </dev/null
+  "$CARGO_TARGET_DIR/$folder/kestrel" lab "${words[@]}" >lab.log 2>&1 </dev/null
 }
 
 build
@@ -37,6 +45,7 @@ done < <(commands "${patches[@]}")
 missed=0
 for patch in "${patches[@]}"; do
   name=$(basename "$patch" .patch)
+  [ -n "$(commands "$patch")" ] || { echo "MISSED $name: it names no command to play"; missed=1; continue; }
   git apply "$patch"
   build
   while read -r command; do
