@@ -35,3 +35,4 @@ else
   }
 fi
 tests/open-bugs/run "${CARGO_TARGET_DIR:-target}/debug/kestrel"
+scripts/planted-faults.sh --quick

@@ -120,6 +120,3 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 - By reading, a provider whose full node has lost blocks may take a relayed tag's coin for spent, and not look again. It would then [not show that order](bugs/disk-image-pays-bare-key-twice.md).
 - By reading, a shipped correction is ignored if the folder's network file has a later roster. `snapshot gather` may judge replies otherwise one by one than together, after a rebuild with another ledger.
 - A node that is upgraded before its providers says only that no provider has been heard.
-
-Once, on a loaded machine, the page's test of a payment link read no QR code from its screenshot, which is lost. The same scanner read all of 863 random links that were drawn in the same way on an empty page.
-An alarm may have covered or moved the code during the screenshot. That is not shown, so the test is unchanged.
