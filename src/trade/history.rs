@@ -55,7 +55,8 @@ fn describe(history: &History) -> String {
     let mut lines = row(["id", "time", "kind", "tokens", "coin", "fee", "state"]);
     for item in items {
         let [tokens, coin, fee] = text::listed_figures(item);
-        let (tokens, coin) = (text::change(tokens, Asset::TOKEN), text::change(coin, Asset::COIN));
+        let (tokens, coin) =
+            (text::tokens(tokens, item.claimed_tokens), text::change(coin, Asset::COIN));
         let fee = fee.map_or("?".into(), |fee| fee.decimal(Asset::COIN));
         lines += &row([
             &item.id.to_string(),

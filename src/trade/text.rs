@@ -15,6 +15,14 @@ pub fn change(units: Option<Units>, asset: Asset) -> String {
     }
 }
 
+/// A leg of tokens, or else what is claimed for it.
+pub fn tokens(proved: Option<Units>, claimed: Option<Units>) -> String {
+    match (proved, claimed) {
+        (None, Some(_)) => format!("? (claims {})", change(claimed, Asset::TOKEN)),
+        _ => change(proved, Asset::TOKEN),
+    }
+}
+
 pub fn block(block: BlockId) -> String {
     format!("block {block}")
 }
@@ -111,7 +119,7 @@ pub fn item(item: &Activity) -> String {
     let open_offer = item.offer.as_ref().filter(|_| item.state == State::Signed);
     let lines = [
         ("state", Some(state(item))),
-        ("tokens", Some(change(tokens, Asset::TOKEN))),
+        ("tokens", Some(self::tokens(tokens, item.claimed_tokens))),
         ("coin", Some(change(coin, Asset::COIN))),
         ("fee", fee.map(|fee| fee.named(Asset::COIN))),
         ("fee if mined", item.fee_if_mined.map(|fee| fee.named(Asset::COIN))),
@@ -156,10 +164,10 @@ pub fn payees(payees: &[Payee]) -> String {
     }))
 }
 
-pub fn deposit(Deposit { address, label, tokens, coin, .. }: &Deposit) -> String {
+pub fn deposit(Deposit { address, label, tokens, claimed_tokens, coin, .. }: &Deposit) -> String {
     let amount = match tokens {
         Some(Units(0)) => change(Some(*coin), Asset::COIN),
-        _ => change(*tokens, Asset::TOKEN),
+        _ => self::tokens(*tokens, *claimed_tokens),
     };
     format!("{amount} at {}", labelled(address, label))
 }

@@ -125,6 +125,7 @@ interface Deposit {
   address: string;
   label: string | null;
   tokens: Units | null;
+  claimed_tokens: Units | null;
   coin: Units;
 }
 
@@ -193,6 +194,7 @@ interface Activity {
   certified: boolean;
   txid: string | null;
   tokens: Units | null;
+  claimed_tokens: Units | null;
   coin: Units | null;
   carriers: Units;
   fee: Units | null;
@@ -238,6 +240,7 @@ interface Activities {
   block: Block | null;
   incomplete_from: number | null;
   incomplete: string | null;
+  unknown: string | null;
   items: Activity[];
   next: number | null;
 }

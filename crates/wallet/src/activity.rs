@@ -106,6 +106,9 @@ pub(crate) struct Activities {
     /// Items whose state can change without a reorganisation.
     pub unsettled: BTreeSet<u64>,
     stale: BTreeSet<u64>,
+    /// The items that were announced before the wallet could tell whose their inputs are. None until the
+    /// file has been read, since that is not saved.
+    unread: Option<BTreeSet<u64>>,
     pub events: EventLog,
 }
 
@@ -279,6 +282,7 @@ impl Wallet {
 
     /// Announces the states that have changed, and what that means for the quotes.
     pub(crate) fn restate(&mut self) {
+        self.announce_read();
         self.restate_stale();
         self.review_quotes();
         self.restate_stale();
@@ -286,9 +290,31 @@ impl Wallet {
         self.save_verdicts();
     }
 
+    /// Announces again the items whose kind and legs have become known, unless a new state does that.
+    fn announce_read(&mut self) {
+        let is_unread = |id| self.activities.get(id).is_ok_and(|item| self.is_unread(item));
+        let Some(unread) = &self.activities.unread else {
+            let all = (1..=self.activities.last_id()).filter(|&id| is_unread(id));
+            self.activities.unread = Some(all.collect());
+            return;
+        };
+        for id in Vec::from_iter(unread.iter().copied().filter(|&id| !is_unread(id))) {
+            self.activities.unread.get_or_insert_default().remove(&id);
+            self.activities.stale.insert(id);
+            if self.activities.get(id).is_ok_and(|it| it.state == Some(self.state_of(it).0)) {
+                self.announce_again(id);
+            }
+        }
+    }
+
+    fn is_unread(&self, item: &Activity) -> bool {
+        let mut deals = item.versions(&self.graph, Role::Deal);
+        item.kind.is_none() && deals.any(|(_, it)| !it.dead && self.may_lack_inputs(it))
+    }
+
     /// Reads the stale items from one view, and reports where that differs from the last report.
     fn restate_stale(&mut self) {
-        let mut reports = Vec::new();
+        let (mut reports, mut unread) = (Vec::new(), Vec::new());
         for id in std::mem::take(&mut self.activities.stale) {
             if self.limit_orders.unsettle(id) {
                 continue;
@@ -297,6 +323,7 @@ impl Wallet {
             let (state, _) = self.state_of(activity);
             if activity.state != Some(state) {
                 reports.push(Record::Changed { id, state, block: self.history_block() });
+                unread.extend(self.is_unread(activity).then_some(id));
             }
             if is_on_offer(state)
                 && let Some((lot, _)) = self.listing(activity)
@@ -309,6 +336,7 @@ impl Wallet {
         }
         reports.into_iter().for_each(|report| self.record(report));
         self.activities.stale.clear();
+        self.activities.unread.get_or_insert_default().extend(unread);
     }
 
     /// An item's state, and the transaction that decides it.

@@ -1,10 +1,9 @@
 //! How many tokens the wallet's outputs held, where no replay has told it.
 //!
 //! A restored wallet saw no replay of its past. What is still in the ledger is known exactly. An output
-//! that is gone from it was spent in a transfer or recovered, or never held tokens. A payload's amount is believed
-//! only if its transaction is known to have been valid. Either Kestrel signed that transaction or passed the
-//! tokens on, as the [layout](crate::layout) shows, or an entry descends from it. Anyone can send a
-//! recovery, so that counts only if its entry can be traced.
+//! that is gone from it was spent in a transfer or recovered, or never held tokens. Anyone can write any
+//! amount into a payload, so that amount is *proved* only if a known entry could not exist without it.
+//! Otherwise it is a *claim*, which is right whenever the transfer was valid.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,11 +11,10 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
-use crate::graph::Known;
 use crate::keys::Branch;
 
-/// How many transfers of other software are followed from one output in search of an entry. Each
-/// item of a history does that anew.
+/// How many transfers are followed from one output, forwards in search of an entry and backwards for
+/// the most that a remainder can be. Each item of a history does that anew.
 const MAX_TRACED_TRANSFERS: usize = 100;
 
 /// What a transaction's payload gives one of its outputs, if it is valid.
@@ -34,58 +32,45 @@ struct Claims {
     is_transfer: bool,
 }
 
-/// What the payloads say that a transfer took from the wallet, and what it gave out.
-#[derive(Clone, Copy)]
-struct Sums {
-    /// An unknown remainder counts as zero, here and in `left`.
-    brought: u128,
-    /// What it spells out, unless the wallet is the buyer.
-    owed: u128,
-    left: u128,
-    is_all_own: bool,
+impl Claims {
+    fn total(&self) -> u128 {
+        self.amounts.values().map(|amount| u128::from(amount.0)).sum()
+    }
 }
 
 /// Reads each transaction once, however many of its inputs and outputs are the wallet's.
 pub(crate) struct Amounts<'a> {
     wallet: &'a Wallet,
     claims: BTreeMap<Txid, Claims>,
-    sums: BTreeMap<Txid, Sums>,
-    vouched: BTreeMap<Txid, bool>,
+    /// The most that each transfer can have left to its remainder.
+    surpluses: BTreeMap<Txid, Option<u128>>,
+    proved: BTreeMap<Txid, bool>,
 }
 
 impl<'a> Amounts<'a> {
     pub fn of(wallet: &'a Wallet) -> Self {
-        Self { wallet, claims: BTreeMap::new(), sums: BTreeMap::new(), vouched: BTreeMap::new() }
+        let (claims, surpluses, proved) = Default::default();
+        Self { wallet, claims, surpluses, proved }
     }
 
-    /// The tokens that one of the wallet's outputs got.
+    /// The tokens that one of the wallet's outputs is proved to have got.
     pub fn on(&mut self, outpoint: &OutPoint) -> Option<Tokens> {
         let (wallet, graph) = (self.wallet, &self.wallet.graph);
         if let Some(amount) = self.recorded(outpoint) {
             return Some(amount);
         }
-        let (claim, branch) = (self.claim(outpoint)?, wallet.own_key(outpoint)?.branch);
-        if matches!(claim, Claim::Nothing)
-            || matches!(claim, Claim::Remainder) && self.leaves_nothing(outpoint.txid)
-        {
+        let (claim, _) = (self.claim(outpoint)?, wallet.own_key(outpoint)?);
+        if self.most_on(outpoint) == Some(0) {
             return Some(Tokens::ZERO);
         }
         wallet.history_entries()?;
         if let Some((txid, spender)) = graph.mined_spender(outpoint) {
-            let is_transfer = self.claims(txid)?.is_transfer;
-            match claim {
-                Claim::Amount(amount) if self.was_recovered(outpoint) => {
-                    return (!branch.is_coin()).then_some(amount);
-                }
-                Claim::Amount(amount) if is_transfer && spender.moved.is_none() => {
-                    return self.was_valid(outpoint.txid).then_some(amount);
-                }
-                Claim::Remainder if is_transfer || self.was_recovered(outpoint) => {
-                    return (is_transfer && branch == Branch::CoinChange)
-                        .then(|| self.spells_out_its_inputs(txid, spender))?
-                        .then_some(Tokens::ZERO);
-                }
-                _ => {}
+            let is_transferred = self.claims(txid)?.is_transfer && spender.moved.is_none();
+            let was_recovered = self.was_recovered(outpoint);
+            if is_transferred || was_recovered != Some(false) {
+                let Claim::Amount(amount) = claim else { return None };
+                let is_proved = was_recovered == Some(true) || self.was_valid(outpoint.txid);
+                return is_proved.then_some(amount);
             }
         }
         // The ledger says nothing about a transaction that a reorganisation has removed.
@@ -94,7 +79,7 @@ impl<'a> Amounts<'a> {
         wallet.coverage().has_every_transfer().then_some(Tokens::ZERO)
     }
 
-    /// The tokens that a transaction took from one of the wallet's outputs.
+    /// The tokens that a transaction is proved to have taken from one of the wallet's outputs.
     pub fn spent(&mut self, txid: Txid, outpoint: &OutPoint) -> Option<Tokens> {
         let known = &self.wallet.graph.txs[&txid];
         if let Some(moved) = &known.moved {
@@ -104,13 +89,37 @@ impl<'a> Amounts<'a> {
         if !self.claims(txid)?.is_transfer {
             return Some(Tokens::ZERO);
         }
-        match known.block.and(self.wallet.history_entries()) {
-            // Only the ledger of a chain that holds the transfer can tell whether it was valid.
+        // Only the ledger of a chain that holds the transfer can tell whether it was valid.
+        let entries = known.block.and(self.wallet.history_entries());
+        let was_void = entries.and_then(|entries| match entries.contains_key(outpoint) {
+            true => Some(true),
+            false => self.was_recovered(outpoint),
+        });
+        match was_void {
+            Some(true) => Some(Tokens::ZERO),
+            Some(false) => self.on(outpoint),
             None => self.on(outpoint).filter(|amount| *amount == Tokens::ZERO),
-            Some(entries) if entries.contains_key(outpoint) => Some(Tokens::ZERO),
-            Some(_) if self.was_recovered(outpoint) => Some(Tokens::ZERO),
-            Some(_) => self.on(outpoint),
         }
+    }
+
+    /// What an output is proved to have got, or else what it got if the transfers on its way were valid.
+    pub fn likely_on(&mut self, outpoint: &OutPoint) -> Option<Tokens> {
+        let wallet = self.wallet;
+        self.on(outpoint).or_else(|| match self.claim(outpoint)? {
+            Claim::Amount(amount) => Some(amount),
+            // Kestrel spells out all the tokens that it spends, and has the other side of a swap do so.
+            _ if wallet.own_key(outpoint)?.branch == Branch::CoinChange
+                && wallet.spends_own(&wallet.graph.txs[&outpoint.txid]) =>
+            {
+                Some(Tokens::ZERO)
+            }
+            _ => wallet.provenance.withdrawn_amount(outpoint),
+        })
+    }
+
+    /// The same for what a transaction took from an output.
+    pub fn likely_spent(&mut self, txid: Txid, outpoint: &OutPoint) -> Option<Tokens> {
+        self.spent(txid, outpoint).or_else(|| self.likely_on(outpoint))
     }
 
     /// The amount that its transaction's payload names for an output. Only a replay can confirm it.
@@ -135,10 +144,11 @@ impl<'a> Amounts<'a> {
             .or_else(spent)
     }
 
-    /// Whether a recovery has moved an output's entry. It must have ended, perhaps after more
-    /// recoveries, on an output that is known to have had it or that went into a transfer.
-    fn was_recovered(&mut self, from: &OutPoint) -> bool {
-        let (wallet, mut detached) = (self.wallet, vec![*from]);
+    /// Whether a recovery has moved an output's entry. Anyone can send one, so it must have ended, perhaps
+    /// after more recoveries, on an output that is known to have had the entry. None if it ended on one
+    /// that went into a transfer which no replay has shown.
+    fn was_recovered(&mut self, from: &OutPoint) -> Option<bool> {
+        let (wallet, mut detached, mut answer) = (self.wallet, vec![*from], Some(false));
         while let Some(from) = detached.pop() {
             for to in wallet.graph.recovered.get(&from).into_iter().flatten() {
                 if wallet.graph.txs[&to.txid].block.is_none()
@@ -147,41 +157,44 @@ impl<'a> Amounts<'a> {
                 {
                     continue;
                 }
-                let is_transferred =
-                    wallet.graph.mined_spender(to).is_some_and(|(txid, spender)| {
-                        spender.moved.is_none() && self.is_vouched_for(txid, spender)
-                    });
-                if self.recorded(to).map_or(is_transferred, |amount| amount > Tokens::ZERO) {
-                    return true;
+                let spender = wallet.graph.mined_spender(to).filter(|(_, it)| it.moved.is_none());
+                match self.recorded(to) {
+                    Some(amount) if amount > Tokens::ZERO => return Some(true),
+                    None if spender.is_some_and(|(txid, _)| wallet.is_transfer(txid)) => {
+                        answer = None
+                    }
+                    _ => {}
                 }
                 detached.push(*to);
             }
         }
-        false
+        answer
     }
 
-    /// Whether a transaction's payload is known to have taken effect.
+    /// Whether a transaction's payload is proved to have taken effect.
     fn was_valid(&mut self, txid: Txid) -> bool {
+        if !self.proved.contains_key(&txid) {
+            let is_proved = self.leads_to_entry(txid);
+            self.proved.insert(txid, is_proved);
+        }
+        self.proved[&txid]
+    }
+
+    fn leads_to_entry(&mut self, txid: Txid) -> bool {
         let (wallet, mut next, mut traced) = (self.wallet, vec![txid], BTreeSet::from([txid]));
         // Each of these can have been valid only if the first was.
         while let Some(txid) = next.pop().filter(|_| traced.len() <= MAX_TRACED_TRANSFERS) {
-            let known = &wallet.graph.txs[&txid];
-            if wallet.network.genesis_txid == Some(txid) || self.is_vouched_for(txid, known) {
+            let outputs = wallet.graph.txs[&txid].outpoints(txid);
+            let own = Vec::from_iter(outputs.filter(|it| wallet.own_key(it).is_some()));
+            if wallet.network.genesis_txid == Some(txid)
+                || own.iter().any(|output| self.recorded(output) > Some(Tokens::ZERO))
+            {
                 return true;
             }
-            for output in known.outpoints(txid).filter(|it| wallet.own_key(it).is_some()) {
-                if self.recorded(&output) > Some(Tokens::ZERO) {
-                    return true;
-                }
-                let (Some(Claim::Amount(_)), Some((child, spender))) =
-                    (self.claim(&output), wallet.graph.mined_spender(&output))
-                else {
-                    continue;
-                };
-                if self.is_vouched_for(child, spender) {
-                    return true;
-                }
-                if traced.insert(child) && self.needs_every_input(child, spender) {
+            let children = own.iter().filter_map(|it| Some(wallet.graph.mined_spender(it)?.0));
+            for child in BTreeSet::from_iter(children) {
+                if !traced.contains(&child) && self.is_void_without(child, txid) {
+                    traced.insert(child);
                     next.push(child);
                 }
             }
@@ -189,80 +202,43 @@ impl<'a> Amounts<'a> {
         false
     }
 
-    /// Whether Kestrel signed a transfer, which was then valid, with an entry behind each amount that
-    /// the wallet brought. Kestrel spells out all the tokens that it spends, and spends none as a buyer.
-    fn is_vouched_for(&mut self, txid: Txid, known: &Known) -> bool {
-        if let Some(&is_vouched) = self.vouched.get(&txid) {
-            return is_vouched;
-        }
-        let is_vouched = self.claims(txid).is_some_and(|claims| claims.is_transfer)
-            && !self.wallet.provenance.is_suspect(txid)
-            && self.wallet.has_own_layout(known)
-            && self.sums(txid, known).brought <= self.sums(txid, known).owed
-            && !self.lacks_an_entry(txid);
-        self.vouched.insert(txid, is_vouched);
-        is_vouched
-    }
-
-    /// Whether Kestrel signed a transfer alone, so that no stranger's surplus went to its remainder.
-    fn leaves_nothing(&mut self, txid: Txid) -> bool {
-        let known = &self.wallet.graph.txs[&txid];
-        !Wallet::is_swap(known) && self.is_vouched_for(txid, known)
-    }
-
-    /// Whether the ledger lacks the tokens that a transfer names for an unspent output of the wallet's.
-    fn lacks_an_entry(&self, txid: Txid) -> bool {
-        let wallet = self.wallet;
-        let mut named = self.claims[&txid].amounts.keys().map(|&vout| OutPoint::new(txid, vout));
-        wallet.coverage().has_every_transfer()
-            && named.any(|output| {
-                wallet.graph.coins.contains_key(&output)
-                    && self.recorded(&output) <= Some(Tokens::ZERO)
-            })
-    }
-
-    /// Whether a transfer can have been valid only with every amount that its inputs' payloads name.
-    fn needs_every_input(&mut self, txid: Txid, known: &Known) -> bool {
-        if !self.claims(txid).is_some_and(|claims| claims.is_transfer) {
+    /// Whether a transfer's other inputs can't have held what it gave out, if `parent` gave it nothing.
+    fn is_void_without(&mut self, txid: Txid, parent: Txid) -> bool {
+        let Some(claims) = self.claims(txid).filter(|claims| claims.is_transfer) else {
             return false;
-        }
-        let Sums { brought, owed, left, is_all_own } = self.sums(txid, known);
-        let is_bounded = |from| {
-            self.recorded(&from).is_some()
-                || matches!(self.claim(&from), Some(Claim::Amount(_) | Claim::Nothing))
-                || self.leaves_nothing(from.txid)
         };
-        is_all_own && brought == owed + left && known.spends().all(is_bounded)
+        let (named, remainder) = (claims.total(), claims.remainder);
+        let left = remainder.and_then(|vout| self.recorded(&OutPoint::new(txid, vout)));
+        let given = named + u128::from(left.unwrap_or_default().0);
+        let others = self.wallet.graph.txs[&txid].spends().filter(|from| from.txid != parent);
+        others.map(|from| self.most_on(&from)).sum::<Option<u128>>().is_some_and(|it| it < given)
     }
 
-    /// Whether a transfer shows that the remainders among the wallet's inputs were all zero. They were
-    /// if Kestrel signed it, its other inputs add up to what it spells out, and nothing was left over.
-    fn spells_out_its_inputs(&mut self, txid: Txid, known: &Known) -> bool {
-        let Sums { brought, owed, left, .. } = self.sums(txid, known);
-        known.moved.is_some() || brought == owed && left == 0 && self.is_vouched_for(txid, known)
+    /// The most that an output can have held, whichever transfers were valid.
+    fn most_on(&mut self, outpoint: &OutPoint) -> Option<u128> {
+        // A replay's amounts are only those of the wallet's own outputs.
+        if let Some(amount) = self.wallet.own_key(outpoint).and(self.recorded(outpoint)) {
+            return Some(amount.0.into());
+        }
+        match self.claim(outpoint)? {
+            Claim::Nothing => Some(0),
+            Claim::Amount(amount) => Some(amount.0.into()),
+            Claim::Remainder => self.most_left_by(outpoint.txid),
+        }
     }
 
-    fn sums(&mut self, txid: Txid, known: &Known) -> Sums {
-        if let Some(&sums) = self.sums.get(&txid) {
-            return sums;
+    fn most_left_by(&mut self, txid: Txid) -> Option<u128> {
+        if let Some(&most) = self.surpluses.get(&txid) {
+            return most;
         }
-        let (wallet, mut brought) = (self.wallet, 0);
-        for from in known.spends().filter(|from| wallet.own_key(from).is_some()) {
-            brought += u128::from(match (self.recorded(&from), self.claim(&from)) {
-                (Some(amount), _) | (None, Some(Claim::Amount(amount))) => amount.0,
-                _ => 0,
-            });
-        }
-        let claims = &self.claims[&txid];
-        let needed = claims.amounts.values().map(|it| u128::from(it.0)).sum();
-        let left = claims.remainder.and_then(|vout| self.recorded(&OutPoint::new(txid, vout)));
-        let left = left.map_or(0, |it| it.0.into());
-        let (is_all_own, is_swap) = (wallet.is_all_own(known), Wallet::is_swap(known));
-        let is_purchase =
-            is_swap && !is_all_own && wallet.own_key(&OutPoint::new(txid, 0)).is_none();
-        let sums = Sums { brought, owed: if is_purchase { 0 } else { needed }, left, is_all_own };
-        self.sums.insert(txid, sums);
-        sums
+        let named = self.claims(txid).filter(|claims| claims.is_transfer)?.total();
+        (self.surpluses.len() < MAX_TRACED_TRANSFERS).then_some(())?;
+        // It counts towards the limit while its parents are read.
+        self.surpluses.insert(txid, None);
+        let inputs = self.wallet.graph.txs[&txid].spends();
+        let brought: u128 = inputs.map(|from| self.most_on(&from)).sum::<Option<_>>()?;
+        self.surpluses.insert(txid, Some(brought.saturating_sub(named)));
+        self.surpluses[&txid]
     }
 
     /// None if the wallet lacks the transaction that made the output.

@@ -2,9 +2,82 @@
 
 use std::collections::BTreeSet;
 
-use crate::api::{Activity, State, Uncounted, Units};
+use serde::Serialize;
+
+use crate::api::{Activity, Payee, State, Uncounted, Units};
 use crate::reach::Reach;
-use crate::{Asset, Error, Ledger, Wallet};
+use crate::{Asset, Destination, Error, Ledger, Wallet};
+
+/// Programs read columns by their places too, so a new one goes at the end.
+#[rustfmt::skip]
+const COLUMNS: [&str; 19] = [
+    "id", "time", "kind", "tokens", "coin", "fee", "status", "depth", "height", "block", "txid", "to",
+    "purpose", "address", "label", "claimed_tokens", "part_of", "output_tokens", "output_coin",
+];
+
+/// Its fields are the [`COLUMNS`]. Only the label is free text, and it can't be a spreadsheet formula.
+#[derive(Default, Serialize)]
+struct Row {
+    id: Option<u64>,
+    time: String,
+    kind: String,
+    tokens: Option<String>,
+    coin: Option<String>,
+    fee: Option<String>,
+    status: String,
+    depth: Option<u32>,
+    height: Option<u32>,
+    block: Option<String>,
+    txid: Option<String>,
+    to: Option<String>,
+    purpose: Option<String>,
+    address: String,
+    label: Option<String>,
+    claimed_tokens: Option<String>,
+    part_of: Option<u64>,
+    output_tokens: Option<String>,
+    output_coin: Option<String>,
+}
+
+impl Row {
+    fn of(item: &Activity, fee: Option<Units>) -> Self {
+        let tokens = item.moved(item.tokens);
+        Self {
+            id: Some(item.id),
+            time: item.utc(),
+            kind: item.kind.to_string(),
+            tokens: in_tokens(tokens),
+            coin: in_coin(item.moved(item.coin)),
+            fee: in_coin(fee),
+            status: item.state.to_string(),
+            depth: item.depth,
+            height: item.block.map(|block| block.height),
+            block: item.block.map(|block| block.hash.to_string()),
+            txid: item.txid.map(|txid| txid.to_string()),
+            to: item.to.clone(),
+            purpose: item.purpose.map(|purpose| purpose.to_string()),
+            address: Vec::from_iter(item.received.iter().map(|it| it.address.as_str())).join(" "),
+            label: item.caption().as_deref().map(as_text),
+            claimed_tokens: in_tokens(item.claimed_tokens.filter(|_| tokens.is_none())),
+            part_of: item.part_of,
+            ..Self::default()
+        }
+    }
+
+    /// It adds nothing to the sum of any column.
+    fn without_item(kind: &str) -> Self {
+        let [tokens, coin, fee] = ["0"; 3].map(|zero| Some(zero.into()));
+        Self { kind: kind.into(), tokens, coin, fee, ..Self::default() }
+    }
+}
+
+fn in_tokens(units: Option<Units>) -> Option<String> {
+    units.map(|units| units.decimal(Asset::TOKEN))
+}
+
+fn in_coin(units: Option<Units>) -> Option<String> {
+    units.map(|units| units.decimal(Asset::COIN))
+}
 
 impl Wallet {
     /// A CSV has no place to say that it is old, so it needs what a balance needs.
@@ -13,11 +86,10 @@ impl Wallet {
         self.csv()
     }
 
-    /// One row for each item but a limit order's own, oldest first, with amounts in whole tokens and coins. It is refused
-    /// unless the history is whole. The amounts are what has moved on the chain, so the tokens sum to
-    /// the token balance, and the coin less the fees to the coin balance. An unknown amount of tokens is
-    /// left empty, and a last row then has the sum of all such amounts. Another takes away what no balance counts.
-    /// Only the labels are free text, and none can be a spreadsheet formula.
+    /// One row for each item, oldest first, with amounts in whole tokens and coins. It is refused unless
+    /// the history is whole. The amounts are what has moved on the chain, so the tokens sum to the token
+    /// balance, and the coin less the fees to the coin balance. An unproved amount of tokens is left empty,
+    /// and a last row then has the sum of all such amounts. Another takes away what no balance counts.
     pub fn csv(&self) -> Result<String, Error> {
         if let Some((from, why)) = self.incomplete() {
             let coverage = self.coverage();
@@ -26,61 +98,62 @@ impl Wallet {
                 None => Error::Rescanning(self.scanned().min(from.saturating_sub(1))),
             });
         }
-        let mut writer = ::csv::Writer::from_writer(Vec::new());
-        let mut row =
-            |cells: &[String]| writer.write_record(cells).expect("memory takes every write");
-        row(&[
-            "id", "time", "kind", "tokens", "coin", "fee", "status", "depth", "height", "block",
-            "txid", "to", "purpose", "address", "label",
-        ]
-        .map(String::from));
-        let (mut known_tokens, mut has_unknown) = (0, false);
-        let items = (1..).map_while(|id| self.activity(id).ok());
-        for item in items.filter(|item| item.order.is_none()) {
-            let cell = |value: Option<String>| value.unwrap_or_default();
-            let amount =
-                |units: Option<Units>, asset| cell(units.map(|units| units.decimal(asset)));
-            let has_moved = matches!(item.state, State::Confirmed | State::Final);
-            let moved = |leg| if has_moved { leg } else { Some(Units(0)) };
-            known_tokens += moved(item.tokens).map_or(0, |tokens| tokens.0);
-            has_unknown |= moved(item.tokens).is_none();
-            row(&[
-                item.id.to_string(),
-                item.utc(),
-                item.kind.to_string(),
-                amount(moved(item.tokens), Asset::TOKEN),
-                amount(moved(item.coin), Asset::COIN),
-                amount(self.mined_fees(item.id), Asset::COIN),
-                item.state.to_string(),
-                cell(item.depth.map(|depth| depth.to_string())),
-                cell(item.block.map(|block| block.height.to_string())),
-                cell(item.block.map(|block| block.hash.to_string())),
-                cell(item.txid.map(|txid| txid.to_string())),
-                cell(item.to.clone()),
-                cell(item.purpose.map(|purpose| purpose.to_string())),
-                Vec::from_iter(item.received.iter().map(|it| it.address.as_str())).join(" "),
-                as_text(&item.caption().unwrap_or_default()),
-            ]);
+        let mut items = self.items(1..=self.activities.last_id())?;
+        items.sort_by_key(|item| item.traded_at.unwrap_or(item.time));
+        let mut rows = Vec::new();
+        for item in &items {
+            rows.push(Row::of(item, self.mined_fees(item.id)));
+            rows.extend(self.output_rows(item));
         }
-        if has_unknown {
+        let legs = || items.iter().map(|item| item.moved(item.tokens));
+        if legs().any(|leg| leg.is_none()) {
             // A restored wallet reads some amounts from the ledger.
             let entries = self.history_entries().ok_or(Error::Unsynced)?;
             let total: i128 = entries.values().map(|entry| i128::from(entry.amount.0)).sum();
-            let rest = Units(total - known_tokens).decimal(Asset::TOKEN);
-            row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", "", "", "", ""]
-                .map(String::from));
+            let rest = Units(total - legs().flatten().map(|leg| leg.0).sum::<i128>());
+            rows.push(Row { tokens: in_tokens(Some(rest)), ..Row::without_item("unknown") });
         }
         let Uncounted { tokens, coin } = Reach::of(self).uncounted();
         if (tokens, coin) != (Units(0), Units(0)) {
             // The uncounted tokens are the ledger's, which must be at the history's block.
             self.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
-            let (tokens, coin) =
-                (Units(-tokens.0).decimal(Asset::TOKEN), Units(-coin.0).decimal(Asset::COIN));
-            row(&["", "", "uncounted", &tokens, &coin, "0", "", "", "", "", "", "", "", "", ""]
-                .map(String::from));
+            let (tokens, coin) = (in_tokens(Some(Units(-tokens.0))), in_coin(Some(Units(-coin.0))));
+            rows.push(Row { tokens, coin, ..Row::without_item("uncounted") });
         }
+        let mut writer = ::csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+        writer.write_record(COLUMNS).expect("memory takes every write");
+        rows.iter().for_each(|row| writer.serialize(row).expect("a row has every column"));
         let bytes = writer.into_inner().expect("memory takes every write");
         Ok(String::from_utf8(bytes).expect("made of strings"))
+    }
+
+    /// A row for each payee and each deposit, if an item's own row can't say who got how much.
+    fn output_rows(&self, item: &Activity) -> Vec<Row> {
+        let row = |kind, [tokens, claimed, coin]: [Option<Units>; 3]| Row {
+            time: item.utc(),
+            status: item.state.to_string(),
+            txid: item.txid.map(|txid| txid.to_string()),
+            claimed_tokens: in_tokens(claimed.filter(|_| item.moved(tokens).is_none())),
+            part_of: Some(item.id),
+            output_tokens: in_tokens(item.moved(tokens)),
+            output_coin: in_coin(item.moved(coin)),
+            ..Row::without_item(kind)
+        };
+        let payees = item.payees.iter().map(|Payee { to, amount }| {
+            let (amount, zero) = (Some(*amount), Some(Units(0)));
+            let amounts = match self.network.destination(to) {
+                Ok(Destination::Tokens(_)) => [item.tokens.and(amount), amount, zero],
+                _ => [zero, None, amount],
+            };
+            let label = self.labels_of([to].into_iter()).as_deref().map(as_text);
+            Row { to: Some(to.clone()), label, ..row("payee", amounts) }
+        });
+        let deposits = item.received.iter().filter(|_| item.received.len() > 1).map(|it| Row {
+            address: it.address.clone(),
+            label: it.label.as_deref().map(as_text),
+            ..row("deposit", [it.tokens, it.claimed_tokens, Some(it.coin)])
+        });
+        payees.chain(deposits).collect()
     }
 
     /// The fees of an item's transactions that are on the chain. None if they are part of its coin leg.
@@ -103,6 +176,12 @@ fn as_text(label: &str) -> String {
 }
 
 impl Activity {
+    /// An amount of this item's, as far as it has moved on the chain.
+    fn moved(&self, amount: Option<Units>) -> Option<Units> {
+        let has_moved = matches!(self.state, State::Confirmed | State::Final);
+        if has_moved { amount } else { Some(Units(0)) }
+    }
+
     /// Its own label, or else those of the addresses that it pays.
     pub fn caption(&self) -> Option<String> {
         let paid = self.received.iter().filter_map(|deposit| deposit.label.as_deref());

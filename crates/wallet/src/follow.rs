@@ -181,7 +181,7 @@ impl Wallet {
         }
     }
 
-    pub(crate) fn was_read_in_part(&self, known: &Known) -> bool {
+    fn was_read_in_part(&self, known: &Known) -> bool {
         let paid = self.keys.paid_by(&known.tx);
         let mut keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
         !keys.all(|key| known.moved_with.covers(key))

@@ -20,7 +20,6 @@ impl Wallet {
         if !is_due || !self.has_entries_at_tip() {
             return;
         }
-        self.restore_suspect_amounts();
         let gap = self.find_gap();
         self.search.reviewed(gap);
         self.reviewed = subject;
@@ -115,9 +114,10 @@ impl Wallet {
         let is_own = |vout| self.own_key(&OutPoint::new(txid, vout)).is_some();
         if is_own(0) {
             // The remainder is left out, since it is unknown until most providers have been searched.
-            let mut known_amounts = Amounts::of(self);
+            // Claims do for the inputs, since only the wallet's keys could have spent a void one here.
+            let mut claims = Amounts::of(self);
             let inputs = known.spends().filter(|from| self.own_key(from).is_some());
-            let brought = inputs.map(|from| Some(u128::from(known_amounts.spent(txid, &from)?.0)));
+            let brought = inputs.map(|from| Some(u128::from(claims.likely_spent(txid, &from)?.0)));
             let given = amounts.iter().filter(|(vout, _)| *vout == 1 || is_own(*vout));
             return amounts.iter().any(|(vout, _)| *vout == 1)
                 && brought.sum::<Option<u128>>()

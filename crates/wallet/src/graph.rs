@@ -4,7 +4,6 @@
 //! A reorganisation only changes which blocks are *placed*, so it can lose nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
@@ -113,8 +112,6 @@ pub(crate) struct Known {
     pub moved: Option<Moved>,
     /// The keys that `moved` took into account.
     pub moved_with: Extent,
-    /// Whether no lower nonce marks it. Finding out takes 256 hashes.
-    pub has_first_nonce: OnceLock<bool>,
     pub block: Option<BlockId>,
     pub was_mined: bool,
     /// The last block in which it has left the chain.
@@ -245,7 +242,6 @@ impl Graph {
             made,
             moved,
             moved_with,
-            has_first_nonce: OnceLock::new(),
             block,
             was_mined: false,
             left: None,

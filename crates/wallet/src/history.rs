@@ -72,7 +72,7 @@ impl Wallet {
     /// Why a history that is otherwise whole lacks some token amounts, as the end of a sentence.
     fn why_unknown(&self) -> String {
         match self.search.tip() {
-            _ if self.history_entries().is_some() => "can't be told from the base chain, which does not say whether other software's transfers were valid or what they left over".into(),
+            _ if self.history_entries().is_some() => "can't be proved: those tokens have left the wallet, and the base chain does not say which transfers were valid or what they left over".into(),
             Some(tip) => {
                 format!("are unknown until the node is synced at block {} or later", tip.height)
             }
@@ -163,13 +163,10 @@ impl Wallet {
             (_, _, Some(negotiation)) => {
                 let sign = if negotiation.terms.side == Side::Buy { 1 } else { -1 };
                 let (tokens, price) = (negotiation.terms.tokens.0, negotiation.terms.price);
-                Legs {
-                    tokens: Some(sign * i128::from(tokens)),
-                    coin: Some(-sign * i128::from(price)),
-                }
+                Legs::exact(Some(sign * i128::from(tokens)), Some(-sign * i128::from(price)))
             }
             _ if activity.kind == Some(Kind::Order) || activity.merged_into.is_some() => {
-                Legs { tokens: Some(0), coin: Some(0) }
+                Legs::exact(Some(0), Some(0))
             }
             _ => Legs::default(),
         };
@@ -184,7 +181,7 @@ impl Wallet {
         let (mut to, (mut payees, batch)) =
             (activity.to.clone(), self.batches.of(id).unwrap_or_default());
         if let Some(txid) = sent.filter(|_| to.is_none() && batch.is_empty()) {
-            match self.payees_on_chain(txid, legs.tokens).unwrap_or_default() {
+            match self.payees_on_chain(txid, legs.likely_tokens).unwrap_or_default() {
                 mut one if one.len() == 1 => to = one.pop().map(|payee| payee.to),
                 several => payees = several,
             }
@@ -201,6 +198,7 @@ impl Wallet {
             txid: txid
                 .filter(|txid| !is_open_offer && !activity.txs.contains(&(*txid, Role::Split))),
             tokens: legs.tokens.map(Units),
+            claimed_tokens: legs.likely_tokens.filter(|_| legs.tokens.is_none()).map(Units),
             coin: legs.coin.map(Units),
             fee: fees.sum::<Option<i128>>().filter(|_| !lacks_fee).map(Units),
             carriers: sent.map_or(Units(0), |txid| self.carriers_in(&self.graph.txs[&txid].tx)),
@@ -245,15 +243,17 @@ impl Wallet {
             let is_deposit =
                 kind == Kind::Receive || matches!(key.branch, Branch::Coin | Branch::Token);
             let outpoint = OutPoint::new(txid, at as u32);
-            (is_deposit && kind != Kind::Reattach).then(|| Deposit {
+            (is_deposit && kind != Kind::Reattach).then_some(())?;
+            // A recovery returns tokens to the address that has already been credited with them.
+            let tokens =
+                if is_recovery(&known.tx) { Some(Tokens::ZERO) } else { amounts.on(&outpoint) };
+            let claimed = amounts.likely_on(&outpoint).filter(|_| tokens.is_none());
+            Some(Deposit {
                 address: self.address_of(key),
                 label: self.label_of_deposit(&output.script_pubkey, txid),
                 outpoint,
-                // A recovery returns tokens to the address that has already been credited with them.
-                tokens: match is_recovery(&known.tx) {
-                    true => Some(Units(0)),
-                    false => amounts.on(&outpoint).map(|tokens| tokens.0.into()),
-                },
+                tokens: tokens.map(|tokens| tokens.0.into()),
+                claimed_tokens: claimed.map(|tokens| tokens.0.into()),
                 coin: output.value.to_sat().into(),
             })
         });
@@ -269,7 +269,7 @@ impl Wallet {
         // The file does not say, and the search may have yet to find the sale.
         let is_searched = self.search.rescanning_from().is_none();
         self.graph.coins.contains_key(lot)
-            && self.amount_on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)
+            && Amounts::of(self).on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)
     }
 
     /// None unless the wallet has its entries at the history's block.
@@ -298,7 +298,8 @@ impl Wallet {
         match self.graph.mined_spender(outpoint).filter(|(_, known)| self.takes(known, outpoint)) {
             Some((txid, known)) => self.legs(txid, |at| Some(at) == known.input_of(outpoint)),
             None => Legs {
-                tokens: self.amount_on(outpoint).map(|amount| -i128::from(amount.0)),
+                tokens: Amounts::of(self).on(outpoint).map(|amount| -i128::from(amount.0)),
+                likely_tokens: self.amount_on(outpoint).map(|amount| -i128::from(amount.0)),
                 coin: offer
                     .map(|offer| offer.price)
                     .or_else(|| self.shared_price(outpoint.txid))
@@ -311,10 +312,8 @@ impl Wallet {
         let known = &self.graph.txs[&txid];
         let sales = self.sales_in(known);
         if self.may_lack_inputs(known) {
-            return Legs {
-                tokens: self.tokens_without_parents(txid, &sales),
-                coin: self.signed_coin_leg(known),
-            };
+            let tokens = self.tokens_without_parents(txid, &sales);
+            return Legs::exact(tokens, self.signed_coin_leg(known));
         }
         let legs = self.legs(txid, |at| !sales.contains(&at));
         // Only a swap that is known from the chain alone has an unknown fee inside its coin leg.
@@ -343,7 +342,7 @@ impl Wallet {
             lots.any(|from| self.is_offered(&from))
         };
         let (spends, reattaches) = (self.spends_own(known), self.reattaches(txid));
-        match (legs.tokens.map(i128::signum), legs.coin.map(i128::signum)) {
+        match (legs.likely_tokens.map(i128::signum), legs.coin.map(i128::signum)) {
             _ if self.network.genesis_txid == Some(txid) => Kind::Receive,
             _ if reattaches.is_none() => Kind::Unknown,
             _ if reattaches == Some(true) => Kind::Reattach,
@@ -371,7 +370,7 @@ impl Wallet {
         known.spends().filter(|from| !known.has_moved(from)).any(|from| {
             (has_proof || is_plain && self.graph.recovered.contains_key(&from))
                 && self.own_key(&from).is_some()
-                && amounts.on(&from) != Some(Tokens::ZERO)
+                && amounts.likely_on(&from) != Some(Tokens::ZERO)
         })
     }
 

@@ -15,7 +15,15 @@ use crate::versions::have_same_terms;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Legs {
     pub tokens: Option<i128>,
+    /// The same as `tokens` if that is proved, and else what the payloads claim.
+    pub likely_tokens: Option<i128>,
     pub coin: Option<i128>,
+}
+
+impl Legs {
+    pub fn exact(tokens: Option<i128>, coin: Option<i128>) -> Self {
+        Self { tokens, likely_tokens: tokens, coin }
+    }
 }
 
 impl Wallet {
@@ -103,30 +111,36 @@ impl Wallet {
         let known = &self.graph.txs[&txid];
         let outputs = (0..known.tx.output.len()).map(|at| (at, OutPoint::new(txid, at as u32), 1));
         let inputs = known.spends().enumerate().map(|(at, from)| (at, from, -1));
-        let (mut legs, mut amounts) = (Legs { tokens: Some(0), coin: Some(0) }, Amounts::of(self));
+        let (mut legs, mut amounts) = (Legs::exact(Some(0), Some(0)), Amounts::of(self));
         for (at, outpoint, sign) in inputs.chain(outputs) {
             if chosen(at) && self.own_key(&outpoint).is_some() {
-                let tokens =
-                    if sign > 0 { amounts.on(&outpoint) } else { amounts.spent(txid, &outpoint) };
+                let (tokens, likely) = match sign > 0 {
+                    true => (amounts.on(&outpoint), amounts.likely_on(&outpoint)),
+                    false => {
+                        (amounts.spent(txid, &outpoint), amounts.likely_spent(txid, &outpoint))
+                    }
+                };
                 let value = self.graph.output(&outpoint).map(|output| output.value.to_sat());
                 let add =
                     |sum: Option<i128>, more: Option<u64>| Some(sum? + sign * i128::from(more?));
                 legs = Legs {
                     tokens: add(legs.tokens, tokens.map(|t| t.0)),
+                    likely_tokens: add(legs.likely_tokens, likely.map(|t| t.0)),
                     coin: add(legs.coin, value),
                 };
             }
         }
         if is_recovery(&known.tx) {
             // It moves an entry between two outputs of one owner.
-            legs.tokens = Some(0);
+            legs = Legs::exact(Some(0), legs.coin);
         }
         legs
     }
 
-    /// The tokens that one of the wallet's outputs got.
+    /// The tokens that one of the wallet's outputs got, or that are claimed for it. It is for planning
+    /// with the outputs of the wallet's own transactions, and not for showing.
     pub(crate) fn amount_on(&self, outpoint: &OutPoint) -> Option<Tokens> {
-        Amounts::of(self).on(outpoint)
+        Amounts::of(self).likely_on(outpoint)
     }
 
     /// Whether a transaction has given detached tokens of the wallet's a live output again. Anyone can

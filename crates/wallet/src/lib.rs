@@ -43,7 +43,6 @@ mod issue;
 mod key_coin;
 mod keys;
 mod labels;
-mod layout;
 mod legs;
 mod limit_order;
 pub mod limits;

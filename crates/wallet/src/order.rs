@@ -244,7 +244,8 @@ impl Wallet {
             let figures = rest.iter().chain([first]).map(|item| Some(figure(item)?.0));
             figures.sum::<Option<_>>().map(Units)
         };
-        [sum(&|item| item.tokens), sum(&|item| item.coin), sum(&|item| self.fee_if_mined(item))]
+        let tokens = sum(&|item| item.tokens.or(item.claimed_tokens));
+        [tokens, sum(&|item| item.coin), sum(&|item| self.fee_if_mined(item))]
     }
 
     /// As [`Wallet::place`], for a caller that recalls and remembers `key` itself. It ignores the order's own.

@@ -58,6 +58,7 @@ impl Wallet {
                 label: self.labels.of_script(&output.script_pubkey),
                 outpoint: OutPoint::new(txid, vout),
                 tokens: tokens(vout),
+                claimed_tokens: None,
                 coin: output.value.to_sat().into(),
             })
         });

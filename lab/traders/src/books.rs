@@ -43,7 +43,7 @@ impl Statement {
             }
             if is_confirmed {
                 let legs = Holdings {
-                    tokens: known(item.tokens)?.0 as i64,
+                    tokens: known(item.tokens.or(item.claimed_tokens))?.0 as i64,
                     coin: known(item.coin)?.0 as i64,
                 };
                 books.items.push(Item {

@@ -98,7 +98,7 @@ def only_spent_remainders_stay_unknown(case: Case) -> Iterator[Check]:
     """A synced wallet with a whole history knows each mined item, but for one kind of token leg.
 
     That is a restored wallet's leg which depends on a remainder that has been spent, since no
-    transaction spells that amount out.
+    transaction spells that amount out. Its other legs may be claims, and those must be true.
     """
     for purse in case.purses:
         balances = [call for call in purse.calls if call.route == "/v1/wallet/balance"]
@@ -118,7 +118,9 @@ def only_spent_remainders_stay_unknown(case: Case) -> Iterator[Check]:
                     if item["coin"] is None
                     or item["kind"] == "unknown"
                     or (
-                        item["tokens"] is None and not _has_spent_remainder(case, purse, view, item)
+                        item["tokens"] is None
+                        and not _has_true_claim(purse, view, item)
+                        and not _has_spent_remainder(case, purse, view, item)
                     )
                 ]
                 yield Check(not unexplained, call, (purse.wallet.origin, unexplained))
@@ -179,6 +181,14 @@ def _was_among_liars(case: Case, purse: Purse, until: float) -> bool:
         if _HIDING_LIES & set(lie.detail) and lie.touches(purse.wallet.at, until)
     ]
     return any(not case.timeline.steady_providers(purse.wallet.host, *span) for span in spans)
+
+
+def _has_true_claim(purse: Purse, view: View, item: Json) -> bool:
+    """Whether the proved and claimed legs of a restored wallet's transaction are what it moved."""
+    legs = [it["tokens"] or it.get("claimed_tokens") for it in view.by_txid()[item["txid"]]]
+    move = view.held.moves.get(item["txid"])
+    is_true = move is not None and None not in legs and sum(map(int, legs)) == move.tokens
+    return is_true and not purse.is_original
 
 
 def _has_spent_remainder(case: Case, purse: Purse, view: View, item: Json) -> bool:

@@ -6,12 +6,12 @@ import { change, dateTime, sentence } from "../format.js";
 import { feeds, state } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, card, segments, table, unknown } from "../widgets.js";
-import { depth, inspect } from "./item.js";
+import { depth, inspect, tokenLeg } from "./item.js";
 import { caption } from "./labels.js";
 import { describeState, movedLegs, timeOf, titleOf } from "./states.js";
 
 const CSV_NOTE =
-  "The CSV has every item, oldest first, with times in UTC. It counts only what has moved on the chain, so open and failed items have amounts of 0 there.";
+  "The CSV has every item, oldest first, with times in UTC, and a row for each payee of a list. It counts only what has moved on the chain, so open and failed items have amounts of 0 there.";
 
 const exporting = new Task();
 
@@ -72,6 +72,7 @@ function items(feed) {
     table("Items", headings, newestFirst.map(line)),
     block && h("p.hint", {}, "As of ", blockTag(block)),
     gap,
+    !gap && feed.value.unknown && h("p.hint", {}, feed.value.unknown),
   );
 }
 
@@ -79,8 +80,8 @@ function items(feed) {
 function line(item) {
   const { tone, label } = describeState(item);
   const hasMoved = item.state === "confirmed" || item.state === "final";
-  const leg = (/** @type {Units | null} */ units, /** @type {Asset} */ asset) =>
-    h(hasMoved ? "td.number" : "td.number.muted", {}, units !== "0" && change(units, asset));
+  const { tokens, coin } = movedLegs(item);
+  const leg = (/** @type {Child} */ text) => h(hasMoved ? "td.number" : "td.number.muted", {}, text);
   return h(
     "tr",
     { key: item.id },
@@ -91,8 +92,8 @@ function line(item) {
       caption(item),
     ),
     h("td.muted", {}, dateTime(timeOf(item))),
-    leg(movedLegs(item).tokens, "token"),
-    leg(movedLegs(item).coin, "coin"),
+    leg(tokens !== "0" && tokenLeg(tokens, item.claimed_tokens)),
+    leg(coin !== "0" && change(coin, "coin")),
     h("td", {}, badge(tone, label)),
     h("td", {}, hasMoved && item.depth !== null && depth(item.depth)),
   );

@@ -51,7 +51,7 @@ function details(item, task) {
     facts([
       ["Time", dateTime(timeOf(item))],
       ["Listed", item.traded_at !== null && dateTime(item.time)],
-      ["Tokens", change(tokens, "token")],
+      ["Tokens", tokenLeg(tokens, item.claimed_tokens)],
       ["Base coin", change(coin, "coin")],
       ["Of that, carrying the tokens", item.carriers !== "0" && amount(item.carriers, "coin")],
       ["Network fee", fee === null ? unknownFee : amount(fee, "coin")],
@@ -89,9 +89,19 @@ function details(item, task) {
   ];
 }
 
+/**
+ * A leg of tokens, or else what is claimed for it.
+ * @param {Units | null} proved
+ * @param {Units | null} claimed
+ */
+export function tokenLeg(proved, claimed) {
+  const leg = change(proved, "token");
+  return proved === null && claimed ? [leg, " (claims ", change(claimed, "token"), ")"] : leg;
+}
+
 /** @param {Deposit} deposit */
-export function deposit({ address, label, tokens, coin }) {
-  const sum = tokens === "0" ? change(coin, "coin") : change(tokens, "token");
+export function deposit({ address, label, tokens, claimed_tokens: claimed, coin }) {
+  const sum = tokens === "0" ? change(coin, "coin") : tokenLeg(tokens, claimed);
   return h("div", {}, sum, " at ", labelled(address, label));
 }
 

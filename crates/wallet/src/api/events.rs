@@ -66,7 +66,7 @@ pub struct Event {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Change {
-    /// An item of the history is new, has a new state, or is a quote that has changed.
+    /// An item of the history is new, has a new state, has got its kind and legs, or is a quote that has changed.
     Activity {
         id: u64,
         state: State,
@@ -83,14 +83,16 @@ pub enum Change {
 pub struct Summary {
     pub kind: Kind,
     pub tokens: Option<Units>,
+    #[serde(default)]
+    pub claimed_tokens: Option<Units>,
     pub coin: Option<Units>,
     pub fee: Option<Units>,
     pub quote: Option<u64>,
 }
 
 impl From<Activity> for Summary {
-    fn from(Activity { kind, tokens, coin, fee, quote, .. }: Activity) -> Self {
-        Self { kind, tokens, coin, fee, quote }
+    fn from(Activity { kind, tokens, claimed_tokens, coin, fee, quote, .. }: Activity) -> Self {
+        Self { kind, tokens, claimed_tokens, coin, fee, quote }
     }
 }
 
@@ -110,6 +112,7 @@ struct EventFields {
     block: Option<Block>,
     kind: Option<Kind>,
     tokens: Option<Units>,
+    claimed_tokens: Option<Units>,
     coin: Option<Units>,
     fee: Option<Units>,
     quote: Option<u64>,

@@ -79,8 +79,12 @@ pub struct Activity {
     /// The transaction that completes or cancels it. An offer has none until then.
     #[schema(value_type = Option<String>)]
     pub txid: Option<Txid>,
-    /// The token leg. Null if a restore could not find it out.
+    /// The token leg. Null unless it is proved, as it may not be after a restore or a revocation.
     pub tokens: Option<Units>,
+    /// While `tokens` is null, what the transactions say that it was. Anyone can write any amount into a
+    /// transfer that moves nothing, so credit nobody with this.
+    #[serde(default)]
+    pub claimed_tokens: Option<Units>,
     /// The base-coin leg, without the fee.
     pub coin: Option<Units>,
     /// The part of a payment's `coin` that only carries tokens to their payees, without a sign.
@@ -97,6 +101,7 @@ pub struct Activity {
     #[serde(default)]
     pub received: Vec<Deposit>,
     /// Whom it pays, if it is part of an order for many payees, or was signed elsewhere and pays several.
+    /// While `tokens` is null, their amounts of tokens are claims too.
     #[serde(default)]
     pub payees: Vec<Payee>,
     /// All the items of that order, first to last.

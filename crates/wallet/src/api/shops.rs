@@ -16,6 +16,9 @@ pub struct Deposit {
     pub outpoint: OutPoint,
     /// Null if it is unknown.
     pub tokens: Option<Units>,
+    /// While an item's deposit has no `tokens`, what its transaction claims. It is not proved.
+    #[serde(default)]
+    pub claimed_tokens: Option<Units>,
     pub coin: Units,
 }
 

@@ -11,7 +11,6 @@ use crate::limits::WORKING_SECONDS;
 use crate::pending::ancestry;
 use crate::quote::SharedStock;
 use crate::record::Record;
-use crate::versions::amounts;
 use crate::{Terms, Wallet};
 
 /// The part of a working order that is neither traded nor in the book.
@@ -74,8 +73,8 @@ impl Wallet {
             matches!(self.old_outcome(part), Some((State::Confirmed | State::Final, _)))
                 && !part.txs.iter().any(is_on_line)
         });
-        let tokens = undone.filter_map(|(id, _)| self.figures(id).ok()?.tokens);
-        tokens.map(|tokens| tokens.0.unsigned_abs() as u64).sum()
+        let tokens = undone.filter_map(|(id, _)| self.size_of_trade(&self.figures(id).ok()?));
+        tokens.map(|tokens| tokens.0 as u64).sum()
     }
 
     pub fn unplaced(&self, order: u64) -> Option<Unplaced> {
@@ -129,7 +128,7 @@ impl Wallet {
             let is_open = is_meant(swap) && self.verdicts.cause(swap) != Some(Cause::Conflict);
             let item = is_open.then(|| self.figures(id))?.ok()?;
             let side = self.limit_orders.get(order).ok()?.mandate.terms.side.opposite();
-            Terms::new(side, Units(item.tokens?.0.abs()), Units(item.coin?.0.abs())).ok()
+            Terms::new(side, self.size_of_trade(&item)?, Units(item.coin?.0.abs())).ok()
         };
         let takes = |(_, part): &(u64, &Activity)| part.offers.is_empty() && part.quote.is_none();
         self.parts(order).filter(takes).filter_map(row).collect()
@@ -207,14 +206,10 @@ impl Wallet {
         self.parts(order).any(|(_, part)| self.has_run_out(part))
     }
 
-    /// The tokens that a trade's item buys or sells. If a [revocation](crate::provenance) has taken its
-    /// amounts, the payload that this copy signed still has them.
+    /// The tokens that a trade's item buys or sells. Some copy of the wallet has checked and signed the
+    /// trade, so its claim counts where a restore or a [revocation](crate::provenance) has left no proof.
     pub fn size_of_trade(&self, item: &api::Activity) -> Option<Units> {
-        let signed = || {
-            let known = self.graph.txs.get(&item.txid?).filter(|known| known.made.is_some())?;
-            Some(amounts(known).first()?.1.0.into())
-        };
-        item.tokens.map(|tokens| Units(tokens.0.abs())).or_else(signed)
+        item.tokens.or(item.claimed_tokens).map(|tokens| Units(tokens.0.abs()))
     }
 
     /// The figures of an item that is a limit order.

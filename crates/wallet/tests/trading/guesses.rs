@@ -3,13 +3,15 @@
 use bitcoin::{OutPoint, Script, ScriptBuf, Txid};
 use kestrel_chain::Tx;
 use kestrel_ledger::{Payload, Tokens};
-use kestrel_wallet::api::{Activity, Kind, Units};
+use kestrel_wallet::api::{Activity, Change, Kind, State, Units};
 use kestrel_wallet::{Action, Ledger, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::quotes::fill;
 use crate::reach::{draws, seed_count};
+use crate::steps::wait;
 use crate::trader::{COIN, HONEST, LIAR, Trader, market, send};
+use crate::truth::sums;
 use crate::world::World;
 
 /// Every kind and amount that a restore states is the first wallet's.
@@ -99,7 +101,6 @@ fn restored_item(world: &mut World, trader: &Trader, txid: Txid) -> Activity {
 }
 
 #[test]
-#[should_panic(expected = "open bug restore-believes-lookalike-transfer")]
 fn a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout() {
     let (mut world, mut trader, mut other) = market();
     let change = change_script(&mut world, &mut trader, &mut other);
@@ -109,8 +110,15 @@ fn a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout() {
     let carrier = output(world.network.dust, &on);
     let outputs = vec![carrier, payload(&[(0, 500_000)], 2), output(90_000, &change)];
     world.mine_only(vec![own.sign(&world, build(&[void], outputs))]);
-    let tokens = restored_item(&mut world, &trader, void.txid).tokens;
-    assert_ne!(tokens, Some(Units(500_000)), "open bug restore-believes-lookalike-transfer");
+    let mut found = trader.restored(&mut world, 0);
+    let item = found.items().into_iter().find(|it| it.txid == Some(void.txid)).unwrap();
+    let only_claimed = (None, Some(Units(500_000)));
+    assert_eq!((item.tokens, item.claimed_tokens), only_claimed);
+    assert_eq!((item.received[0].tokens, item.received[0].claimed_tokens), only_claimed);
+    let csv = found.wallet.csv().unwrap();
+    let row = csv.lines().find(|row| row.contains(&void.txid.to_string())).unwrap();
+    assert_eq!([3, 15].map(|column| row.split(',').nth(column).unwrap()), ["", "500000"]);
+    assert_eq!(sums(&csv).0, found.balance(&world).tokens.total);
 }
 
 #[test]
@@ -152,7 +160,44 @@ fn a_restore_has_the_amount_of_tokens_that_were_detached_twice_and_then_sent() {
     trader.sync(&mut world);
     trader.place(&mut world, send(&other.wallet.receive(false).token_address, 1_000));
     world.mine(1);
-    assert_eq!(restored_item(&mut world, &trader, first.txid).tokens, Some(Units(1_000)));
+    let item = restored_item(&mut world, &trader, first.txid);
+    assert_eq!((item.tokens, item.claimed_tokens), (None, Some(Units(1_000))));
+}
+
+#[test]
+fn a_restore_proves_the_payments_from_which_its_tokens_descend_and_only_claims_the_others() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false).token_address;
+    let mut pay = |amounts: &[u64]| {
+        for &amount in amounts {
+            trader.place(&mut world, send(&to, amount));
+            wait(&mut world, &mut trader, 1);
+        }
+        let found = trader.restored(&mut world, 0).items();
+        let leg = |it: &Activity| [it.tokens, it.claimed_tokens].map(|it| Some(it?.0));
+        Vec::from_iter(found.iter().map(leg).filter(|leg| leg[0] != Some(0)))
+    };
+    assert_eq!(pay(&[10, 20, 30]), [-30, -20, -10, 1_000].map(|it| [Some(it), None]));
+    assert_eq!(pay(&[940]), [-940, -30, -20, -10, 1_000].map(|it| [None, Some(it)]));
+}
+
+#[test]
+fn a_sale_whose_amount_is_only_claimed_is_no_sign_of_a_gap() {
+    let (mut world, mut seller, mut other) = market();
+    let change = change_script(&mut world, &mut seller, &mut other);
+    let (own, buyer) = (Cheat::new(&seller), Cheat::new(&other));
+    let (lot, coin) = (own.tokens(&world), buyer.coin(&world));
+    let (tokens_to, rest) = (prevout(&world, buyer.tokens(&world)), prevout(&world, coin));
+    let rest = output(800_000, &rest.script_pubkey);
+    let outputs = vec![output(90_000, &change), tokens_to, payload(&[(1, 1_000)], 3), rest];
+    world.send(own.sign(&world, buyer.sign(&world, build(&[lot, coin], outputs)))).unwrap();
+    world.mine(1);
+    // Most providers are out of reach, so only the sale's own form shows that no input is hidden.
+    let (mut found, all) = (seller.restored_unsynced(&world, 0), [LIAR, HONEST, [3; 32]]);
+    found.wallet.follow(&world.shown());
+    found.search(&world, HONEST, true);
+    found.wallet.conclude(&all, &[], &[HONEST], u32::MAX);
+    assert_eq!(found.balance(&world).coin.total, Some(Units(seller.audit(&mut world).1 + 546)));
 }
 
 /// A stranger's void transfer claims 500,000 tokens, and other software puts its output into a transfer of
@@ -210,7 +255,7 @@ fn other_softwares_transfers_are_restored_if_an_entry_descends_from_them_and_els
     pass_on(&mut world, &own, kept, 70, [&away, &away]);
     assert_eq!(restored_item(&mut world, &trader, receipt.txid).tokens, None);
     let gaps = trader.restored(&mut world, 0).wallet.info().gaps;
-    assert!(gaps.concat().contains("other software"), "{gaps:?}");
+    assert!(gaps.concat().contains("can't be proved"), "{gaps:?}");
 }
 
 #[test]
@@ -269,6 +314,31 @@ fn tokens_are_not_called_a_receipt_before_the_search_has_shown_who_paid() {
     assert_eq!((kind, tokens), (Kind::Unknown, Some(Units(1_000))));
     trader.sync(&mut world);
     assert_eq!(trader.wallet.activity(id).unwrap().kind, Kind::Buy);
+}
+
+#[test]
+fn a_deposit_that_was_announced_with_no_kind_is_announced_once_more_when_it_has_one() {
+    for restarts in [false, true] {
+        let (mut world, mut shop, mut payer) = market();
+        payer.place(&mut world, send(&shop.wallet.receive(false).token_address, 70));
+        world.mine(1);
+        let kinds_after = |shop: &Trader, after| {
+            let events = shop.wallet.events(after).unwrap().into_iter();
+            Vec::from_iter(events.filter_map(|event| match event.change {
+                Change::Activity { state, item, .. } => Some((state, item?.kind)),
+                Change::Reorganisation { .. } => None,
+            }))
+        };
+        let before = shop.wallet.last_event();
+        shop.observe(&world, &world.shown());
+        shop.wallet.follow(&world.shown());
+        assert_eq!(kinds_after(&shop, before), [(State::Confirmed, Kind::Unknown)]);
+        let told = shop.wallet.last_event();
+        shop.save();
+        restarts.then(|| shop.restart(&world));
+        wait(&mut world, &mut shop, 2);
+        assert_eq!(kinds_after(&shop, told), [(State::Confirmed, Kind::Receive)]);
+    }
 }
 
 #[test]

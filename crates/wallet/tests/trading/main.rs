@@ -16,6 +16,7 @@ mod crashes;
 mod disk_faults;
 mod dropped;
 mod endings;
+mod exporting;
 mod false_proofs;
 mod fees;
 mod figures;

@@ -9,7 +9,7 @@ use kestrel_wallet::{Action, Ledger, Mandate, Releases, Side, Terms, Ties};
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::quotes::swap;
 use crate::steps::{deposit, fork, wait};
-use crate::trader::{TOKENS, Trader, market, sell, send};
+use crate::trader::{TOKENS, Trader, likely_tokens, market, sell, send};
 use crate::world::World;
 
 const FALSE: [u8; 32] = [1; 32];
@@ -59,7 +59,7 @@ fn amounts_that_a_revoked_release_gave_go_with_it() {
 
 #[test]
 fn a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount() {
-    for (trusted, received) in [(FALSE, None), (CORRECTED, Some(500))] {
+    for (trusted, received) in [(FALSE, [None, Some(500)]), (CORRECTED, [Some(500), None])] {
         let mut world = World::new();
         let [mut trader, mut payee] = [1, 2].map(|number| Trader::new(&mut world, number));
         start(&mut trader, &world, &[trusted], &[]);
@@ -76,7 +76,7 @@ fn a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount() {
         start(&mut trader, &world, &[CORRECTED], &[FALSE]);
         trader.sync(&mut world);
         let item = trader.items().into_iter().find(|it| it.txid == Some(receipt)).unwrap();
-        assert_eq!(item.tokens.map(|it| it.0), received);
+        assert_eq!([item.tokens, item.claimed_tokens].map(|it| Some(it?.0)), received);
     }
 }
 
@@ -114,10 +114,10 @@ fn revoke_under_limit_order(spends: bool) {
 }
 
 fn amounts(trader: &Trader) -> Vec<Option<i128>> {
-    trader.items().iter().map(|item| item.tokens.map(|it| it.0)).collect()
+    trader.items().iter().map(|item| likely_tokens(item).map(|it| it.0)).collect()
 }
 
-/// Gives the history's amounts before and after a revocation. The trader has paid twice, bought, and then
+/// Gives the history's amounts, proved or claimed, before and after a revocation. The trader has paid twice, bought, and then
 /// paid all but `kept`. Without a `release`, the file is as 0.5.0 left it.
 fn revoke_after_trades(release: Option<[u8; 32]>, kept: u64) -> [Vec<Option<i128>>; 2] {
     let (mut world, mut seller, _) = market();
@@ -154,10 +154,9 @@ fn a_revocation_erases_no_amounts_that_the_new_ledger_bears_out() {
 }
 
 #[test]
-#[should_panic(expected = "open bug upgrade-erases-token-amounts")]
 fn nor_those_of_tokens_that_are_gone_if_the_release_was_pinned_and_never_used() {
     let [before, after] = revoke_after_trades(Some(FALSE), 0);
-    assert_eq!(after, before, "open bug upgrade-erases-token-amounts");
+    assert_eq!(after, before);
 }
 
 #[test]
@@ -229,7 +228,6 @@ fn tokens_that_only_a_false_release_gave_leave_an_upgraded_history() {
 }
 
 #[test]
-#[should_panic(expected = "open bug revoked-release-stays-in-history")]
 fn so_do_such_tokens_that_were_all_passed_on() {
-    assert_ne!(phantom_receipt(true), Some(300), "open bug revoked-release-stays-in-history");
+    assert_eq!(phantom_receipt(true), None);
 }

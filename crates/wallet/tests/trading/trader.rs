@@ -50,6 +50,13 @@ pub fn offer_of(item: &Activity) -> Offer {
     item.offer.as_ref().unwrap().text.as_ref().unwrap().parse().unwrap()
 }
 
+/// An item's token leg, proved or claimed. It never has both.
+#[track_caller]
+pub fn likely_tokens(item: &Activity) -> Option<Units> {
+    assert_eq!(item.tokens.and(item.claimed_tokens), None);
+    item.tokens.or(item.claimed_tokens)
+}
+
 /// Two traders, each with [`COIN`] and [`TOKENS`].
 pub fn market() -> (World, Trader, Trader) {
     let mut world = World::new();
@@ -357,7 +364,8 @@ impl Trader {
     /// What the chain alone tells of each item, in an order that does not depend on how it was learnt.
     pub fn facts(&self) -> Vec<String> {
         let fact = |item: Activity| {
-            let Activity { kind, state, txid, tokens, coin, fee, offer, .. } = item;
+            let tokens = likely_tokens(&item);
+            let Activity { kind, state, txid, coin, fee, offer, .. } = item;
             let offer = offer.map(|offer| (offer.outpoint, offer.open));
             format!("{kind} {state} {txid:?} {tokens:?} {coin:?} {fee:?} {offer:?}")
         };
@@ -411,7 +419,8 @@ impl Trader {
         self.audit_with(world, &[])
     }
 
-    /// The same for a restore, with each token amount that it calls unknown taken from the `original` items.
+    /// The same for a restore, with each token amount that it calls unknown taken from the `original`
+    /// items, or else from its claim.
     #[track_caller]
     pub fn audit_with(&mut self, world: &mut World, original: &[Activity]) -> (i128, i128) {
         self.sync(world);
@@ -440,7 +449,8 @@ impl Trader {
             item.tokens = original
                 .iter()
                 .find(|it| it.txid == item.txid && it.block == item.block)
-                .and_then(|it| it.tokens);
+                .and_then(|it| it.tokens)
+                .or(item.claimed_tokens);
         }
         let done =
             || items.iter().filter(|item| matches!(item.state, State::Confirmed | State::Final));
