@@ -96,6 +96,8 @@ pub fn state(item: &Activity) -> String {
             Some(why) => format!("negotiating, but paused because {why}"),
             None => "negotiating, open to takers".into(),
         },
+        _ if item.payee_paid_by.is_some() => "replaced, payee paid".into(),
+        (State::Conflicted, ..) if let Some(why) = &item.paused => format!("conflicted: {why}"),
         (state, ..) if let Some(why) = &item.paused => format!("{state}, but {why}"),
         (state, ..) if let Some(refusal) = &item.refusal => match refusal.of {
             RefusedPart::Order => format!("{state}, but refused by providers"),
@@ -148,6 +150,7 @@ pub fn item(item: &Activity) -> String {
             }),
         ),
         ("txid", item.txid.map(|txid| txid.to_string())),
+        ("paid by", item.payee_paid_by.map(|txid| txid.to_string())),
         ("in", item.block.map(block)),
         ("refusal", item.refusal.as_ref().map(|refusal| refusal.reason.clone())),
         ("offer", open_offer.and_then(|offer| offer.text.clone())),

@@ -209,6 +209,7 @@ interface Activity {
   } | null;
   expires: number | null;
   ran_out: boolean;
+  payee_paid_by: string | null;
   refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
   paused: string | null;
   quote: number | null;

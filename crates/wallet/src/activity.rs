@@ -294,7 +294,9 @@ impl Wallet {
     fn announce_read(&mut self) {
         let is_unread = |id| self.activities.get(id).is_ok_and(|item| self.is_unread(item));
         let Some(unread) = &self.activities.unread else {
-            let all = (1..=self.activities.last_id()).filter(|&id| is_unread(id));
+            // A search that has gone back also makes items unread whose events had their kinds.
+            let has_gone_back = self.coverage().is_rescanning || self.search.old_chain().is_some();
+            let all = (1..=self.activities.last_id()).filter(|&id| !has_gone_back && is_unread(id));
             self.activities.unread = Some(all.collect());
             return;
         };
@@ -326,7 +328,7 @@ impl Wallet {
                 unread.extend(self.is_unread(activity).then_some(id));
             }
             if is_on_offer(state)
-                && let Some((lot, _)) = self.listing(activity)
+                && let Some((lot, _)) = self.shown_listing(activity)
             {
                 let saved = self.was_in_ledger(activity, lot);
                 let is_live = self.is_in_ledger(lot).filter(|&is_live| saved != Some(is_live));
@@ -356,8 +358,14 @@ impl Wallet {
         let is_unknown = |known: &Known| {
             !known.dead && self.signed_versions(known).next().is_none() && self.fee(known).is_none()
         };
-        let all = activity.txs.iter().map(|(txid, _)| (*txid, &self.graph.txs[txid]));
+        // Of two versions that two chains hold, the history's chain has paid for only one.
+        let old = Vec::from_iter(activity.txs.iter().filter(|it| self.old_block(it.0).is_some()));
+        let shown = activity.txs.iter().filter(move |(txid, role)| {
+            old.iter().all(|(_, its)| its != role) || self.old_block(*txid).is_some()
+        });
+        let all = shown.map(|(txid, _)| (*txid, &self.graph.txs[txid]));
         let counted = all.filter(move |(txid, it)| match is_of_old_chain {
+            _ if self.old_block(*txid).is_some() => true,
             true => self.listed_block(State::Confirmed, *txid).is_some(),
             false => it.block.is_some() || self.view().is_leading(*txid) || is_unknown(it),
         });

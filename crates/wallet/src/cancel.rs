@@ -91,6 +91,12 @@ impl Wallet {
         let activity = self.activities.get(id)?;
         let (state, _) = self.assess(activity);
         let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
+        let deal = self.read(activity).open_version(Role::Deal);
+        if deal.is_some_and(|(txid, _)| self.view().is_spurned(txid)) {
+            let why =
+                "needs no cancellation: providers refuse it, so it is not sent and holds no coin";
+            return Err(Error::WrongState(format!("item {id} {why}")));
+        }
         let is_open = match state {
             State::Signed | State::Pending | State::Reorged => true,
             State::Cancelling => !self.is_being_cancelled(activity),

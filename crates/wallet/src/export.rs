@@ -10,9 +10,10 @@ use crate::{Asset, Destination, Error, Ledger, Wallet};
 
 /// Programs read columns by their places too, so a new one goes at the end.
 #[rustfmt::skip]
-const COLUMNS: [&str; 19] = [
+const COLUMNS: [&str; 20] = [
     "id", "time", "kind", "tokens", "coin", "fee", "status", "depth", "height", "block", "txid", "to",
     "purpose", "address", "label", "claimed_tokens", "part_of", "output_tokens", "output_coin",
+    "payee_paid_by",
 ];
 
 /// Its fields are the [`COLUMNS`]. Only the label is free text, and it can't be a spreadsheet formula.
@@ -37,6 +38,7 @@ struct Row {
     part_of: Option<u64>,
     output_tokens: Option<String>,
     output_coin: Option<String>,
+    payee_paid_by: Option<String>,
 }
 
 impl Row {
@@ -60,6 +62,7 @@ impl Row {
             label: item.caption().as_deref().map(as_text),
             claimed_tokens: in_tokens(item.claimed_tokens.filter(|_| tokens.is_none())),
             part_of: item.part_of,
+            payee_paid_by: item.payee_paid_by.map(|txid| txid.to_string()),
             ..Self::default()
         }
     }

@@ -112,14 +112,18 @@ impl Wallet {
                 _ if self.verdicts.is_unanswered(txid) && item.block.is_none() => {
                     Some("no provider has answered for it yet; the node keeps sending it")
                 }
-                _ if self.view().is_spurned(txid) => Some(
-                    "providers refuse this child, so the node no longer sends it and it holds no \
-                     coin; bump its parent again",
-                ),
                 _ => self.waits_its_turn(txid),
             }
         };
-        let paused = (self.pause_of(id, stock).or_else(|| self.pause_of_cancellation(activity)))
+        let spurned = item.txid.filter(|&txid| self.view().is_spurned(txid)).map(|_| match item.state {
+            State::Conflicted => "providers refused this child, and its parent was mined without it",
+            _ => {
+                "providers refuse this child, so the node no longer sends it and it holds no coin; \
+                 bump its parent again"
+            }
+        });
+        let paused = (spurned.or_else(|| self.pause_of(id, stock)))
+            .or_else(|| self.pause_of_cancellation(activity))
             .or_else(own)
             .filter(|_| is_current)
             .map(String::from)
@@ -144,7 +148,7 @@ impl Wallet {
         let is_current = self.old_outcome(activity).is_none();
         let (txid, refusal) =
             if is_current { self.refusal_of(activity, txid) } else { (txid, None) };
-        let listing = self.listing(activity);
+        let listing = self.shown_listing(activity);
         let deal = self.read(activity).version(Role::Deal).map(|(txid, _)| txid);
         let old_deal = txid.filter(|_| !is_current && state != State::Cancelled);
         let deal = old_deal.or(deal);
@@ -221,6 +225,7 @@ impl Wallet {
                 .filter(|txid| is_current && self.graph.open.contains(txid))
                 .and_then(|txid| Some(self.verdicts.refusal(txid)?.reason.clone())),
             refusal,
+            payee_paid_by: self.paid_instead(activity).filter(|_| state == State::Conflicted),
             fee_if_mined: None,
             paused: None,
             quote: activity.quote,
@@ -283,6 +288,16 @@ impl Wallet {
             && self.graph.txs[&lot.txid].was_mined
             && self.listed_block(State::Confirmed, lot.txid).is_none();
         Some(activity.is_live? && !is_unopened)
+    }
+
+    /// The offer that the history shows. Orders need the [present one](Wallet::listing) instead.
+    pub(crate) fn shown_listing<'a>(
+        &self,
+        activity: &'a Activity,
+    ) -> Option<&'a (OutPoint, Option<Offer>)> {
+        let on_old_chain =
+            activity.offers.iter().find(|(lot, _)| self.old_block(lot.txid).is_some());
+        on_old_chain.or_else(|| self.listing(activity))
     }
 
     /// The offer that goes with the split that is mined, or likeliest to be.

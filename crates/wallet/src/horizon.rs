@@ -34,7 +34,7 @@ impl Wallet {
         self.search.old_chain().into_iter().flat_map(|old| old.blocks.iter().copied())
     }
 
-    fn old_block(&self, txid: Txid) -> Option<BlockId> {
+    pub(crate) fn old_block(&self, txid: Txid) -> Option<BlockId> {
         self.old_blocks().find(|&block| self.graph.holds(block, txid))
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 
+use crate::Wallet;
 use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Graph, Known};
 use crate::limits::MAX_RELAYED_FEE_KVB;
@@ -87,5 +88,25 @@ impl Graph {
         let known = || txids.iter().map(|txid| &self.txs[txid]);
         let fees = known().filter_map(|known| whole_fee(self, known));
         (fees.sum(), known().map(|known| known.tx.vsize() as u64).sum())
+    }
+}
+
+impl Wallet {
+    /// The swaps that providers have accepted, and that a rival could replace without the wallet's knowing.
+    fn contested_swaps(&self) -> impl Iterator<Item = Txid> {
+        let sent = self.view().iter().filter(|(_, open)| !open.is_withdrawn).map(|(txid, _)| txid);
+        sent.filter(|txid| {
+            let known = &self.graph.txs[txid];
+            self.verdicts.is_accepted(*txid) && known.made.is_some() && !self.is_all_own(known)
+        })
+    }
+
+    pub fn has_contested_swaps(&self) -> bool {
+        self.contested_swaps().next().is_some()
+    }
+
+    /// Queues those again, since only a new verdict tells of a rival before the next block.
+    pub fn recheck_swaps(&mut self) {
+        Vec::from_iter(self.contested_swaps()).into_iter().for_each(|txid| self.outbox.push(txid));
     }
 }

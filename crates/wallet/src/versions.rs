@@ -1,26 +1,20 @@
 //! Recognising the versions of an order, whichever copy of the wallet signed them. An order whose other
 //! version is mined has not failed, and must not be placed again.
 //!
-//! Anyone can copy a transaction's outputs and payload. So a version must have the wallet's signature over
-//! all of it, must exclude the order's other versions from the chain, and must have the order's
-//! [tag](crate::tags). Only where earlier releases or other software have left no tag does a shape take
-//! the tag's place.
+//! Anyone can copy a transaction's outputs and payload, and two orders can pay the same. So a version must
+//! have the wallet's signature over all of it, must exclude the order's other versions from the chain, and
+//! must have the order's [tag](crate::tags). Where earlier releases or other software have left no tag,
+//! an equal payment is another item, and the one that it has replaced says that its payee is paid.
 
-use std::collections::BTreeSet;
-
-use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, TxOut, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
-use crate::activity::Role;
-use crate::draft::{Fee, SIGNATURE_VBYTES, output};
+use crate::activity::{Activity, Role};
+use crate::draft::output;
 use crate::graph::{Known, Made};
 use crate::keys::Branch;
-use crate::limits::FEE_RATE_KVB;
-use crate::pending::whole_fee;
 use crate::record::Record;
-use crate::tags::{is_tag, tag_in};
 
 impl Wallet {
     /// Gives a transaction from the chain to the order that it carries out or cancels, if there is one.
@@ -69,32 +63,58 @@ impl Wallet {
         let versions = own.filter_map(|(rival, old)| {
             let (id, role) = self.activities.purpose(rival, old)?;
             let shares_tag = self.shares_tag(old, new);
-            let is_version = shares_tag && self.has_same_effect(old, new)
-                || self.differs_only_in_fee(old, new, self.activities.get(id).ok()?.is_sweep)
-                    && (role == Role::Cancel
-                        || !have_different_tags(old, new) && self.could_be_bump(id, new));
-            // Without the order's tag, a cancellation can't be told from a merge of the same coins.
-            let cancels = shares_tag && self.only_takes_back(new);
-            let role = if is_version { role } else { cancels.then_some(Role::Cancel)? };
-            Some(((is_version, !old.dead, old.order), id, role))
+            // A cancellation must hold for every opening of an offer, and those of 0.5.0 may have no tag.
+            let is_untagged_opening = role == Role::Split && self.tagged_input(&old.tx).is_none();
+            let role = match self.only_takes_back(new) {
+                _ if (shares_tag || is_untagged_opening) && self.has_same_effect(old, new) => role,
+                // A merge looks like its own cancellation, and does the same.
+                true if shares_tag && self.only_takes_back(old) => role,
+                true if shares_tag => Role::Cancel,
+                _ => return None,
+            };
+            Some(((!old.dead, old.order), id, role))
         });
         versions.max_by_key(|(preference, ..)| *preference).map(|(_, id, role)| (id, role))
     }
 
-    /// False if `new` could not have replaced the first version of an order that was placed here. By
-    /// BIP125, every later version pays that one's fee, and the least rate for its own size on top.
-    fn could_be_bump(&self, id: u64, new: &Known) -> bool {
-        let first = self.activities.get(id).ok().and_then(|item| item.txs.first());
-        let first = first.map(|(txid, _)| &self.graph.txs[txid]).filter(|it| it.made.is_some());
-        let fee = |known| whole_fee(&self.graph, known);
-        // Blocks come without signatures. The size is rounded down, so that no bump is missed.
-        let own = new.tx.input.iter().filter(|it| self.own_key(&it.previous_output).is_some());
-        let unsigned = own.filter(|input| input.witness.is_empty()).count() as u64;
-        let vbytes = new.tx.vsize() as u64 + (SIGNATURE_VBYTES - 1) * unsigned;
-        // Only other software gives a payment a lock time, and its full node may take any step.
-        let is_foreign = new.tx.lock_time != LockTime::ZERO && tag_in(new.tx.lock_time).is_none();
-        let step = if is_foreign { 1 } else { Fee::at(*FEE_RATE_KVB.start()).of(vbytes) };
-        first.and_then(fee).zip(fee(new)).is_none_or(|(first, new)| new >= first + step)
+    /// A mined transaction of the wallet's that has replaced an item's payment and pays its payees the
+    /// same, unless tags show that it is another order.
+    pub(crate) fn paid_instead(&self, item: &Activity) -> Option<Txid> {
+        let is_tagged = |known: &Known| self.tagged_input(&known.tx).is_some();
+        let mut dead = item.versions(&self.graph, Role::Deal).filter(|(_, known)| known.dead);
+        dead.find_map(|(_, old)| {
+            let mut rivals = old.spends().filter_map(|from| self.graph.mined_spender(&from));
+            let (txid, _) = rivals.find(|(txid, new)| {
+                let is_void =
+                    new.moved.as_ref().map_or(!self.is_transfer(*txid), |it| it.spent.is_empty());
+                !(is_tagged(old) && is_tagged(new))
+                    && self.has_own_signature(old)
+                    && self.has_own_signature(new)
+                    && match Self::is_swap(old) {
+                        true => self.has_same_effect(old, new),
+                        false => {
+                            self.pays_payees_of(old, new, item.is_sweep)
+                                && (amounts(old).is_empty() || !is_void)
+                        }
+                    }
+            })?;
+            Some(txid)
+        })
+    }
+
+    /// Other software may choose its own change, order its outputs anew and add payees. A sweep's fee
+    /// comes out of its payment.
+    fn pays_payees_of(&self, old: &Known, new: &Known, is_sweep: bool) -> bool {
+        let (owed, mut paid) = (self.payouts(old), self.payouts(new));
+        let is_sweep = is_sweep || old.made.is_none() && old.tx.output.len() == 1;
+        !owed.is_empty()
+            && owed.into_iter().all(|(script, coin, tokens)| {
+                let is_alike = |it: &(&Script, Amount, Tokens)| {
+                    (it.0, it.2) == (script, tokens)
+                        && (it.1 == coin || is_sweep || tokens > Tokens::ZERO)
+                };
+                paid.iter().position(is_alike).map(|at| paid.swap_remove(at)).is_some()
+            })
     }
 
     /// Whether two transactions with one tag pay the same. The tag alone does not show that, since a
@@ -155,30 +175,6 @@ impl Wallet {
         keys.any(|key| self.tagger(key).has_tagged(opening, &known.tx)).then_some(offer.price)
     }
 
-    /// Whether `new` has the shape of `old` with another fee. A sweep's fee comes out of its payment, and
-    /// only the copy that placed it knows it for one.
-    fn differs_only_in_fee(&self, old: &Known, new: &Known, is_sweep: bool) -> bool {
-        let is_placed_here = self.signed_versions(old).next().is_some();
-        let is_sweep =
-            is_sweep || !is_placed_here && [old, new].iter().all(|it| it.tx.output.len() == 1);
-        let paid = self.payments(old);
-        let pays_alike = match &new.tx.output[..] {
-            // A merge of base coin and the cancellation of a plain payment have only their inputs to go by.
-            [only] if paid.is_empty() => {
-                self.is_change(only) && old.spends().all(|from| new.input_of(&from).is_some())
-            }
-            outputs => {
-                (1..=outputs.len()).contains(&paid.len())
-                    && self.payments(new).len() <= paid.len()
-                    && paid.iter().zip(outputs).all(|(was, is)| {
-                        was.script_pubkey == is.script_pubkey && (is_sweep || was.value == is.value)
-                    })
-            }
-        };
-        // A higher fee only adds inputs, and two copies may have added different ones.
-        old.spends().next() == new.spends().next() && pays_alike && amounts(old) == amounts(new)
-    }
-
     fn is_change(&self, output: &TxOut) -> bool {
         self.keys.owner(&output.script_pubkey).is_some_and(|key| key.branch == Branch::CoinChange)
     }
@@ -203,15 +199,6 @@ pub(crate) fn have_same_terms(old: &Known, new: &Known) -> bool {
     Wallet::is_swap(old)
         && old.tx.output.first() == new.tx.output.first()
         && (was.first(), was.len()) == (is.first(), is.len())
-}
-
-/// Another tag means another order, even if it pays the same.
-fn have_different_tags(old: &Known, new: &Known) -> bool {
-    let [old, new] = [old, new].map(|known| {
-        let tagged = known.tx.input.iter().filter(|input| is_tag(input.sequence));
-        BTreeSet::from_iter(tagged.map(|input| (input.previous_output, input.sequence)))
-    });
-    !old.is_empty() && !new.is_empty() && old.is_disjoint(&new)
 }
 
 pub(crate) fn amounts(known: &Known) -> Vec<(u32, Tokens)> {

@@ -21,6 +21,7 @@ mod own;
 mod provider_poll;
 mod publisher;
 mod races;
+mod recheck;
 mod remainders;
 mod resumer;
 mod roll_call;
@@ -46,6 +47,7 @@ pub use self::order::OrderError;
 use self::order::Orders;
 pub use self::own::find_own;
 use self::publisher::Publisher;
+use self::recheck::Recheck;
 use self::roll_call::RollCall;
 use self::turn::{Agenda, Turn};
 use crate::api::{Order, Traded};
@@ -99,6 +101,7 @@ pub struct Trading {
     publisher: Publisher,
     canceller: Canceller,
     handover: Handover,
+    recheck: Recheck,
     departure: Departure,
     /// Whether the node is catching up after an absence.
     is_returning: bool,
@@ -117,6 +120,7 @@ impl Trading {
             publisher,
             canceller,
             handover: Handover::default(),
+            recheck: Recheck::default(),
             departure: Departure::default(),
             is_returning: false,
         }
@@ -208,6 +212,7 @@ impl Trading {
             self.publisher.poll(turn, &self.counter);
         }
         self.handover.poll(turn);
+        self.recheck.poll(turn);
         if is_closing && self.departure.is_ready(turn, &self.handover) {
             self.counter.finish_closing(turn);
         }

@@ -84,6 +84,7 @@ function details(item, task) {
       ],
       ["A provider says", item.refusal && h("bdi", {}, item.refusal.reason)],
       ["Transaction", item.txid && copyable("transaction id", item.txid)],
+      ["Paid by", item.payee_paid_by && copyable("transaction id", item.payee_paid_by)],
       ["Offer", item.state === "signed" && item.offer?.text && copyable("offer", item.offer.text)],
     ]),
   ];

@@ -83,6 +83,14 @@ const RAN_OUT = {
   meaning: "Nobody took it before its end, so providers cancelled it. Its reserve paid for that.",
 };
 
+/** @type {Description} */
+const PAID_INSTEAD = {
+  tone: "warn",
+  label: "Replaced, payee paid",
+  meaning:
+    "Another transaction of this wallet has taken its place and pays the same. Pay again only if you meant to pay twice.",
+};
+
 /** By what it is that most providers refuse. @type {Record<"order" | "bump" | "cancellation", Description>} */
 const REFUSALS = {
   order: {
@@ -159,7 +167,8 @@ export function describeState(item) {
   const { state, offer, refusal, paused, expires, txid, live, order } = item;
   if (order) return describeOrder(item, order);
   if (item.ran_out) return RAN_OUT;
-  if (paused !== null && state === "cancelled")
+  if (item.payee_paid_by) return PAID_INSTEAD;
+  if (paused !== null && (state === "cancelled" || state === "conflicted"))
     return { ...STATES[state], meaning: sentence(paused) };
   if (paused !== null && state !== "negotiating") {
     const usual = refusal ? REFUSALS[refusal.of] : STATES[state];

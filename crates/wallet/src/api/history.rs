@@ -50,7 +50,7 @@ pub enum State {
     Final,
     /// A reorganisation has removed its block, or the block that had ended it. It may confirm.
     Reorged,
-    /// Another transaction has spent one of its inputs.
+    /// Another transaction has spent one of its inputs, or it is a refused child whose parent is mined.
     Conflicted,
     /// A cancellation is on its way, and may still lose the race.
     Cancelling,
@@ -119,6 +119,12 @@ pub struct Activity {
     pub rejected: Option<String>,
     /// What they refuse, which may be only an attempt to speed the item up or to stop it.
     pub refusal: Option<Refused>,
+    /// If it is `conflicted`, a mined transaction of this wallet's that has replaced it and pays its payees
+    /// the same. No tag tells whether that is this order with a higher fee or another, so don't pay again
+    /// unless two payments were meant.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub payee_paid_by: Option<Txid>,
     /// Why an open quote can't be taken just now or a lost cancellation is not yet made again, or
     /// what a reorganisation has done to an item that is not mined.
     pub paused: Option<String>,

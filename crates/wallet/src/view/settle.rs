@@ -384,7 +384,10 @@ impl<'a> Pass<'a> {
         let node = &self.nodes[at];
         let (found, is_standby) = (&node.found, self.is_standby(node));
         // Nobody sends a replaced transaction again, even if its replacement has lost in turn.
-        let is_evicted = self.replacements(node).any(|rival| rival.found.rank > found.rank);
+        // A replacement that was once mined has emptied every mempool of it, whatever its rank is now.
+        let is_evicted = self
+            .replacements(node)
+            .any(|rival| rival.found.rank > found.rank || rival.known.was_mined);
         let may_lead = found.standing == Standing::Unlikely
             && found.rank.is_viable
             && !is_standby

@@ -7,7 +7,7 @@ use kestrel_store::{Journal, MemoryDisk};
 use kestrel_wallet::api::{Activity, Outcome, State, Units};
 use kestrel_wallet::{Action, Ledger, Order, Posting, Side, Terms, Wallet};
 
-use crate::trader::{COIN, Trader, market, sell, send};
+use crate::trader::{COIN, Trader, likely_tokens, market, sell, send};
 use crate::world::{Shown, World};
 
 /// Opens the wallet on `disk` and places `orders` until the disk fails. Gives the ids that the
@@ -170,13 +170,16 @@ fn a_restored_wallet_that_restarts_gives_no_wrong_amount_before_it_is_synced() {
     let mut restored = trader.restored(&mut world, 0);
     let known = restored.items();
     for tokens in [243, -23, 77] {
-        assert!(known.iter().any(|item| item.tokens == Some(Units(tokens))), "{known:?}");
+        assert!(known.iter().any(|item| likely_tokens(item) == Some(Units(tokens))), "{known:?}");
     }
     let agrees = |restored: &Trader| {
         let items = restored.items();
         assert_eq!(items.len(), known.len());
         for (item, known) in items.into_iter().zip(&known) {
-            assert_eq!(Activity { tokens: item.tokens.or(known.tokens), ..item }, *known);
+            assert_eq!(item.tokens.or(known.tokens), known.tokens);
+            assert_eq!(likely_tokens(&item), likely_tokens(known));
+            let Activity { tokens, claimed_tokens, .. } = *known;
+            assert_eq!(Activity { tokens, claimed_tokens, ..item }, *known);
         }
     };
     restored.save();

@@ -68,6 +68,12 @@ fn its_wallets_show_what_they_showed_and_go_on_trading() {
             let payment = old.items.iter_mut().find(|item| item["id"] == 3).unwrap();
             payment["to"] = stranger(1).0.into();
         }
+        if name == "dropped-order" {
+            // Nor did it name the payee of an amount that is only claimed.
+            let payment = old.items.iter_mut().find(|item| item["id"] == 3).unwrap();
+            payment["to"] =
+                "kst1p6fc7zuwsn9qeg36uf9rntwe2dnw8c7mfywxl7u30sa90lj7das7slcplrz".into();
+        }
         let mut world = World::new();
         for (time, txs) in &old.blocks {
             world.mine_at(*time, txs.iter().map(|tx| deserialize_hex(tx).unwrap()).collect());

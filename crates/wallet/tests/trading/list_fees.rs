@@ -91,6 +91,8 @@ fn a_child_that_providers_refuse_costs_nothing_and_the_next_bump_signs_the_list_
         let Dropped { mut world, mut payer, list, payees, .. } = dropped(|_| true);
         let child = payer.order(&mut world, at(80.0, Action::Bump(list.id))).unwrap();
         assert!(child.raises == Some(list.id) && child.rejected.is_some());
+        let refusal = payer.order(&mut world, Action::Cancel(child.id)).unwrap_err();
+        assert!(refusal.to_string().contains("needs no cancellation"), "{refusal}");
         if bumps_again {
             payer.place(&mut world, at(80.0, Action::Bump(list.id)));
         } else {
@@ -99,6 +101,7 @@ fn a_child_that_providers_refuse_costs_nothing_and_the_next_bump_signs_the_list_
         }
         wait(&mut world, &mut payer, 3);
         assert_eq!(times_paid(&world, &payees), [1; 90]);
+        assert_eq!(payer.state(child.id), kestrel_wallet::api::State::Conflicted);
         assert_eq!(
             (payer.wallet.activity(child.id).unwrap().block, fees(&payer, &[child.id])),
             (None, 0)

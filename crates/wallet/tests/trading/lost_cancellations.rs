@@ -251,7 +251,6 @@ fn a_restored_wallet_asks_for_one_unlock_while_it_could_not_cancel_an_offer_anew
 }
 
 #[test]
-#[should_panic(expected = "open bug pending-counts-unsent-cancellation")]
 fn pending_does_not_count_a_lost_cancellation_that_is_never_sent() {
     let mut world = World::new();
     let mut trader = Trader::new(&mut world, 1);
@@ -268,5 +267,5 @@ fn pending_does_not_count_a_lost_cancellation_that_is_never_sent() {
     trader.save();
     assert!(world.base.pending(&cancellation.txid.unwrap()).is_none());
     let pending = trader.balance(&world).coin.pending;
-    assert_ne!(pending, if_cancelled, "open bug pending-counts-unsent-cancellation");
+    assert_ne!(pending, if_cancelled);
 }

@@ -411,15 +411,18 @@ fn the_csv_has_time_both_legs_fee_and_status() {
     assert_eq!(
         rows[0],
         "id,time,kind,tokens,coin,fee,status,depth,height,block,txid,to,purpose,address,label,\
-         claimed_tokens,part_of,output_tokens,output_coin"
+         claimed_tokens,part_of,output_tokens,output_coin,payee_paid_by"
     );
-    assert_eq!(rows[3], format!("3,2027-01-15T08:00:00Z,buy,0,0,0,pending,,,,{txid},,,,,,,,"));
+    // The order has an earlier time than the blocks of the deposits.
+    assert_eq!(rows[1], format!("3,2027-01-15T08:00:00Z,buy,0,0,0,pending,,,,{txid},,,,,,,,,"));
     world.mine(1);
     buyer.sync(&mut world);
     let block = buyer.items()[0].block.unwrap();
-    let mined =
-        format!("buy,400,-0.0005,{fee},confirmed,0,{},{},{txid},,,,,,,,", block.height, block.hash);
-    assert!(buyer.wallet.csv().unwrap().ends_with(&format!("{mined}\n")));
+    let mined = format!(
+        "buy,400,-0.0005,{fee},confirmed,0,{},{},{txid},,,,,,,,,",
+        block.height, block.hash
+    );
+    assert!(buyer.wallet.csv().unwrap().contains(&format!("{mined}\n")));
 }
 
 #[test]

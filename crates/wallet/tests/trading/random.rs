@@ -9,7 +9,7 @@ use kestrel_wallet::api::{Activity, Kind, Listed, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Subject, Terms};
 use proptest::prelude::*;
 
-use crate::trader::{Folder, HONEST, LIAR, Trader, sell, send};
+use crate::trader::{Folder, HONEST, LIAR, Trader, likely_tokens, sell, send};
 use crate::truth::{Truth, has_moved, sums};
 use crate::world::World;
 
@@ -343,7 +343,7 @@ fn trade_beside_a_copy(
     assert_eq!((theirs.coin.total, theirs.tokens.offered), (ours.coin.total, ours.tokens.offered));
     assert_eq!(sums(&copy.wallet.csv().unwrap()), (ours.tokens.total, ours.coin.total.unwrap()));
     let done = copy.items().into_iter().filter(has_moved);
-    assert_eq!(done.map(|item| item.tokens.unwrap().0).sum::<i128>(), ours.tokens.total.0);
+    assert_eq!(done.map(|item| likely_tokens(&item).unwrap().0).sum::<i128>(), ours.tokens.total.0);
 }
 
 fn trade(moves: &[(Move, usize, u64)]) {

@@ -4,7 +4,7 @@ use kestrel_wallet::api::{Activity, Balance, Kind, State, Units};
 use kestrel_wallet::{Action, Error, Network, Wallet, backup};
 
 use crate::cheat::{Cheat, build, output, payload};
-use crate::trader::{COIN, HONEST, TOKENS, Trader, market, sell, send};
+use crate::trader::{COIN, HONEST, TOKENS, Trader, likely_tokens, market, sell, send};
 use crate::truth::sums;
 use crate::world::{MARK, World};
 
@@ -38,7 +38,7 @@ fn words_restore_the_balances_the_history_and_open_offers() {
     let outline = |items: Vec<Activity>| {
         let mut rows: Vec<_> = items
             .iter()
-            .map(|it| format!("{} {} {:?} {:?}", it.kind, it.state, it.txid, it.tokens))
+            .map(|it| format!("{} {} {:?} {:?}", it.kind, it.state, it.txid, likely_tokens(it)))
             .collect();
         rows.sort();
         rows
@@ -47,7 +47,7 @@ fn words_restore_the_balances_the_history_and_open_offers() {
 
     let gaps = found.wallet.info().gaps;
     assert!(
-        matches!(&gaps[..], [gap] if gap.starts_with("Offers") && gap.ends_with(": 1.")),
+        matches!(&gaps[..], [offers, _] if offers.starts_with("Offers") && offers.ends_with(": 1.")),
         "{gaps:?}"
     );
     let open = found.wallet.history(None, 9, true).items.remove(0);
@@ -58,7 +58,7 @@ fn words_restore_the_balances_the_history_and_open_offers() {
     found.place(&mut world, Action::Cancel(open.id));
     world.mine(1);
     found.audit(&mut world);
-    assert_eq!(found.wallet.info().gaps, Vec::<String>::new());
+    assert!(matches!(&found.wallet.info().gaps[..], [gap] if gap.contains("can't be proved")));
     // The old machine follows what the new one did.
     assert_eq!(lost.audit(&mut world), found.audit(&mut world));
     assert_eq!(lost.items()[0].state, State::Cancelled);
@@ -78,7 +78,10 @@ fn a_restore_that_starts_too_late_names_the_gap_and_a_rescan_closes_it() {
     found.wallet.rescan(0);
     assert_eq!(found.order(&mut world, sell(1, 1_000)), Err(Error::Rescanning(0)));
     assert_eq!(found.audit(&mut world), lost.audit(&mut world));
-    assert_eq!(found.wallet.info().gaps.len(), 1);
+    let gaps = found.wallet.info().gaps;
+    assert!(
+        matches!(&gaps[..], [offers, claims] if offers.starts_with("Offers") && claims.contains("can't be proved"))
+    );
 }
 
 #[test]
@@ -345,7 +348,8 @@ fn amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay
         (wallet.history(None, 99, false), wallet.csv().unwrap(), wallet.info().gaps)
     };
     let before = told(&found.wallet);
-    assert_eq!(before.0.unknown, None);
+    assert!(before.0.items.iter().any(|item| item.tokens == Some(Units(-20))));
+    assert!(before.0.items.iter().all(|item| likely_tokens(item).is_some()));
     found.restart(&world);
     assert_eq!(told(&found.wallet), before);
     found.wallet.follow(&world.shown_at(tip.chain.height() - 7));
@@ -362,7 +366,8 @@ fn amounts_that_need_the_ledger_stay_while_the_node_shows_a_far_lower_block() {
         (wallet.history(None, 99, false), wallet.csv(), wallet.info().gaps)
     };
     let before = told(&found.wallet);
-    assert_eq!(before.0.unknown, None);
+    assert!(before.0.items.iter().any(|item| item.tokens == Some(Units(-20))));
+    assert!(before.0.items.iter().all(|item| likely_tokens(item).is_some()));
     // The lower ledgers still hold entries that the history has spent.
     let tip = world.base.tip().height();
     for height in (world.network.genesis_height..tip - 6).rev().chain([tip, tip - 7]) {
@@ -395,7 +400,7 @@ fn amounts_that_no_transaction_spells_out_are_named_as_a_gap_and_the_csv_still_s
         found.skip(&world);
         found.sync(&mut world);
         assert!(found.items().iter().any(|item| item.tokens.is_none()));
-        assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("can't be told")));
+        assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("can't be proved")));
         assert_eq!(sums(&found.wallet.csv().unwrap()), (tokens.total, coin.total.unwrap()));
     }
 }

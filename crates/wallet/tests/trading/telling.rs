@@ -36,7 +36,7 @@ fn splits_merges_and_children_say_what_they_are_for() {
     assert_eq!(owner.wallet.activity(child).unwrap().raises, Some(split));
     let csv = owner.wallet.csv().unwrap();
     let purposes = Vec::from_iter(csv.lines().filter_map(|row| row.split(',').nth(12)));
-    assert_eq!(purposes, ["purpose", "", "", "split", "merge", "bump"]);
+    assert_eq!(purposes, ["purpose", "split", "merge", "bump", "", ""]);
 }
 
 #[test]

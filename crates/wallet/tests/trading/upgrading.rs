@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use crate::cheat::Cheat;
 use crate::steps::{assert_all_free, fork, shaky_deposit, stranger, tend, wait};
-use crate::trader::{Trader, market, send};
+use crate::trader::{Trader, likely_tokens, market, send};
 use crate::world::{MARK, World};
 
 #[derive(Deserialize)]
@@ -79,6 +79,8 @@ fn assert_shows(trader: &mut Trader, world: &mut World, old: &Shown) {
             assert!(outputs.iter().any(|output| output.script_pubkey == script), "{item:?}");
             assert!(item.kind == Kind::Send && !trader.scripts().contains(&script), "{item:?}");
         }
+        // They gave a claim as `tokens`.
+        item.tokens = item.tokens.or(item.claimed_tokens.filter(|_| old["tokens"] != Value::Null));
         let item = serde_json::to_value(item).unwrap();
         old.iter().for_each(|(field, value)| assert_eq!(&item[field], value, "{field} of {item}"));
     }
@@ -379,7 +381,8 @@ fn a_restore_from_words_knows_the_amounts_of_the_first_releases_transfers() {
         restored.sync(&mut world);
         let items = restored.items();
         let moved = items.iter().filter(|item| crate::truth::has_moved(item));
-        let amounts = moved.map(|it| it.tokens.unwrap_or_else(|| panic!("{name}: {it:?}")).0);
+        let amounts =
+            moved.map(|it| likely_tokens(it).unwrap_or_else(|| panic!("{name}: {it:?}")).0);
         assert!(amounts.clone().any(|it| it < 0), "{name} has spent no tokens");
         assert_eq!(amounts.sum::<i128>(), restored.balance(&world).tokens.total.0, "{name}");
     }

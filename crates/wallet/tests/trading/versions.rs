@@ -336,50 +336,53 @@ fn untagged(world: &World, payer: &Trader, mut tx: Transaction) -> Transaction {
     Cheat::new(payer).sign(world, tx)
 }
 
-/// The state of a payment at rate 2, once a copy's equal one with no tag is mined in its place.
-fn after_untagged_twin(rate: f64) -> State {
-    let (mut world, mut payer, _) = market();
-    let theirs = payer.copied(&world).place(&mut world, at(rate, send(&stranger(1).0, 9_000)));
-    let theirs = untagged(&world, &payer, signed(&world, &theirs));
-    world.base.forget_pending();
-    let id = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000))).id;
-    world.mine_only(vec![theirs]);
-    payer.sync(&mut world);
-    payer.state(id)
+/// What a payment's item says once `rival` is mined in its place: its state, and whether its payee is paid.
+fn after_rival(
+    world: &mut World,
+    payer: &mut Trader,
+    id: u64,
+    rival: Transaction,
+) -> (State, bool) {
+    let txid = rival.compute_txid();
+    world.note_sent(rival.clone());
+    world.mine_only(vec![rival]);
+    payer.audit(world);
+    let item = payer.wallet.activity(id).unwrap();
+    assert!(item.payee_paid_by.is_none_or(|by| by == txid));
+    assert_eq!((payer.items()[0].txid, payer.items()[0].state), (Some(txid), State::Confirmed));
+    (item.state, item.payee_paid_by.is_some())
 }
 
 #[test]
-fn an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump() {
-    assert_eq!([1.0, 2.0, 2.1, 2.9].map(after_untagged_twin), [State::Conflicted; 4]);
+fn an_equal_payment_with_no_tag_is_another_item_that_has_paid_the_payee_whatever_its_fee() {
+    for (rate, amount, has_tag) in [
+        (1.0, 9_000, false),
+        (2.0, 9_000, false),
+        (9.0, 9_000, false),
+        (9.0, 8_000, false),
+        (9.0, 9_000, true),
+    ] {
+        let (mut world, mut payer, _) = market();
+        let theirs = payer.copied(&world).place(&mut world, at(rate, send(&stranger(1).0, amount)));
+        let theirs = signed(&world, &theirs);
+        let theirs = if has_tag { theirs } else { untagged(&world, &payer, theirs) };
+        world.base.forget_pending();
+        let id = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000))).id;
+        let is_paid = amount == 9_000 && !has_tag;
+        assert_eq!(after_rival(&mut world, &mut payer, id, theirs), (State::Conflicted, is_paid));
+    }
 }
 
 #[test]
-fn a_smaller_bump_by_other_software_is_the_same_order() {
-    let (mut world, mut payer, _) = market();
-    let item = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000)));
-    let mut bump = signed(&world, &item);
-    bump.output[1].value -= bitcoin::Amount::from_sat(15);
-    bump.lock_time = bitcoin::absolute::LockTime::from_consensus(1);
-    world.mine_only(vec![untagged(&world, &payer, bump)]);
-    payer.sync(&mut world);
-    assert_eq!(payer.state(item.id), State::Confirmed);
-}
-
-#[test]
-fn the_least_bump_that_full_nodes_take_is_the_same_order_though_it_has_no_tag() {
-    let (mut world, mut payer, _) = market();
-    let item = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000)));
-    let mut bump = signed(&world, &item);
-    let step = bitcoin::Amount::from_sat(bump.vsize() as u64);
-    bump.output[1].value -= step;
-    world.send(untagged(&world, &payer, bump)).unwrap();
-    wait(&mut world, &mut payer, 1);
-    assert_eq!(payer.state(item.id), State::Confirmed);
-}
-
-#[test]
-#[should_panic(expected = "open bug equal-payments-both-read-final")]
-fn a_dearer_equal_payment_with_no_tag_is_another_order() {
-    let state = after_untagged_twin(9.0);
-    assert_eq!(state, State::Conflicted, "open bug equal-payments-both-read-final");
+fn a_bump_by_other_software_has_paid_the_payee_however_it_orders_its_outputs() {
+    for (step, lock_time, is_shuffled) in [(15, 1, false), (154, 0, false), (500, 1, true)] {
+        let (mut world, mut payer, _) = market();
+        let item = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000)));
+        let mut bump = signed(&world, &item);
+        bump.output[1].value -= bitcoin::Amount::from_sat(step);
+        bump.lock_time = bitcoin::absolute::LockTime::from_consensus(lock_time);
+        is_shuffled.then(|| bump.output.reverse());
+        let bump = untagged(&world, &payer, bump);
+        assert_eq!(after_rival(&mut world, &mut payer, item.id, bump), (State::Conflicted, true));
+    }
 }

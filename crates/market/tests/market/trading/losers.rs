@@ -492,3 +492,19 @@ fn a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay() {
     assert_eq!((refused.fee_if_mined, item.fee_if_mined), (item.fee, None));
     assert_eq!(traded.fee, item.fee);
 }
+
+#[test]
+fn a_purchase_that_is_outbid_between_blocks_reads_as_refused_within_a_minute() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+    floor.nodes[TAKER].trading.order(Side::Buy, hundred_for(8_000), None);
+    let bought = floor.deliver().fills.remove(0).item.unwrap();
+    assert_eq!((bought.state, &bought.refusal), (State::Pending, &None));
+    floor.run(seconds(45.0));
+    let take = Action::Take(offers[0].clone()).into();
+    let dear = kestrel_wallet::Order { fee_rate: Some(50.0), ..take };
+    floor.nodes[RIVAL].trader.place(&mut floor.world, dear);
+    floor.run(seconds(60.0));
+    let trader = &mut floor.nodes[TAKER].trader;
+    assert!(trader.wallet.activity(bought.id).unwrap().refusal.is_some());
+    assert_eq!(trader.balance(&floor.world).tokens.pending, Units(0));
+}

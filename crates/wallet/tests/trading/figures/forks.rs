@@ -93,7 +93,9 @@ fn a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_
     world.mine_only(vec![world.transaction(paid.txid.unwrap()).unwrap().clone()]);
     world.mine(10);
     trader.audit(&mut world);
-    let told = Vec::from_iter(told(&trader, before).into_iter().filter(|(its, _)| *its == id));
+    let mut told = Vec::from_iter(told(&trader, before).into_iter().filter(|(its, _)| *its == id));
+    // Its first event comes before the search can tell its kind.
+    told.dedup();
     assert_eq!(told, [(id, State::Final)]);
 }
 
@@ -165,6 +167,31 @@ fn a_history_stays_on_the_old_chain_until_the_search_has_told_what_an_unread_for
     assert_eq!(told(&trader, before.event), [(removed.id, State::Reorged)]);
     assert_eq!(trader.wallet.history(None, 1, false).block, Some(world.shown().block()));
     trader.audit_events();
+}
+
+#[test]
+fn a_history_on_the_old_chain_names_the_opening_that_this_chain_has() {
+    for is_sold in [true, false] {
+        let (mut world, mut seller, mut buyer) = market();
+        let listed = seller.place(&mut world, crate::trader::sell(250, 9_000));
+        let bumped = seller.place(&mut world, Action::Bump(listed.id));
+        let [first, second] = [&listed, &bumped]
+            .map(|it| world.transaction(it.offer.as_ref().unwrap().outpoint.txid).unwrap().clone());
+        world.mine_only(vec![first]);
+        buyer.sync(&mut world);
+        is_sold.then(|| buyer.place(&mut world, Action::Take(crate::trader::offer_of(&listed))));
+        world.mine(19);
+        seller.sync(&mut world);
+        let before = seller.wallet.history(None, 1, false);
+        world.reorganise(20, vec![second]);
+        // The node replays the block with the other opening, and skips the rest.
+        let opening = world.shown_at(before.block.unwrap().height - 19);
+        seller.observe(&world, &opening);
+        seller.skip(&world);
+        seller.wallet.follow(&world.shown());
+        let held = seller.wallet.history(None, 1, false);
+        assert_eq!((held.block, held.items), (before.block, before.items));
+    }
 }
 
 #[test]
