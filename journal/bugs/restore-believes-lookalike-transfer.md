@@ -1,6 +1,6 @@
 # restore-believes-lookalike-transfer: a restored history believes a void transfer that has Kestrel's layout
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout`
 - **Found by:** a model that fixed [the rest of the bug](void-output-passed-on-reads-as-receipt.md)
 
@@ -8,4 +8,4 @@ Other software with the wallet's words passes on a void output, in just the form
 
 **Cause.** A restore has no replay of the past, and takes that form for a sign that the token rules were run.
 
-No fix is known but a replay from the genesis, or calling every spent amount unknown. [The journal](../restored-amounts.md) weighs the options.
+**Fix.** The layout counts for nothing. `tokens` is null unless an entry proves it, and the payload's amount is given as `claimed_tokens`. [The journal](../restored-amounts.md#claims-apart-from-facts) has the rule and its cost.

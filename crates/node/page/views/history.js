@@ -81,7 +81,8 @@ function line(item) {
   const { tone, label } = describeState(item);
   const hasMoved = item.state === "confirmed" || item.state === "final";
   const { tokens, coin } = movedLegs(item);
-  const leg = (/** @type {Child} */ text) => h(hasMoved ? "td.number" : "td.number.muted", {}, text);
+  const leg = (/** @type {Child} */ text) =>
+    h(hasMoved ? "td.number" : "td.number.muted", {}, text);
   return h(
     "tr",
     { key: item.id },

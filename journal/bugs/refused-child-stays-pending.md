@@ -1,0 +1,12 @@
+# refused-child-stays-pending: a refused child reads `pending` for good
+
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/list_fees.rs::a_child_that_providers_refuse_costs_nothing_and_the_next_bump_signs_the_list_anew`
+- **Found by:** a model that tested 0.6.0
+
+A bump added a child, and full nodes refused it. With its parent 209 blocks deep it still read `pending`, and cancelling it cost a fee.
+
+**Cause.** The wallet stopped sending the child, but an item ended only by a mined transaction.
+
+**Fix.** It reads `conflicted` once its parents are mined, and its cancellation is refused as needless. Ending it at the refusal was turned down, since later answers can change the verdict and a few providers may hold the child.
+One of those could still have it mined later. The item then reads `confirmed`, and has cost its fee.
