@@ -134,13 +134,13 @@ impl<'a> Amounts<'a> {
     pub fn recorded(&self, outpoint: &OutPoint) -> Option<Tokens> {
         let wallet = self.wallet;
         let parent = wallet.graph.txs.get(&outpoint.txid);
-        let entry = || wallet.history_entries().and_then(|it| it.get(outpoint));
+        let entries = wallet.history_entries().unwrap_or(&wallet.entries);
         let spent = || {
             let moved = wallet.graph.mined_spender(outpoint)?.1.moved.as_ref()?;
             moved.spent.iter().find(|(from, _)| from == outpoint).map(|(_, amount)| *amount)
         };
         (parent.and_then(|parent| parent.created(outpoint.vout)))
-            .or_else(|| Some(entry().or(wallet.entries.get(outpoint))?.amount))
+            .or_else(|| Some(entries.get(outpoint)?.amount))
             .or_else(spent)
     }
 
