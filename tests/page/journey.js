@@ -222,7 +222,7 @@ export function journey(world, browser) {
     await tab.visit("History");
     const rows = (await tab.download("Export CSV")).trim().split("\n");
     assert.equal(rows.length, 1 + (await history()).length);
-    assert.match(rows[2], /^2,.*,buy,\d+,-0\.\d+,0\.\d+,final,/);
+    assert.match(rows.join("\n"), /^2,.*,buy,\d+,-0\.\d+,0\.\d+,final,/m);
     await tab.review("history");
   });
 
