@@ -54,6 +54,8 @@ Previews take turns among the confirmed coins that give the same fee. The wallet
 
 ## Other choices
 
+The survey that some of these mention [has since gone](no-bare-keys.md).
+
 - **A copy answers a mined order with its item.** A 30-bit tag was too short for that among all of a wallet's transactions. Among the spenders of one coin there are few candidates. A cancellation keeps the tag, and is told apart by its form.
 - **The key holds a hash of what is ordered,** so that a copy can refuse it with another request. The fee rate and the limit are left out, since a preview may name neither.
 - **The key has a checksum.** A truncated key would otherwise count as a bare key, and pay again.

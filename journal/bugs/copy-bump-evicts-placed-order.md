@@ -1,7 +1,7 @@
 # copy-bump-evicts-placed-order: a restored backup refuses a key as placed, and its `bump` of an older payment evicts that order
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the clients
 
 A backup had an unmined payment, and lacked the rent that spent its change. The restored wallet refused the rent's key, and then bumped the payment, which evicted the rent. The key was still refused 8 blocks later.

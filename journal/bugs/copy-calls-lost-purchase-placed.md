@@ -1,7 +1,7 @@
 # copy-calls-lost-purchase-placed: a copy refuses the key of a purchase that a rival has won
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the fixes for keys, and for market orders by one that tested the clients
 
 A copy saw a keyed `take` or market order in a mempool. A block then gave the offer to a rival, but the repeat still gets `key_used_elsewhere`, which says that the purchase may yet be mined. The balance and the history are right.

@@ -1,7 +1,7 @@
 # copy-cancel-takes-held-coin: a restored backup pays for an offer's cancellation with the coin of an order that it has called placed
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the clients
 
 A restored backup refused the key of an unmined rent, which spent its only coin. It then cancelled an offer, took the fee from that coin, and so replaced the rent.

@@ -1,7 +1,7 @@
 # copy-replaces-order-it-calls-placed: an older folder refuses a key as placed, and then replaces that order with its next payment
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_unmined_order_of_a_later_one`, `crates/wallet/tests/trading/repeats.rs::a_key_is_free_again_once_a_block_has_shut_its_listed_order_out`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the fixes
 
 A copy refused the key of a rent that waited in the mempool. Its next payment took the rent's coin at a higher fee, so the landlord got nothing, and the key stayed refused.

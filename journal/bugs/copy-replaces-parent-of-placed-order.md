@@ -1,7 +1,7 @@
 # copy-replaces-parent-of-placed-order: an older folder refuses a key as placed, and then replaces that order's parent
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the fixes
 
 This is the rest of [copy-replaces-order-it-calls-placed](copy-replaces-order-it-calls-placed.md). A rent spent the change of an earlier unmined payment, and an older folder was put back. It refused the rent's key.

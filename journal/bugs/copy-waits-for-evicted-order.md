@@ -1,7 +1,7 @@
 # copy-waits-for-evicted-order: an older folder holds coins for an order that has left every mempool
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/standby.rs::the_repeat_of_an_evicted_order_shuts_that_out`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the fixes
 
 A copy refused the key of an unmined order, which then left every mempool. Its coins were still `waiting` 300 blocks later, and the key was still refused as if the order were on its way.

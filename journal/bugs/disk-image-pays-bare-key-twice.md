@@ -1,7 +1,7 @@
 # disk-image-pays-bare-key-twice: A disk image pays a bare key twice after the full node loses its mempool
 
-- **State:** open
-- **Test:** `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice` is expected to fail
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`
 - **Found by:** a model that followed up leads
 
 A payment with the key `rent` reached a miner, and the provider's full node restarted without its mempool. A deposit was mined, an older disk image was put back, and the key was repeated.
@@ -9,16 +9,11 @@ The repeat was signed from the new deposit, and the payee was paid twice.
 
 **Cause.** A bare key names no coin, and the choice of coins changes with each deposit.
 
-**Fix.** A provider keeps the tags of the transactions that it has relayed, on disk, until 100 blocks after their coins are gone, since a fork may bring those back. It lists those that its mempool has lost beside the others.
-A wallet already made the repeat of an evicted order spend that order's coin, so the two conflict. No other order's coins change.
+**Fix.** A wallet [refuses new bare keys](../no-bare-keys.md), unless its owner has declared that its disk is never copied or rolled back.
 
-**Cost.** The answer to `Tags` has a second list. For each order a provider makes up to two calls to its full node for each input, and one write. It also checks the lost orders' coins once in each block.
-If a lost order spends the change of another, its key gets `key_undecided` until that one is repeated or its coin is spent.
+In 0.6.0, providers instead kept the tags of what they had relayed, so that a repeat spent its lost order's coin. That failed whenever each provider that had relayed the order lied, was away, had lost its folder, or had had 20,000 newer tags.
 
-**What remains.** No provider shows the order. Each one that relayed it lies, is away, has lost its folder, or has had 20,000 newer tags. Those of spent coins make room first, so at full load they last about six blocks.
-A larger bound would narrow that last case, at a cost in memory.
-
-No fix is possible for the others while bare keys are taken. `an_image_sees_the_same_whichever_coin_its_unshown_order_has_spent` plays two histories: the order comes before a deposit in one, and after it in the other.
+No fix is possible while bare keys are taken. `an_image_sees_the_same_whichever_coin_its_unshown_order_has_spent` plays two histories: the order comes before a deposit in one, and after it in the other.
 The two lost orders share no coin, and the image has the same file and chain in both. It has the same again if no order was placed, and must then pay.
 So only a repeat that spends every coin is safe, and that costs more than its preview and ends every preview's key. After a fork even that fails, since the image may never have seen the coin.
 
@@ -34,4 +29,4 @@ Falling back to the usual coins then [paid twice](repeat-without-agreed-pays-twi
 | Choose every order's coins by age, with or without a key | Not built. Previews and orders would agree, but all would pay for more inputs |
 | Chain every such order to the change of the one before | Not built. It allows about 20 orders in a block, none beside an unmined swap, and each cancellation stops all later orders |
 | Any other rule that reads the chain | A fork can hide the coin from the image, as [the model](../idempotency-keys.md#the-model) shows |
-| Refuse all bare keys | It closes every case, and breaks every program that has keys of its own |
+| Refuse all bare keys | Taken. It closes every case, and breaks every program that has keys of its own |

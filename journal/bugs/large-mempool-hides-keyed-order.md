@@ -1,7 +1,7 @@
 # large-mempool-hides-keyed-order: a full mempool makes a disk image pay a key twice
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_waits_for_a_provider_that_is_still_reading_its_mempool`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested outside systems
 
 With 200,000 transactions in the mempool, a disk image signed a bare key again after 5 s, though the provider held the first order.

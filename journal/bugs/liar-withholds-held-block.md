@@ -1,7 +1,7 @@
 # liar-withholds-held-block: During a dissent, one liar's false block stops orders with a new bare key
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::one_honest_provider_ends_a_keys_wait_in_seconds_whatever_the_others_hide_or_hold`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that restored a test's bound on a key's wait
 
 While a dissent holds the ledger, a key's check [reads the held blocks itself](one-dissent-stops-bare-keys.md). A provider that answered with garbage kept that check from ending, beside an honest provider. No release had this bug.

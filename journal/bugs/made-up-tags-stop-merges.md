@@ -1,7 +1,7 @@
 # made-up-tags-stop-merges: One provider's made-up list stops every merge and split
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::one_providers_made_up_list_stops_no_split_or_merge`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that played bad peers
 
 One of five providers listed all of a wallet's coins as inputs of a made-up transaction. Every merge and split got `wrong_state`.

@@ -1,7 +1,7 @@
 # one-dissent-stops-bare-keys: One liar's dissent stops orders with a new bare key
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_is_checked_against_the_blocks_that_a_dissent_holds`, `crates/wallet/tests/trading/repeats.rs::strangers_tags_that_fill_every_list_hold_up_no_key`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tried to break a fix
 
 One of five providers rejected the newest block and showed no mempool. An order with a new bare key was refused for as long as that lasted.

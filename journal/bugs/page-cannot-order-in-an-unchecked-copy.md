@@ -1,7 +1,7 @@
 # page-cannot-order-in-an-unchecked-copy: the page placed no order in a restored wallet that could not check keys
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that read the code
 
 A restored wallet takes no new key until it has [looked for other copies' orders](put-back-folder-forgets-an-unmined-order.md). It can't while every provider has pruned blocks that it needs, or forbids `getrawmempool`.

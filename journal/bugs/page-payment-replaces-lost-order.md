@@ -1,7 +1,7 @@
 # page-payment-replaces-lost-order: the page's first payment in a restored wallet replaced an unmined one
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the fixes for keys
 
 The first form of [another fix](page-cannot-order-in-an-unchecked-copy.md) let the page's keys skip the survey of providers' mempools. But the survey also tells which coins other copies' orders spend, so the page's payment took the same coin.

@@ -1,7 +1,7 @@
 # page-trade-replaces-lost-payment: a restored wallet's trade replaced the lost copy's payment
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/standby.rs::a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the clients
 
 A payment waited in the mempool, and the wallet was restored. A purchase on the page took the payment's coin at a higher fee, although another coin was free.

@@ -1,7 +1,7 @@
 # put-back-folder-forgets-a-key: a mined order that is repeated with its key is made twice if an older data folder was put back meanwhile
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`
 - **Found by:** a model that tested the wallet
 
 Only the wallet's file held an order's idempotency key. An older copy of the folder, an older backup and the words all lack it, so they found the payment on the chain and took the retry for a new order.

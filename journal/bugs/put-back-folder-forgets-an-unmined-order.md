@@ -1,7 +1,7 @@
 # put-back-folder-forgets-an-unmined-order: an older data folder repeats a keyed order that no block shows
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that fixed the wallet
 
 An older copy of the wallet looked for a key's [tag](put-back-folder-forgets-a-key.md) only in blocks. While the first order waited in the mempool, the repeat was signed. If it took other coins, both were mined.

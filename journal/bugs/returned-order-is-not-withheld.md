@@ -1,7 +1,7 @@
 # returned-order-is-not-withheld: a copy replaced a refused order that had come back to the mempools
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the fixes for keys
 
 A copy refused a rent's key. The rent left the mempools, so the copy [freed its coin](copy-waits-for-evicted-order.md). The rent was sent again, and the copy's next payment replaced it.

@@ -1,7 +1,7 @@
 # running-copy-repeats-pooled-key: a wallet that had slept repeated a key whose order was in every mempool
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_the_key_of_an_order_that_another_copy_has_sent_since_its_last`, `crates/provider/tests/together/keys.rs::a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that checked a record of requests
 
 A laptop slept. A copy that was restored from its words paid a rent with a key. The laptop woke, was given the same key, and paid again.

@@ -1,7 +1,7 @@
 # split-replaces-listed-order: a split or a merge in a restored wallet replaced the lost copy's payment
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the clients
 
 A rent with a key waited in the mempool, and the wallet was restored. `outputs split` waited for the providers' lists, and then spent the rent's coin because it was the largest. `outputs merge` took it too.

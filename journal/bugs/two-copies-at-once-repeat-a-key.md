@@ -1,7 +1,7 @@
 # two-copies-at-once-repeat-a-key: two running copies of a wallet can both accept a key within 10 s
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool`
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** the model that fixed [running-copy-repeats-pooled-key](running-copy-repeats-pooled-key.md), of which this is the rest
 
 A wallet takes a new key, and another copy then sends a rent with another. If the first wallet gets the rent's key within 10 s of its own, it goes by lists from before the rent, and pays again.

@@ -1,7 +1,7 @@
 # unkeyed-payment-replaces-lost-order: a restored wallet's payment with no key replaced an unmined one
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment`
+- **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md)
 - **Found by:** a model that tested the fixes for keys
 
 A rent with a key waited in the mempool, and the wallet was restored. A payment with no key took the rent's coin at a higher fee, although another coin was free.

@@ -61,10 +61,12 @@ pub enum Command {
     Extension(SearchArgs),
     /// Move what lies on keys outside the wallet's rings into them
     Migrate(Consent),
-    /// Declare that every other copy of the wallet is gone, so that keys such as `--key rent` work again
+    /// Declare that this is the wallet's only copy, so that it takes keys of your own, such as `--key rent`
     ///
-    /// First wait until all of their orders show in `kestrel history`. One that is still unmined could
-    /// be paid twice if its key is repeated.
+    /// Only this folder knows which of those keys have been used. So you declare that no other copy will
+    /// run, that all orders of earlier copies show in `kestrel history`, and that this disk is never
+    /// copied or rolled back, as by a snapshot of a virtual machine. If that is false, an order that is
+    /// repeated with such a key can be paid twice. The key that --dry-run prints needs no declaration.
     OnlyCopy,
     /// Show the lock, the search's progress and any gaps
     Info,

@@ -210,6 +210,8 @@ impl Floor {
         });
         self.mine(N);
         traders.iter().for_each(|trader| assert_eq!(trader.holdings(), (TOKENS, COIN)));
+        // Bare keys spare many tests a preview.
+        traders.iter().for_each(|trader| _ = trader.run::<Value>("wallet only-copy"));
         traders
     }
 

@@ -170,7 +170,17 @@ fn the_keys_that_dry_runs_print_hold_in_a_restored_copy() {
     assert_eq!(payer.run::<Activity>(&keyed_quote).id, payer.run::<Activity>(&keyed_quote).id);
     assert!(copy.text(&keyed_quote).unwrap_err().contains("from another node"));
     let bare = format!("{pay} --yes --key rent");
-    assert!(copy.text(&bare).unwrap_err().contains("kestrel wallet only-copy"));
+    for line in [
+        &bare,
+        &format!("{pay} --dry-run --key rent"),
+        "sell 5 --for 0.001 --live --yes --key rent",
+    ] {
+        let refusal = copy.text(line).unwrap_err();
+        assert!(
+            refusal.contains("kestrel wallet only-copy") && refusal.contains(": kstkey1"),
+            "{refusal}"
+        );
+    }
     copy.text("wallet only-copy").unwrap();
     assert_ne!(copy.run::<Activity>(&bare).txid, paid.txid);
 }
@@ -212,16 +222,17 @@ fn a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price() {
 }
 
 #[test]
-fn a_bump_spares_the_coin_that_another_copy_is_paying_with() {
+fn a_bump_replaces_no_payment_of_another_copy() {
     for key in [None, Some("faster")] {
         let floor = Floor::new();
-        let (payer, mut copy) = (floor.newcomer("payer"), floor.newcomer("copy"));
+        let (payer, copy) = (floor.newcomer("payer"), floor.newcomer("copy"));
         payer.run::<Value>("wallet create --no-passphrase");
         let own: Addresses = payer.run("receive");
         let coin = |sats| Payment { script: own.coin_script.clone(), sats, tokens: 0 };
         floor.bench.base.client().faucet(&[100_000, 200_000, 5_000_000].map(coin)).unwrap();
         floor.mine(1);
         let held = payer.holdings();
+        payer.run::<Value>("wallet only-copy");
         let backup = payer.get::<Value>("/v1/wallet/backup").unwrap()["backup"].take();
         copy.post::<Value>("/v1/wallet/restore", json!({ "backup": backup, "passphrase": "" }));
         assert_eq!(copy.holdings(), held);
@@ -229,18 +240,13 @@ fn a_bump_spares_the_coin_that_another_copy_is_paying_with() {
         let pay = |amount| format!("send {} {amount} --fee-rate 2 --yes", own.coin_address);
         let slow: Activity = payer.run(&pay("0.00098"));
         let rent: Activity = copy.run(&pay("0.0015"));
-        // A stop waits until the provider has answered for the payment, and so lists it.
-        copy.stop();
-        copy.start();
         floor.await_mempool(2);
         let path = format!("/v1/wallet/history/{}/bump", slow.id);
-        let fast: Activity = payer.post_with_key(&path, key, json!({ "fee_rate": 50 }));
-        eventually(|| {
-            let pending: Vec<Value> =
-                floor.bench.base.client().call("getrawmempool", json!([])).unwrap();
-            pending.contains(&json!(fast.txid)).then_some(()).ok_or(format!("{pending:?}"))
-        });
+        payer.post_with_key::<Activity>(&path, key, json!({ "fee_rate": 50 }));
+        let refusal = eventually(|| payer.item(slow.id).refusal.ok_or("no refusal".into()));
+        assert!(refusal.reason.contains("another copy"), "{refusal:?}");
         floor.bench.mine(kestrel_basechain::Order::extend(1, crate::bench::LOAD));
-        assert_eq!(copy.item(rent.id).state, State::Confirmed, "with the key {key:?}");
+        let states = [copy.item(rent.id).state, payer.item(slow.id).state];
+        assert_eq!(states, [State::Confirmed; 2], "with the key {key:?}");
     }
 }

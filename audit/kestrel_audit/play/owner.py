@@ -53,6 +53,8 @@ class Owner:
             preview = await self.client.call(path, body | {"dry_run": True})
             if preview.ok:
                 return str(preview.reply["key"])
+        if info.ok and info.reply.get("takes_bare_keys") is False and not info.reply["other_copy"]:
+            await self.client.call("/v1/wallet/only-copy", {})
         return self.next_key()
 
     def a_stranger(self, prefix: str) -> str:

@@ -37,6 +37,9 @@ async def _guards(owner: Owner) -> None:
 
 async def _bad_input(owner: Owner) -> None:
     call, payment = owner.client.call, _payment(owner, "never paid")
+    if (await call("/v1/wallet")).reply.get("takes_bare_keys") is False:
+        await call(_SEND, payment, key="undeclared", expect="bare_key")
+        await call("/v1/wallet/only-copy", {}, expect="ok")
     await call(_SEND, payment | {"dryrun": True}, key="misspelt", expect="bad_request")
     await call(_SEND, payment | {"to": payment["to"][:-1]}, expect="bad_address")
     await call(_SEND, payment | {"amount": "-1"}, expect="bad_amount")

@@ -14,7 +14,7 @@ use crate::filter::{self, Indexed};
 use crate::limits::MAX_QUERY_BLOCKS;
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit};
 use crate::query::{Answer, Query, header_heights};
-use crate::{Ancestors, Digest, Excerpt, Tagged, highest_tips};
+use crate::{Ancestors, Digest, Excerpt, highest_tips};
 
 pub trait Archive {
     fn genesis_height(&self) -> u32;
@@ -35,11 +35,6 @@ pub trait Archive {
     /// Whether the block at this height may have anything that a lookup asks for.
     fn may_have_hits(&self, _height: u32) -> bool {
         true
-    }
-
-    /// The [`Tagged`] inputs in the mempool, each with its [owner](Tagged::owner).
-    fn tagged(&self) -> Vec<(Fingerprint, Tagged)> {
-        Vec::new()
     }
 
     /// The block and as many of its ancestors as a digest covers, newest first.
@@ -126,10 +121,6 @@ pub trait Archive {
             }
             Query::Coinbase(block) => Answer::Coinbase(self.indexed(*block)?.coinbase()),
             Query::StaleTips => Answer::StaleTips(self.stale_tips()),
-            Query::Tags(owners) => {
-                let tags = Tagged::select(self.tagged().into_iter(), owners)?;
-                Answer::Tags { tip: self.block_at(self.height())?, tags, dropped: Vec::new() }
-            }
             Query::Opening(commitment, lookup) => Answer::Opening(commitment.open(
                 self.genesis_height(),
                 lookup,

@@ -42,7 +42,11 @@ mod tests {
 
     #[test]
     fn a_message_with_too_many_items_does_not_decode() {
-        let decodes = |count| decode::<Query>(&encode(&Query::Submit(vec![Vec::new(); count])));
+        let decodes = |count| {
+            let transactions = vec![Vec::new(); count];
+            let submission = crate::Submission { transactions, ..Default::default() };
+            decode::<Query>(&encode(&Query::Submit(submission)))
+        };
         assert_eq!([25, 26].map(|count| decodes(count).is_some()), [true, false]);
     }
 

@@ -67,9 +67,10 @@ pub(crate) const RELAYED_STEPS: usize = 4;
 pub const STAND_IN_RATE: u64 = 4_000_000;
 /// Calls for those that may wait their turn, which is about 6 s of work.
 pub const WAITING_STAND_INS: usize = 64;
-/// Tags in one provider's answer. As many again are kept of its earlier ones, so a liar's made-up
-/// tags refuse one new key in 2^19.
-pub const MAX_LISTED_TAGS: usize = 1_024;
+/// The wallet's own transactions that one submission may name as those that it replaces.
+pub const MAX_NAMED_RIVALS: usize = 64;
+/// The tags of relayed transactions that a provider remembers. At full load they last about six blocks.
+pub const REMEMBERED_TAGS: usize = 20_000;
 /// Blocks in one query for filters or their hashes, and in a digest.
 pub const MAX_QUERY_BLOCKS: usize = 16;
 /// Headers in one reply.

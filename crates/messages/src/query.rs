@@ -8,22 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Opening, Reply, Step};
 use crate::filter::FilterHash;
-use crate::limits::{
-    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_HEADERS, MAX_RELAYED_CHAIN,
-};
-use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
+use crate::limits::{MAX_QUERY_BLOCKS, MAX_QUERY_HEADERS, MAX_RELAYED_CHAIN};
+use crate::lookup::{Fingerprint, Listing, Lookup};
 use crate::outspend::{OutspendQuery, Outspends};
 use crate::proofs::{Inclusion, Proofs};
-use crate::{Addendum, Annex, Excerpt, ProviderKey, Tagged, bounded};
+use crate::{Addendum, Annex, Excerpt, ProviderKey, Submission, bounded};
 
 const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    /// Raw transactions, parents first. The answer is about the last.
-    Submit(
-        #[serde(deserialize_with = "bounded::list::<MAX_PARCEL_TRANSACTIONS, _, _>")] Vec<Vec<u8>>,
-    ),
+    Submit(Submission),
     Hashes(Vec<BlockHash>),
     Filters(Vec<BlockHash>),
     /// The transactions with one of the sorted `fingerprints`, from position `from` in a block on.
@@ -48,8 +43,6 @@ pub enum Query {
         wanted: Vec<Txid>,
         block: BlockId,
     },
-    /// The inputs of the mempool's tagged transactions, whose [owners](Tagged::owner) begin so.
-    Tags(Prefixes),
     /// A provider's digest of a block that its statements lack, asked of a relay or of that provider.
     Addendum {
         provider: ProviderKey,
@@ -122,14 +115,6 @@ pub enum Answer {
         #[serde(deserialize_with = "bounded::list::<MAX_RELAYED_CHAIN, _, _>")]
         shown: Vec<Vec<u8>>,
         next: BlockId,
-    },
-    /// The full node had this `tip` after its mempool was read.
-    Tags {
-        tip: BlockId,
-        tags: Vec<Tagged>,
-        /// The tags of transactions that the provider has relayed, and that have left its mempool
-        /// though they can still be mined.
-        dropped: Vec<Tagged>,
     },
     /// None if the provider has given none so far.
     Addendum(Option<Addendum>),

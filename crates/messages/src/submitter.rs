@@ -169,7 +169,11 @@ impl Delivery {
             (alike.clone().count(), alike.filter(|other| other.reason == refusal.reason).count())
         })?;
         let is_clear = self.poll.meets(Rule::Most(Result::is_err)) || self.poll.is_over(now);
-        is_clear.then(|| Verdict::Refused((*commonest).clone()))
+        // Nor the fee. Those that name none count too, and the lower of two in the middle stands.
+        let mut fees = Vec::from_iter(refusals.iter().map(|refusal| refusal.fee_to_beat));
+        fees.sort_unstable();
+        let fee_to_beat = fees[(fees.len() - 1) / 2];
+        is_clear.then(|| Verdict::Refused(Refusal { fee_to_beat, ..(*commonest).clone() }))
     }
 }
 
@@ -187,7 +191,7 @@ mod tests {
 
     fn sending(providers: usize) -> (Submitter, Vec<Call>) {
         let mut submitter = Submitter::default();
-        submitter.add(txid(0), &Query::Submit(Vec::new()), providers, START);
+        submitter.add(txid(0), &Query::Submit(Default::default()), providers, START);
         let calls = submitter.poll(START, Attendance::default());
         (submitter, calls)
     }
@@ -212,6 +216,17 @@ mod tests {
             reply(&mut submitter, call, Some(error), true);
         }
         assert_eq!(told(&mut submitter, START), [Some("TRUC-violation").into()]);
+    }
+
+    #[test]
+    fn no_minority_chooses_the_fee_to_beat() {
+        let (mut submitter, calls) = sending(5);
+        for (call, fee) in calls.iter().zip(["9.0", "9.0", "0.002", "0.001", "0.0"]) {
+            let error = format!("insufficient fee, less fees than conflicting txs; 0.0 < {fee}");
+            reply(&mut submitter, call, Some(&error), true);
+        }
+        let [Verdict::Refused(refusal)] = &told(&mut submitter, START)[..] else { panic!() };
+        assert_eq!(refusal.fee_to_beat, Some(200_000));
     }
 
     #[test]
@@ -287,7 +302,7 @@ mod tests {
     fn a_silent_provider_holds_up_nobody_and_gets_no_repeats() {
         let (mut submitter, mut asked) = (Submitter::default(), [0; 2]);
         for number in [0, 0, 0].into_iter().chain(1..20) {
-            submitter.add(txid(number), &Query::Submit(Vec::new()), 2, START);
+            submitter.add(txid(number), &Query::Submit(Default::default()), 2, START);
             for call in submitter.poll(START, Attendance::default()) {
                 asked[usize::from(call.provider)] += 1;
                 if call.provider == 1 {

@@ -1,12 +1,7 @@
-//! The form of the tags that idempotency keys leave in transactions, and how a provider lists them.
+//! The form of the tags that idempotency keys leave in transactions.
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{OutPoint, Script, Sequence, Transaction, Txid};
-use serde::{Deserialize, Serialize};
-
-use crate::filter::{Indexed, fingerprint, script_item};
-use crate::limits::MAX_LISTED_TAGS;
-use crate::lookup::{Fingerprint, Prefixes};
+use bitcoin::{OutPoint, Sequence, Transaction, Txid};
 
 /// A tag's top bits are `10`, so it sets no time lock (BIP68) and allows replacement (BIP125).
 pub const TAG_PREFIX: u32 = 0b10;
@@ -25,7 +20,7 @@ pub fn tag_in(lock_time: LockTime) -> Option<Sequence> {
 }
 
 /// An input of a transaction in which some sequence number has the form of a tag.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tagged {
     pub txid: Txid,
     pub from: OutPoint,
@@ -42,35 +37,5 @@ impl Tagged {
         let second = tx.input.first().zip(tag_in(tx.lock_time));
         let all = tx.input.iter().map(|it| (it, it.sequence)).chain(second);
         all.map(move |(it, sequence)| Self { txid, from: it.previous_output, sequence })
-    }
-
-    /// All in a block.
-    pub fn all_in(block: &Indexed) -> Vec<Self> {
-        let all = block.transactions().map(|tx| (tx.txid(), tx.to_transaction()));
-        let tagged = all.filter(|(_, tx)| Self::is_in(tx));
-        tagged.flat_map(|(txid, tx)| Vec::from_iter(Self::inputs(txid, &tx))).collect()
-    }
-
-    /// What a wallet asks for to get the inputs that spend an output with this script.
-    pub fn owner(script: &Script) -> Option<Fingerprint> {
-        let key = script.is_p2tr().then(|| script.as_bytes().last_chunk())??;
-        Some(fingerprint(&script_item(false, key)))
-    }
-
-    /// A provider's answer from all such inputs in its mempool, each with its [owner](Self::owner).
-    pub fn select(
-        all: impl Iterator<Item = (Fingerprint, Self)>,
-        owners: &Prefixes,
-    ) -> Option<Vec<Self>> {
-        let ranges = owners.ranges()?;
-        let is_asked = |owner: &Fingerprint| {
-            let place = ranges.partition_point(|range| range.end() < owner);
-            ranges.get(place).is_some_and(|range| range.contains(owner))
-        };
-        let mut asked = Vec::from_iter(all.filter(|it| is_asked(&it.0)).map(|it| it.1));
-        // The tags themselves matter most.
-        asked.sort_by_key(|it| !is_tag(it.sequence));
-        asked.truncate(MAX_LISTED_TAGS);
-        Some(asked)
     }
 }

@@ -52,11 +52,10 @@ fn may_be_large(query: &Query, answer: &Answer) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lookup::Prefixes;
 
     #[test]
     fn a_provider_rests_after_padding_garbage_or_a_large_answer_of_another_kind() {
-        let (tags, filters) = (Query::Tags(Prefixes::new(&[], 1)), Query::Filters(Vec::new()));
+        let (tips, filters) = (Query::StaleTips, Query::Filters(Vec::new()));
         let large = query::encode(&Answer::Filters(vec![vec![0; 3_000_000]]));
         let padded = [query::encode(&Answer::Filters(Vec::new())), vec![0; 3_000_000]].concat();
         let rest = |query, body: &[u8]| {
@@ -66,7 +65,7 @@ mod tests {
         };
         assert_eq!(rest(&filters, &large), 0);
         assert_eq!(
-            [rest(&filters, &padded), rest(&tags, &large), rest(&tags, &large[1..])],
+            [rest(&filters, &padded), rest(&tips, &large), rest(&tips, &large[1..])],
             [1_000; 3]
         );
     }

@@ -75,6 +75,7 @@ interface WalletInfo {
   has_extension: boolean;
   restored: boolean;
   other_copy: string | null;
+  takes_bare_keys: boolean;
   scanned: number;
   rescanning_from: number | null;
   gaps: string[];

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockHash, BlockId, Header, read_unmined};
+use kestrel_messages::Mempool;
 use kestrel_messages::limits::FALLBACK_FEE_KVB;
 use kestrel_messages::outspend::{MempoolEntry, Outspend, OutspendQuery, Outspends, shortfall};
 use kestrel_network::Network;
@@ -127,11 +128,6 @@ impl BaseNode {
         Ok(outpoints.iter().zip(mined).map(|(at, mined)| mined.or_else(|| unmined(at))).collect())
     }
 
-    /// Each of these outputs that a block has made and none has spent.
-    pub fn mined_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<TxOut>>, RpcError> {
-        self.outputs(outpoints, false)
-    }
-
     pub fn outspends(&self, query: &OutspendQuery) -> Result<Outspends, RpcError> {
         // No transaction has so many outputs, and the full node would fail a call for a higher index.
         let bounded = |at: &OutPoint| OutPoint::new(at.txid, at.vout.min(i32::MAX as u32));
@@ -211,30 +207,17 @@ impl BaseNode {
         replies.into_iter().map(|reply| Ok(reply?.map(output))).collect()
     }
 
-    /// It fails while a full node that has just started is loading the mempool that it saved, since
-    /// a wallet takes the list to be whole.
-    pub fn mempool(&self) -> Result<Vec<Txid>, RpcError> {
-        #[derive(Deserialize)]
-        struct Mempool {
-            loaded: Option<bool>,
-        }
-        match self.rpc.call("getmempoolinfo", json!([])) {
-            Ok(Mempool { loaded: Some(false) }) => {
-                return Err(RpcError::WarmingUp("loading its mempool".into()));
-            }
-            // A full node that lacks or forbids this call would never tell.
-            Ok(_) | Err(RpcError::Forbidden | RpcError::Refused { .. }) => {}
-            Err(error) => return Err(error),
-        }
-        self.rpc.call("getrawmempool", json!([]))
-    }
-
     /// A transaction, if the mempool holds it.
     pub fn unmined(&self, txid: Txid) -> Result<Option<Transaction>, RpcError> {
-        match found(self.rpc.call::<Value>("getmempoolentry", json!([txid])))? {
-            Some(_) => Ok(self.transactions(&[txid])?.pop().flatten()),
-            None => Ok(None),
-        }
+        let held = Vec::from_iter(self.in_mempool([txid].into())?);
+        Ok(self.transactions(&held)?.pop().flatten())
+    }
+
+    fn in_mempool(&self, txids: BTreeSet<Txid>) -> Result<BTreeSet<Txid>, RpcError> {
+        let calls = txids.iter().map(|txid| json!([txid]));
+        let entries = self.rpc.batch::<Value>("getmempoolentry", calls)?.into_iter().map(found);
+        let held = entries.zip(txids).map(|(entry, txid)| Ok(entry?.map(|_| txid)));
+        held.filter_map(Result::transpose).collect()
     }
 
     /// Each of these transactions that the mempool holds, without its witnesses. A full node with
@@ -254,16 +237,6 @@ impl BaseNode {
             .into_iter()
             .map(read)
             .collect()
-    }
-
-    /// The script of an output that no block has spent. The mempool is tried first, so that a parent
-    /// which is mined between the two calls is not missed.
-    pub fn script_spent_in_mempool(&self, from: OutPoint) -> Result<Option<ScriptBuf>, RpcError> {
-        let output = match self.transactions(&[from.txid])?.pop().flatten() {
-            Some(parent) => parent.output.into_iter().nth(from.vout as usize),
-            None => self.outputs(&[from], false)?.pop().flatten(),
-        };
-        Ok(output.map(|it| it.script_pubkey))
     }
 
     /// Offers raw transactions to the mempool in order, and gives its verdict on each.
@@ -441,6 +414,26 @@ impl BaseNode {
             Some(reason) if is_undecided(&reason) => Submitted::Undecided(reason),
             Some(reason) => Submitted::Invalid(reason),
         })
+    }
+}
+
+impl Mempool for BaseNode {
+    fn spent(&self, mut coins: Vec<OutPoint>) -> Option<Vec<OutPoint>> {
+        coins.retain(|coin| i32::try_from(coin.vout).is_ok());
+        let mut unspent = self.unspent(&coins).ok()?.into_iter();
+        coins.retain(|_| unspent.next().flatten().is_none());
+        // The rest are spent in the mempool if they exist, in a block or in the mempool itself.
+        let mut mined = self.outputs(&coins, false).ok()?.into_iter();
+        let (mut spent, unmined): (Vec<_>, Vec<_>) =
+            coins.into_iter().partition(|_| mined.next().flatten().is_some());
+        let parents = self.in_mempool(unmined.iter().map(|coin| coin.txid).collect()).ok()?;
+        spent.extend(unmined.into_iter().filter(|coin| parents.contains(&coin.txid)));
+        Some(spent)
+    }
+
+    fn held(&self, txids: Vec<Txid>) -> Option<Vec<Transaction>> {
+        let held = Vec::from_iter(self.in_mempool(txids.into_iter().collect()).ok()?);
+        Some(self.transactions(&held).ok()?.into_iter().flatten().collect())
     }
 }
 

@@ -62,15 +62,6 @@ pub const PARALLEL_LOOKUPS: usize = 4;
 pub const PARALLEL_STEPS: usize = 2;
 /// Answers for other providers that are made at once. They share the rate that such answers may take.
 pub const PARALLEL_STAND_INS: usize = 2;
-/// For how long a reading of the mempool serves, so that no flood of calls keeps the full node busy.
-pub const MEMPOOL_PAUSE: Duration = Duration::from_millis(250);
-/// The tags of relayed transactions that are kept while those can be mined, and the most from each one.
-pub const RELAYED_TAGS: usize = 20_000;
-pub const TAGS_PER_TRANSACTION: usize = 4;
-/// While there is room, such a tag is kept for this many blocks after its coin is spent.
-pub const SPENT_TAG_BLOCKS: u32 = 100;
-/// Transactions of the mempool in one call. The largest that full nodes relay then fit [`MAX_REPLY_BYTES`].
-pub const MEMPOOL_BATCH: usize = 64;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);

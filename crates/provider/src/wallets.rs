@@ -1,18 +1,21 @@
-//! Answers wallets: relays their transactions, and serves lookups, filters, proofs, tags and a fee rate.
+//! Answers wallets: relays their transactions, and serves lookups, filters, proofs and a fee rate.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_messages::filter::{self, Indexed};
 use kestrel_messages::limits::{
-    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_ENDINGS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
-    STAND_IN_RATE, WAITING_STAND_INS,
+    MAX_QUERY_BLOCKS, MAX_QUERY_ENDINGS, MAX_QUERY_OUTPUTS, REPLY_BYTES, STAND_IN_RATE,
+    WAITING_STAND_INS,
 };
 use kestrel_messages::lookup::Lookup;
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_messages::query::{self, Answer, Query};
-use kestrel_messages::{Addendum, Ancestors, Annex, Digest, Ending, Excerpt, highest_tips};
+use kestrel_messages::{
+    Addendum, Ancestors, Annex, Digest, Ending, Excerpt, Refusal, RelayedTags, Submission,
+    highest_tips,
+};
 use kestrel_network::SigningKey;
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
@@ -28,7 +31,6 @@ use crate::limits::{
     PARALLEL_BOOK_CHECKS, PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS,
     PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
-use crate::mempool::Mempool;
 use crate::{BaseNode, RpcError};
 
 pub fn attach(
@@ -42,7 +44,7 @@ pub fn attach(
     let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
         market: setup.market(),
-        mempool: Mempool::attach(setup, base.clone()),
+        relayed: Mutex::default(),
         base,
         tries: Tries::attach(setup, index.clone(), older.clone()),
         index,
@@ -120,7 +122,7 @@ struct Desk {
     filters: Cache<Arc<Filter>>,
     /// By the full node's tip. It reads its whole block index for them, so it is asked once for each.
     stale_tips: Cache<Vec<BlockId>>,
-    mempool: Arc<Mempool>,
+    relayed: Mutex<RelayedTags>,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     indexing: Turns,
     checking: Turns,
@@ -130,7 +132,39 @@ struct Desk {
     stepping: Turns,
 }
 
+/// What has come of a submission's last transaction.
+enum Relayed {
+    Taken,
+    Mined,
+    Refused(Refusal),
+}
+
 impl Desk {
+    /// Gives the full node those of a submission's transactions that would replace only what it names.
+    fn relay(&self, submission: Submission) -> Option<Relayed> {
+        let relayed = || self.relayed.lock().expect("no holder panics");
+        let transactions = submission.decode()?;
+        let versions = relayed().versions_of(&transactions);
+        let mut refusals = submission.replaces.check(&transactions, &versions, &self.base)?;
+        let all = submission.transactions.into_iter().zip(&transactions).zip(&refusals);
+        let (raw, sent): (Vec<_>, Vec<_>) =
+            all.filter_map(|(both, refusal)| refusal.is_none().then_some(both)).unzip();
+        let mut verdicts = self.base.send_transactions(&raw).ok()?;
+        let taken = sent.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
+        taken.for_each(|(tx, _)| relayed().note(tx));
+        if let Some(refusal) = refusals.pop()? {
+            return Some(Relayed::Refused(refusal));
+        }
+        match verdicts.pop()? {
+            Ok(_) => Some(Relayed::Taken),
+            Err(error) if error.is_already_mined() => Some(Relayed::Mined),
+            Err(RpcError::Refused { message, .. }) => {
+                Some(Relayed::Refused(Refusal::of(&message, sent.last()?.vsize() as u64)))
+            }
+            Err(_) => None,
+        }
+    }
+
     /// The index that has the block at this height, and the chain that it covers.
     fn index_for(&self, height: u32) -> (&Index, Box<dyn Chain + '_>) {
         match height < self.handle.network().genesis.block.height {
@@ -159,7 +193,7 @@ impl Caller {
 
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
-            Query::Submit(transactions) => self.submit(transactions).await,
+            Query::Submit(submission) => self.submit(submission).await,
             Query::Keep(endings) => self.keep(endings).await,
             Query::Outspends(query) => self.outspends(query).await,
             Query::Hashes(blocks) => {
@@ -215,10 +249,6 @@ impl Caller {
             Query::Unmined(txid) => self.unmined(txid).await,
             Query::Coinbase(hash) => Some(Answer::Coinbase(self.block(hash).await?.coinbase())),
             Query::StaleTips => self.stale_tips().await.map(Answer::StaleTips),
-            Query::Tags(owners) => {
-                self.can_judge().then_some(())?;
-                self.desk.mempool.answer(owners).await
-            }
         }
     }
 
@@ -266,27 +296,15 @@ impl Caller {
     }
 
     /// None if the full node gave no verdict, so that the wallet tries again.
-    async fn submit(&self, transactions: Vec<Vec<u8>>) -> Option<Answer> {
-        if transactions.len() > MAX_PARCEL_TRANSACTIONS {
-            return None;
-        }
-        let last = transactions.last()?.clone();
-        let send = move |desk: &Desk| {
-            desk.base.send_transactions(&transactions).inspect(|verdicts| {
-                let taken = transactions.iter().zip(verdicts).filter(|(_, it)| it.is_ok());
-                taken.for_each(|(raw, _)| desk.mempool.note_relayed(raw));
-            })
-        };
-        match self.in_turn(&self.desk.submitting, send).await.ok()?.pop()? {
-            Ok(_) => {
+    async fn submit(&self, submission: Submission) -> Option<Answer> {
+        let last = submission.transactions.last()?.clone();
+        match self.in_turn(&self.desk.submitting, move |desk| desk.relay(submission)).await? {
+            Relayed::Taken => {
                 self.desk.market.note_taken(&last).await;
                 Some(Answer::Accepted)
             }
-            Err(error) if error.is_already_mined() => Some(Answer::Accepted),
-            Err(RpcError::Refused { message, .. }) if self.can_judge() => {
-                Some(Answer::Rejected(message.as_str().into()))
-            }
-            Err(_) => None,
+            Relayed::Mined => Some(Answer::Accepted),
+            Relayed::Refused(refusal) => self.can_judge().then_some(Answer::Rejected(refusal)),
         }
     }
 

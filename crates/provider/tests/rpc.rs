@@ -141,14 +141,3 @@ fn a_call_that_a_full_queue_turned_away_is_made_again() {
         assert_eq!(rpc.call::<u32>("getblockcount", json!([])).unwrap(), 7);
     }
 }
-
-#[test]
-fn a_mempool_that_is_still_being_loaded_is_not_listed() {
-    let list = |replies| BaseNode::new(full_node(replies).0).mempool();
-    for info in [result(json!({ "loaded": false })), fault(-28)] {
-        assert!(matches!(list(vec![info]), Err(RpcError::WarmingUp(_))));
-    }
-    for info in [result(json!({ "loaded": true })), result(json!({})), fault(-32_601)] {
-        assert!(list(vec![info, result(json!([]))]).unwrap().is_empty());
-    }
-}

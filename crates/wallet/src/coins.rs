@@ -26,14 +26,9 @@ pub(crate) struct Spendable {
     pub confirmed: bool,
     /// How many unconfirmed transactions are joined to its own by spending.
     pub chain: usize,
-    /// It is in a share that a taker may still sign, in what some provider lists as another copy's
-    /// order, in a swap that its order is about to replace or, for a payment, in a refused swap. Or a
-    /// maker has called its chain full.
+    /// It is in a share that a taker may still sign, in an unsigned order, in a swap that its order is about
+    /// to replace or, for a payment, in a refused swap. Or a maker has called its chain full.
     pub is_promised: bool,
-    /// It is promised only by lists that most providers' lists contradict.
-    pub is_rumoured: bool,
-    /// The same if any list does.
-    pub is_disputed: bool,
     /// It is older than some blocks that could not be searched.
     pub may_be_spent: bool,
 }
@@ -51,16 +46,8 @@ impl Spendable {
             confirmed,
             chain: 1,
             is_promised,
-            is_rumoured: false,
-            is_disputed: false,
             may_be_spent,
         }
-    }
-
-    /// Whether a split or a merge may take it unasked. Those spare every promised output if they can,
-    /// and are tried again `despite_rumours` if they can't.
-    pub fn is_free(&self, despite_rumours: bool) -> bool {
-        !self.is_promised || despite_rumours && self.is_rumoured
     }
 
     /// Its tokens for a seller, or its base coin for a buyer.
@@ -170,14 +157,8 @@ impl Coins {
             _ if is_searching && line <= Line::Contested => Line::Waiting,
             _ => line,
         };
-        let listed = BTreeSet::from_iter(wallet.listed_inputs().map(|it| it.from));
         let wanted = BTreeSet::from_iter(wallet.racing_inputs().chain(wallet.waiting.inputs()));
-        let is_wanted = |at: &OutPoint| wallet.postings.is_promised(at) || wanted.contains(at);
-        let is_promised = |at: &OutPoint| is_wanted(at) || listed.contains(at);
-        let rumoured = wallet.rumoured_inputs();
-        let is_rumoured = |at: &OutPoint| rumoured.contains(at) && !is_wanted(at);
-        let disputed = wallet.disputed_inputs();
-        let is_disputed = |at: &OutPoint| disputed.contains(at) && !is_wanted(at);
+        let is_promised = |at: &OutPoint| wallet.postings.is_promised(at) || wanted.contains(at);
 
         let height = wallet.entries.block().map_or(0, |block| block.height);
         for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {
@@ -196,8 +177,6 @@ impl Coins {
                 confirmed: true,
                 chain: 0,
                 is_promised: is_promised(&outpoint),
-                is_rumoured: is_rumoured(&outpoint),
-                is_disputed: is_disputed(&outpoint),
                 may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
             };
             let line = match is_ripe {
@@ -264,10 +243,6 @@ impl Coins {
                     chain: cluster,
                     is_promised: is_promised(&outpoint)
                         || wallet.on_full_chains.contains(&outpoint),
-                    is_rumoured: is_rumoured(&outpoint)
-                        && !wallet.on_full_chains.contains(&outpoint),
-                    is_disputed: is_disputed(&outpoint)
-                        && !wallet.on_full_chains.contains(&outpoint),
                     may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
                 };
                 coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), true);
@@ -346,7 +321,7 @@ impl Wallet {
         for output in funds.coin.iter_mut().chain(&mut funds.tokens) {
             // Providers may have lied about refusing a swap, and its other side can then take this.
             if self.graph.spenders(&output.outpoint).any(|(_, it)| !it.dead) {
-                (output.is_promised, output.is_rumoured) = (true, false);
+                output.is_promised = true;
             }
         }
         funds

@@ -69,7 +69,8 @@ impl Retired {
     fn successor(self) -> Option<Record> {
         match self {
             Self::Judged(txid, error) => {
-                Some(Record::Answered { txid, refusal: error.as_deref().map(Into::into) })
+                let refusal = error.as_deref().map(kestrel_messages::Refusal::from);
+                Some(Record::Answered { txid, refusal: refusal.map(|it| (it.cause, it.reason)) })
             }
             Self::Copied(true) => Some(Record::Copied),
             _ => None,

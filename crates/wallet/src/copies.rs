@@ -1,4 +1,6 @@
 //! Whether another copy of the wallet may have placed orders that this file lacks.
+//!
+//! Nothing tells a disk image that it is a copy, so only the owner's word lets a file enforce bare keys.
 
 use crate::graph::Known;
 use crate::record::Record;
@@ -12,6 +14,8 @@ pub(crate) struct Copies {
     declared_at: Option<u32>,
     /// How many transactions the wallet knew then.
     known_then: usize,
+    /// The owner has also declared that the disk is never copied or rolled back.
+    allows_bare_keys: bool,
 }
 
 impl Copies {
@@ -20,11 +24,15 @@ impl Copies {
     }
 
     pub fn declare(&mut self, height: u32, known: usize) {
-        *self = Self { is_copy: false, declared_at: Some(height), known_then: known };
+        (self.is_copy, self.declared_at, self.known_then) = (false, Some(height), known);
     }
 
-    pub fn was_declared(&self) -> bool {
-        self.declared_at.is_some()
+    pub fn allow_bare_keys(&mut self) {
+        self.allows_bare_keys = true;
+    }
+
+    pub fn allows_bare_keys(&self) -> bool {
+        self.allows_bare_keys
     }
 }
 
@@ -34,16 +42,18 @@ impl Wallet {
         self.record(Record::Copied);
     }
 
-    /// Takes the owner's word that every other copy is gone, and has no order left to be mined.
+    /// Takes the owner's word that every other copy is gone and has no order left to be mined, and that
+    /// this disk is never copied or rolled back.
     pub fn declare_only_copy(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
         ledger.is_synced().then_some(()).ok_or(Error::Unsynced)?;
         self.record(Record::OnlyCopy { height: ledger.block().height });
+        self.record(Record::BareKeysAllowed);
         Ok(())
     }
 
     /// Whether the wallet was restored or copied, and has not been declared the only copy since.
-    pub(crate) fn is_copy(&self) -> bool {
-        self.copies.is_copy || !self.copies.was_declared() && self.coverage().first.is_some()
+    fn is_copy(&self) -> bool {
+        self.copies.is_copy || self.copies.declared_at.is_none() && self.coverage().first.is_some()
     }
 
     /// Why the wallet believes that it has another copy, if it does.

@@ -48,10 +48,6 @@ pub enum Error {
     #[error("the wallet is still searching the chain, and has reached block {0}")]
     Rescanning(u32),
     #[error(
-        "providers have yet to show their mempools, which may hold an order with this key. Try again, or use a preview's key"
-    )]
-    MempoolUnread,
-    #[error(
         "the balance is unknown until the wallet has searched the blocks that it has missed. {0}"
     )]
     MissedBlocks(String),
@@ -118,6 +114,10 @@ pub enum Error {
     #[error("nothing was signed, because that idempotency key may have been used elsewhere: {0}")]
     KeyUnverifiable(String),
     #[error(
+        "nothing was signed, because this wallet takes no idempotency keys of your own: {0}. Use the key of the order's preview, or see `kestrel wallet only-copy --help`"
+    )]
+    BareKey(String),
+    #[error(
         "that idempotency key can't be used now, because {0}; preview the order anew, or repeat it after a block if another copy of the wallet was given this key"
     )]
     KeyUndecided(Cow<'static, str>),
@@ -165,7 +165,7 @@ impl Error {
             Self::OtherOrder(_) => "other_order",
             Self::WrongPassphrase => "wrong_passphrase",
             Self::Unsynced | Self::BookUnknown => "unsynced",
-            Self::Rescanning(_) | Self::MissedBlocks(_) | Self::MempoolUnread => "rescanning",
+            Self::Rescanning(_) | Self::MissedBlocks(_) => "rescanning",
             Self::BadRequest(_) => "bad_request",
             Self::BadSeed(_) => "bad_seed",
             Self::BadAddress(_) => "bad_address",
@@ -187,6 +187,7 @@ impl Error {
             Self::KeyReused => "key_reused",
             Self::KeyUsedElsewhere(_) => "key_used_elsewhere",
             Self::KeyUnverifiable(_) => "key_unverifiable",
+            Self::BareKey(_) => "bare_key",
             Self::KeyUndecided(_) => "key_undecided",
             Self::KeyExpired => "key_expired",
             Self::EventsExpired => "events_expired",

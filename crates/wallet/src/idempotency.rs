@@ -4,11 +4,10 @@
 //!
 //! - A preview's key that [names a coin](crate::key_coin) is carried out at once, by any copy.
 //! - A preview's key that names none is carried out only by the run that gave it out.
-//! - A *bare* key, which a client made up, is refused if the wallet has [another copy](crate::copies).
-//!   A disk image can't tell that it is one, so the key also waits for the [survey](crate::survey).
+//! - A *bare* key, which a client made up, is refused unless the owner has declared this
+//!   [the only copy](crate::copies). No other file would know that it has been used.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bitcoin::OutPoint;
 use serde::Serialize;
@@ -20,7 +19,7 @@ use crate::limits::MAX_KEY_BYTES;
 use crate::naming::NamedCoins;
 use crate::preview_key::Binding;
 use crate::record::Record;
-use crate::{Action, Error, Ledger, PreviewKey, RunId, Wallet};
+use crate::{Error, PreviewKey, RunId, Wallet};
 
 /// A hash of a request.
 pub(crate) type Fingerprint = [u8; 16];
@@ -66,10 +65,6 @@ impl Requests {
         let keys = self.done.iter().filter(move |(_, (_, id))| *id == item);
         let keys = keys.map(|(key, _)| key.as_str());
         keys.filter(|&key| PreviewKey::binding_of(Some(key)).is_some_and(|it| it.amended.is_none()))
-    }
-
-    pub fn keys(&self) -> impl Iterator<Item = &str> {
-        self.done.keys().chain(self.reserved.keys()).map(String::as_str)
     }
 
     pub fn of_item(&self, item: u64) -> Option<&str> {
@@ -127,25 +122,27 @@ impl Wallet {
         key.map_or(Ok(None), |key| self.requests.find(key, fingerprint(request)))
     }
 
-    /// The same before an order. It also refuses a new bare key that another copy may have used.
+    /// The same before an order or its preview. It also refuses a new bare key that the file can't enforce.
     pub fn recall(
         &self,
         key: Option<&str>,
         request: &impl Serialize,
     ) -> Result<Option<u64>, Error> {
         let found = self.served(key, request)?;
-        match key.filter(|_| found.is_none()) {
-            Some(key) if is_bare(key) => self.require_unused(key)?,
-            Some(key) => self.require_no_used_piece(key)?,
-            None => {}
+        if let Some(key) = key.filter(|key| found.is_none() && is_bare(key)) {
+            PreviewKey::canonical(key)?;
+            self.require_no_tag_of(key)?;
+            // A key whose PSBTs have left the node is bound to their coin.
+            if self.waiting.with_key(key).is_empty() {
+                self.require_only_copy()?;
+            }
         }
         Ok(found)
     }
 
     /// A key whose tag turns up gets no item, since among all of a wallet's transactions a tag is too
     /// short to prove which is this order's.
-    fn require_unused(&self, key: &str) -> Result<(), Error> {
-        self.require_no_cut_key(key)?;
+    fn require_no_tag_of(&self, key: &str) -> Result<(), Error> {
         let tagger = self.tagger(key);
         let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
         let tagged =
@@ -157,19 +154,25 @@ impl Wallet {
                 false => items(&Vec::from_iter(ids)),
             }));
         }
-        let refusal = |cause: String, remedy: &str| {
-            Err(Error::KeyUnverifiable(format!("{cause}. Use a preview's key{remedy}")))
+        Ok(())
+    }
+
+    pub fn takes_bare_keys(&self) -> bool {
+        self.require_only_copy().is_ok()
+    }
+
+    fn require_only_copy(&self) -> Result<(), Error> {
+        let cause = match self.sign_of_other_copy() {
+            Some(sign) => sign,
+            None if !self.copies.allows_bare_keys() => {
+                "a copy of its disk would not know which have been used, and would pay again".into()
+            }
+            None if matches!(self.coverage().gap, Some(Gap::Pruned { .. })) => {
+                "providers have pruned blocks that may hold the order".into()
+            }
+            None => return Ok(()),
         };
-        if let Some(sign) = self.sign_of_other_copy() {
-            return refusal(
-                sign,
-                ", or declare with `kestrel wallet only-copy` that every other copy is gone",
-            );
-        }
-        if self.copies.was_declared() && matches!(self.coverage().gap, Some(Gap::Pruned { .. })) {
-            return refusal("providers have pruned blocks that may hold the order".into(), "");
-        }
-        self.require_unlisted(key)
+        Err(Error::BareKey(cause))
     }
 
     /// Refuses a new key that another run has given out, unless the chain enforces it.
@@ -185,43 +188,6 @@ impl Wallet {
             Some(_) => return Ok(()),
         };
         Err(Error::KeyUnverifiable(cause.into()))
-    }
-
-    /// Begins the survey for a new bare key, and gives the height for [`Wallet::check_key`]. None if the
-    /// key needs no survey. `action` is None for a market order or a quote. Replays show token
-    /// transactions, but only the search shows plain ones.
-    pub fn begin_key_check(
-        &mut self,
-        ledger: &dyn Ledger,
-        key: &str,
-        action: Option<&Action>,
-        now: Duration,
-    ) -> Result<Option<u32>, Error> {
-        let is_known = self.has_served(key)
-            || self.requests.reserved.contains_key(key)
-            || action.is_some() && self.item_sent_under(Some(key)).is_some();
-        // An amendment is often urgent, and pays nobody.
-        if is_known || !is_bare(key) || action.is_some_and(Action::is_amendment) {
-            return Ok(None);
-        }
-        self.ready_to_sign(ledger)?;
-        if self.sign_of_other_copy().is_some() {
-            self.require_unused(key)?;
-        }
-        self.survey.renew(now);
-        let tip = ledger.block().height;
-        Ok(Some(match action.is_some_and(|action| action.may_be_plain(&self.network)) {
-            true => tip,
-            false => self.coverage().read_above.min(tip),
-        }))
-    }
-
-    /// Succeeds once a new bare key counts as unused. It gives `Rescanning` until then.
-    pub fn check_key(&self, key: &str, height: u32) -> Result<(), Error> {
-        if !self.survey.is_done() || self.scanned() < height {
-            return Err(Error::Rescanning(self.scanned()));
-        }
-        self.require_unused(key)
     }
 
     /// Whether an earlier call with this idempotency key made an item.

@@ -191,7 +191,6 @@ impl Wallet {
     /// The coin that the next transaction of a key's order must spend, if the key has one.
     pub(crate) fn key_coin(&self, key: Option<&str>) -> Result<Option<OutPoint>, Error> {
         let named = PreviewKey::binding_of(key).map(|binding| binding.coin);
-        let named = named.or_else(|| self.coin_of_evicted_order(key?));
         let named = named.or_else(|| self.coin_of_unsigned_order(key));
         let Some((key, named)) = key.zip(named) else { return Ok(None) };
         if let Some(attempt) = self.attempts_elsewhere(key, named).first() {

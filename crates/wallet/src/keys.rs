@@ -4,7 +4,7 @@
 //! release and other software may go on past the ring, so a wallet that has been paid there, or that
 //! can't tell, also knows *far keys*. [`Reach`](crate::reach) says which outputs on those count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
@@ -215,24 +215,6 @@ impl Keychain {
         Extent(self.branches.each_ref().map(|keys| self.watched_in(keys)))
     }
 
-    /// The keys to look for in filters.
-    pub fn watched(&self) -> impl Iterator<Item = &OutputKey> {
-        self.branches.iter().flat_map(|it| it.derived.iter().take(self.watched_in(it) as usize))
-    }
-
-    /// The same, with those first from which another copy can spend: the rings' and the `holders` of coins.
-    pub fn watched_from_likeliest(
-        &self,
-        holders: impl Iterator<Item = KeyId>,
-    ) -> impl Iterator<Item = &OutputKey> {
-        let rings =
-            self.branches.iter().flat_map(|it| it.derived.iter().take(it.ring.size() as usize));
-        let holders =
-            holders.map(|key| &self.branches[key.branch as usize].derived[key.index as usize]);
-        let mut seen = BTreeSet::new();
-        rings.chain(holders).chain(self.watched()).filter(move |key| seen.insert(*key))
-    }
-
     /// The keys to search for. All far keys cost providers twenty times what the rings do, so only a
     /// rescan asks for them, and only once the owner has had the wallet look further.
     pub fn searched(&self, is_rescanning: bool) -> impl Iterator<Item = &OutputKey> {
@@ -432,16 +414,6 @@ mod tests {
             keychain.extend(branch, &keychain.missing(branch));
         }
         keychain
-    }
-
-    #[test]
-    fn the_rings_and_the_keys_with_coins_come_before_all_others() {
-        let (mut keychain, holder) = (keychain(), KeyId { branch: Branch::TokenChange, index: 60 });
-        keychain.mark_used(holder);
-        let keys = keychain.watched_from_likeliest([holder].into_iter());
-        let keys = Vec::from_iter(keys.map(|key| keychain.owner(&script(key)).unwrap()));
-        assert!(keys[..250].iter().all(|&key| keychain.is_in_ring(key)));
-        assert_eq!((keys[250], keys.len()), (holder, keychain.watched().count()));
     }
 
     #[test]

@@ -81,7 +81,6 @@ mod signing;
 mod stalled;
 mod steps;
 mod stock;
-mod survey;
 mod swap;
 mod tags;
 mod terms;

@@ -1,7 +1,6 @@
 //! Every limit of the wallet.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 pub use kestrel_messages::limits::*;
 pub use kestrel_search::limits::*;
@@ -102,17 +101,6 @@ pub const EVENTS_AT_ONCE: usize = 64;
 pub(crate) const QUOTE_CHANGE_BYTES: u64 = 190;
 pub(crate) const COMPACTED_CHANGES: u64 = 20_000;
 pub(crate) const MAX_KEY_BYTES: usize = 200;
-/// For how long new keys go by the same lists of providers' mempools, so that a burst of orders
-/// calls each provider once.
-pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
-/// Orders begin a round of the survey at most this often. After the first list, an order waits this long
-/// for the others.
-pub(crate) const COPY_SURVEY_PAUSE: Duration = Duration::from_secs(5);
-pub(crate) const COPY_SURVEY_WAIT: Duration = Duration::from_secs(1);
-/// The blocks above the ledger's that a survey reads whole. A dissent holds a block until two lie on it.
-pub(crate) const MAX_HELD_BLOCKS: u32 = 3;
-/// The further time that a provider gets, once in a run, to read its mempool. A full one takes about 10 s.
-pub(crate) const MEMPOOL_PATIENCE: Duration = Duration::from_secs(60);
 /// An offer with no reserve has cancellations signed ahead with the coins of this many transactions.
 pub(crate) const PRESIGNED_COINS: usize = 32;
 

@@ -49,14 +49,7 @@ impl Wallet {
 
     /// A payment to the wallet itself, from as many such outputs as fit in one transaction.
     pub(crate) fn plan_migrate(&self, fee: Fee) -> Result<Plan, Error> {
-        let mut funds = self.funds_to_migrate();
-        let (listed, rumoured) =
-            (Vec::from_iter(self.listed_inputs().map(|it| it.from)), self.rumoured_inputs());
-        funds.retain(|it| {
-            !listed.contains(&it.outpoint)
-                || rumoured.contains(&it.outpoint)
-                || fee.key_coin == Some(it.outpoint)
-        });
+        let funds = self.funds_to_migrate();
         let is_outside = |output: &Spendable| !self.keys.is_in_ring(output.key);
         let mut tokens: Vec<_> = funds.tokens.into_iter().filter(is_outside).collect();
         let mut coins: Vec<_> = funds.coin.into_iter().filter(is_outside).collect();

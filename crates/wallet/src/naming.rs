@@ -69,7 +69,7 @@ impl Wallet {
             });
             let ended = keyed.into_iter().chain(unkeyed).filter(|&(is_same, id)| {
                 self.activities.get(id).is_ok_and(|it| it.has_ended)
-                    && may_name(output, is_same == Some(true) || output.is_disputed)
+                    && may_name(output, is_same == Some(true))
             });
             ended.max().map(|(is_same, id)| (is_same, id, coin))
         });
@@ -130,8 +130,7 @@ impl Wallet {
     }
 }
 
-/// Only the same order anew is worth replacing what another copy has spent a coin on. Nor must liars' lists keep
-/// a failed order's coin from the next one.
+/// Only the same order anew is worth a coin that is promised elsewhere.
 fn may_name(coin: &Spendable, despite_promise: bool) -> bool {
     !coin.may_be_spent && (despite_promise || !coin.is_promised)
 }

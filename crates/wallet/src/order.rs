@@ -21,7 +21,7 @@ use crate::network::tidy_address;
 use crate::pending::{ancestry, txid_of};
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Asset, Destination, Error, Ledger, Network, Offer, PreviewKey, Wallet};
+use crate::{Asset, Destination, Error, Ledger, Offer, PreviewKey, Wallet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
@@ -107,19 +107,6 @@ impl Action {
     fn may_only_take_back(&self) -> bool {
         self.is_amendment() || matches!(self, Self::Merge { .. } | Self::Migrate)
     }
-
-    /// Whether its transaction may have no payload.
-    pub(crate) fn may_be_plain(&self, network: &Network) -> bool {
-        match self {
-            Self::Send { .. } | Self::SendMany(_) => {
-                let is_coin = |to| matches!(network.destination(to), Ok(Destination::Coin(_)));
-                self.addresses().into_iter().any(is_coin)
-            }
-            Self::Split { asset, .. } | Self::Merge { asset, .. } => *asset == Holding::Coin,
-            Self::Sell { .. } | Self::Take(_) | Self::Reattach => false,
-            Self::Migrate | Self::Cancel(_) | Self::Bump(_) => true,
-        }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -189,7 +176,7 @@ impl Wallet {
         }
         let recall = |action: &Action| {
             let request = self.request_under(key, (action, order.fee_rate), (action, None));
-            if order.dry_run { self.served(key, &request) } else { self.recall(key, &request) }
+            self.recall(key, &request)
         };
         // A saved key may stand for the address as it was typed.
         let own = recall(&action).or_else(|_| recall(&order.action))?;

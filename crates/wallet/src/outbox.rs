@@ -3,17 +3,19 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use kestrel_messages::Verdict;
+use kestrel_messages::{Replaces, Submission, Verdict};
 
 use crate::Wallet;
 use crate::activity::{Activity, Role};
 use crate::api::{Refused, RefusedPart};
 use crate::graph::{Graph, Known, is_complete};
-use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CLUSTER};
+use crate::keys::Branch;
+use crate::limits::{MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CLUSTER};
 use crate::lineage::Lineage;
 use crate::pending::{ancestry, progeny, txid_of};
 use crate::query::Query;
 use crate::record::Record;
+use crate::tags::is_tag;
 use crate::view::View;
 
 /// A transaction, after its unconfirmed ancestors and whatever clears its way. A provider may have
@@ -22,11 +24,13 @@ use crate::view::View;
 pub struct Parcel {
     pub txid: Txid,
     pub transactions: Vec<Transaction>,
+    pub replaces: Replaces,
 }
 
 impl Parcel {
     pub fn query(&self) -> Query {
-        Query::Submit(self.transactions.iter().map(bitcoin::consensus::serialize).collect())
+        let transactions = self.transactions.iter().map(bitcoin::consensus::serialize).collect();
+        Query::Submit(Submission { transactions, replaces: self.replaces.clone() })
     }
 }
 
@@ -53,9 +57,10 @@ impl Outbox {
         std::mem::take(&mut self.held).into_iter().for_each(|txid| self.push(txid));
     }
 
-    fn pop(&mut self, graph: &Graph, view: &View) -> Option<Parcel> {
+    /// The transactions of the next parcel.
+    fn pop(&mut self, graph: &Graph, view: &View) -> Option<Vec<Transaction>> {
         if let Some(tx) = self.stand_ins.pop() {
-            return Some(Parcel { txid: tx.compute_txid(), transactions: vec![tx] });
+            return Some(vec![tx]);
         }
         let is_sent = |txid: &Txid| view.get(*txid).is_some_and(|open| !open.is_withdrawn);
         let txid = loop {
@@ -76,7 +81,7 @@ impl Outbox {
         });
         let all = Vec::from_iter(ancestors.map(|(_, tx)| tx).chain([&graph.txs[&txid].tx]));
         let last = &all[all.len().saturating_sub(MAX_PARCEL_TRANSACTIONS)..];
-        Some(Parcel { txid, transactions: last.iter().copied().cloned().collect() })
+        Some(last.iter().copied().cloned().collect())
     }
 }
 
@@ -97,9 +102,45 @@ impl Wallet {
             return None;
         }
         let mut outbox = std::mem::take(&mut self.outbox);
-        let parcel = outbox.pop(&self.graph, self.view());
+        let transactions = outbox.pop(&self.graph, self.view());
         self.outbox = outbox;
-        parcel
+        let transactions = transactions?;
+        let (txid, replaces) =
+            (transactions.last()?.compute_txid(), self.replaced_by(&transactions));
+        Some(Parcel { txid, transactions, replaces })
+    }
+
+    /// What a parcel may evict. On a coin that only this wallet can spend, that is no order of another copy.
+    fn replaced_by(&self, transactions: &[Transaction]) -> Replaces {
+        let (mut coins, mut rivals) = (BTreeSet::new(), Vec::new());
+        for tx in transactions {
+            let txid = tx.compute_txid();
+            let item = self.graph.txs.get(&txid).and_then(|known| known.activity);
+            for input in &tx.input {
+                let coin = input.previous_output;
+                if self.own_key(&coin).is_none_or(|key| key.branch == Branch::Offer) {
+                    coins.insert(coin);
+                    continue;
+                }
+                let known = self.graph.spenders(&coin).filter(|(_, rival)| {
+                    rival.made.is_some() || item.is_some() && rival.activity == item
+                });
+                // Their signer may have sent them itself.
+                let unsigned = self.waiting.iter().map(|(_, order)| order.transaction());
+                let versions = unsigned.filter(|order| {
+                    let mut same = order.input.iter().filter(|it| it.previous_output == coin);
+                    is_tag(input.sequence) && same.any(|it| it.sequence == input.sequence)
+                });
+                let all = known.map(|(rival, _)| rival).chain(versions.map(|it| it.compute_txid()));
+                rivals.extend(all.filter(|rival| *rival != txid).map(|rival| (coin, rival)));
+            }
+        }
+        let mut txids = BTreeSet::from_iter(rivals.iter().map(|(_, rival)| *rival));
+        if txids.len() > MAX_NAMED_RIVALS {
+            coins.extend(rivals.iter().map(|(coin, _)| coin));
+            txids.clear();
+        }
+        Replaces { coins: Vec::from_iter(coins), txids: Vec::from_iter(txids) }
     }
 
     /// The items with a transaction that the wallet sends, and that has had no verdict since the start.

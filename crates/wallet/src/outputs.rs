@@ -55,15 +55,12 @@ impl Wallet {
                 "an output is split into 2 to {MAX_PARTS} parts"
             )));
         }
-        let plan = |despite_rumours| {
-            let outputs = self.spendable(asset, named.as_slice(), despite_rumours)?.into_iter();
-            let largest = outputs.max_by_key(|output| {
-                (Some(output.outpoint) == fee.key_coin, output.tokens, output.value)
-            });
-            let largest = largest.ok_or_else(|| too_few("an output", asset))?;
-            self.split(largest, parts.into(), self.funds().coin, fee)
-        };
-        plan(false).or_else(|_| plan(true))
+        let outputs = self.spendable(asset, named.as_slice())?.into_iter();
+        let largest = outputs.max_by_key(|output| {
+            (Some(output.outpoint) == fee.key_coin, output.tokens, output.value)
+        });
+        let largest = largest.ok_or_else(|| too_few("an output", asset))?;
+        self.split(largest, parts.into(), self.funds().coin, fee)
     }
 
     /// Divides an output's tokens, or its base coin if it has none, into nearly equal parts.
@@ -113,20 +110,7 @@ impl Wallet {
         named: &[OutPoint],
         fee: Fee,
     ) -> Result<Plan, Error> {
-        let plan = |despite_rumours| {
-            let outputs = self.spendable(asset, named, despite_rumours)?;
-            self.plan_merge_among(outputs, asset, named, fee)
-        };
-        plan(false).or_else(|_| plan(true))
-    }
-
-    fn plan_merge_among(
-        &self,
-        mut outputs: Vec<Spendable>,
-        asset: Holding,
-        named: &[OutPoint],
-        fee: Fee,
-    ) -> Result<Plan, Error> {
+        let mut outputs = self.spendable(asset, named)?;
         let stranded = self.stranded();
         if named.is_empty() {
             let is_keys = |output: &Spendable| Some(output.outpoint) == fee.key_coin;
@@ -179,12 +163,7 @@ impl Wallet {
     }
 
     /// The `named` outputs, or all that a payment would choose first and the stranded coin.
-    fn spendable(
-        &self,
-        asset: Holding,
-        named: &[OutPoint],
-        despite_rumours: bool,
-    ) -> Result<Vec<Spendable>, Error> {
+    fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>, Error> {
         let funds = self.funds();
         let mut outputs = if asset == Holding::Tokens {
             funds.tokens
@@ -192,7 +171,7 @@ impl Wallet {
             [funds.coin, self.stranded()].concat()
         };
         if named.is_empty() {
-            outputs.retain(|output| output.is_free(despite_rumours));
+            outputs.retain(|output| !output.is_promised);
         } else {
             let wanted = std::collections::BTreeSet::from_iter(named);
             outputs.retain(|output| wanted.contains(&output.outpoint));

@@ -3,17 +3,16 @@
 //! The text is Bech32m, with its prefix repeated throughout and at its end. No bare key may hold that
 //! prefix, so a key that has been cut is refused, and does not place its order again as a bare key.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use bitcoin::OutPoint;
 use bitcoin::bech32::primitives::decode::CheckedHrpstring;
-use bitcoin::bech32::{self, Bech32m, Fe32, Fe32IterExt, Hrp};
+use bitcoin::bech32::{self, Bech32m, Hrp};
 use kestrel_ledger::unpaste;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Wallet};
+use crate::Error;
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstkey");
 const MARK: &str = "kstkey1";
@@ -22,12 +21,6 @@ const LETTERS_BETWEEN_MARKS: usize = 13;
 const VERSION: u8 = 2;
 /// That of release 0.5.0, whose keys have only their first mark.
 const UNMARKED_VERSION: u8 = 1;
-/// This many letters hold 60 bits, so no two keys share them by chance.
-const PIECE_LETTERS: usize = 12;
-/// A bare key may itself be a piece if it has this many. Clients' own keys often share fewer.
-const LONG_PIECE_LETTERS: usize = 24;
-/// No key spells this much of a txid or a run by chance.
-const PIECE_BYTES: usize = 7;
 
 /// Tells one run of a node from every other.
 pub type RunId = [u8; 8];
@@ -68,11 +61,7 @@ impl PreviewKey {
     /// The one spelling of any idempotency key. A damaged preview's key is refused, since as a bare
     /// key it would place its order again.
     pub fn canonical(key: &str) -> Result<String, Error> {
-        let text = unpaste(key).to_ascii_lowercase();
-        // The checksum shows an unmarked key that has lost any part of its prefix.
-        let mut parts = text.split(|c: char| c == '1' || !c.is_ascii_alphanumeric());
-        let is_data = |part| format!("{MARK}{part}").parse::<Self>().is_ok();
-        match text.contains(MARK) || parts.any(is_data) {
+        match unpaste(key).to_ascii_lowercase().contains(MARK) {
             true => key.parse::<Self>().map(String::from),
             false => Ok(key.into()),
         }
@@ -93,70 +82,6 @@ impl PreviewKey {
     pub(crate) fn is_from(&self, run: RunId) -> bool {
         self.issue.is_some_and(|(issuer, _)| issuer == run)
     }
-}
-
-impl Wallet {
-    /// Refuses a new bare key that is what pasting has left of a preview's key, since it would place that
-    /// key's order again. A piece with no mark is known by what it spells, or by the keys that have been used.
-    pub(crate) fn require_no_cut_key(&self, key: &str) -> Result<(), Error> {
-        let text = unpaste(key).to_ascii_lowercase();
-        let is_piece = |piece| {
-            self.used_keys().any(|used| used.starts_with(MARK) && used.contains(piece))
-                || may_be_long_piece(piece) && self.is_named_in(piece)
-        };
-        match text.contains(MARK) || pieces(&text).any(is_piece) {
-            true => Err(Error::BadRequest("that preview's key is mistyped or cut short".into())),
-            false => Ok(()),
-        }
-    }
-
-    /// Refuses a new preview's key if a piece of it has been used as a bare key.
-    pub(crate) fn require_no_used_piece(&self, key: &str) -> Result<(), Error> {
-        let bare = self.used_keys().filter(|used| !used.starts_with(MARK));
-        // A short stretch from the middle may be in every preview of the same order.
-        let is_part = |piece: &str| {
-            key.ends_with(piece) || piece.len() >= LONG_PIECE_LETTERS && key.contains(piece)
-        };
-        let mut candidates = bare.filter(|used| pieces(used).next().is_some());
-        let used = candidates.find(|used| pieces(&unpaste(used).to_ascii_lowercase()).any(is_part));
-        used.map_or(Ok(()), |piece| {
-            Err(Error::KeyUnverifiable(format!(
-                "an order was placed with its piece {piece:?} as the key. Look for the order in the history"
-            )))
-        })
-    }
-
-    fn used_keys(&self) -> impl Iterator<Item = &str> {
-        self.requests.keys().chain(self.waiting.keys())
-    }
-
-    /// Whether letters of Bech32 spell part of the present run, or of the txid of one of the wallet's coins.
-    fn is_named_in(&self, piece: &str) -> bool {
-        // Eight letters are five bytes, so one of these readings begins on a byte.
-        let letters = piece.chars().flat_map(Fe32::from_char);
-        let readings =
-            (0..8).map(|skipped| Vec::from_iter(letters.clone().skip(skipped).fes_to_bytes()));
-        let readings = Vec::from_iter(readings);
-        let spelt = BTreeSet::from_iter(readings.iter().flat_map(|it| it.windows(PIECE_BYTES)));
-        let is_spelt = |name: &[u8]| name.windows(PIECE_BYTES).any(|part| spelt.contains(part));
-        is_spelt(&self.run) || self.graph.txs.keys().any(|txid| is_spelt(txid.as_ref()))
-    }
-}
-
-fn is_letter(c: char) -> bool {
-    c == '1' || Fe32::from_char(c).is_ok()
-}
-
-/// The stretches of a text that could be from a preview's key.
-fn pieces(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|c| !is_letter(c)).filter(|piece| piece.len() >= PIECE_LETTERS)
-}
-
-/// A number or a hexadecimal key may happen to have only letters of Bech32.
-fn may_be_long_piece(text: &str) -> bool {
-    text.len() >= LONG_PIECE_LETTERS
-        && text.chars().all(is_letter)
-        && !text.chars().all(|c| c.is_ascii_hexdigit())
 }
 
 impl fmt::Display for PreviewKey {

@@ -176,7 +176,7 @@ pub(crate) enum Record {
     /// Providers' last verdict on a transaction that is no longer sent, and so gets no other.
     Answered {
         txid: Txid,
-        refusal: Option<kestrel_messages::Refusal>,
+        refusal: Option<(kestrel_messages::Cause, String)>,
     },
     /// An earlier release gave out this key's address.
     HandedOut(KeyId),
@@ -290,6 +290,8 @@ pub(crate) enum Record {
     },
     /// What takes the newest listing of the wallet's quotes off the book.
     Retractable(crate::Retraction),
+    /// The declaration before this also says that the disk is never copied or rolled back.
+    BareKeysAllowed,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

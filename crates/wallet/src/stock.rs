@@ -222,18 +222,15 @@ impl Wallet {
             return None;
         }
 
-        let plan = |despite_rumours| {
-            let mut funds = coins.for_payment();
-            funds.retain(|output| output.is_free(despite_rumours));
-            let outputs = funds.of_side(side).into_iter().filter(|output| output.confirmed);
-            let largest = outputs.max_by_key(|output| output.worth(side))?;
-            let most = (wanted - held + 1).min(largest.worth(side) / useful);
-            let fee = Fee::at(self.fee_estimate());
-            let plans =
-                (2..=most).rev().map(|parts| self.split(largest, parts, funds.coin.clone(), fee));
-            plans.flatten().find(|plan| plan.funded.fee <= budget)
-        };
-        plan(false).or_else(|| plan(true)).map(|plan| (payer, plan))
+        let mut funds = coins.for_payment();
+        funds.retain(|output| !output.is_promised);
+        let outputs = funds.of_side(side).into_iter().filter(|output| output.confirmed);
+        let largest = outputs.max_by_key(|output| output.worth(side))?;
+        let most = (wanted - held + 1).min(largest.worth(side) / useful);
+        let fee = Fee::at(self.fee_estimate());
+        let plans =
+            (2..=most).rev().map(|parts| self.split(largest, parts, funds.coin.clone(), fee));
+        plans.flatten().find(|plan| plan.funded.fee <= budget).map(|plan| (payer, plan))
     }
 
     /// What the wallet has paid unasked for a quote's splits, and for cancelling its fills. The quotes of

@@ -40,7 +40,7 @@ pub enum Fate {
     Won,
     /// Another transaction has one of its inputs, as a block shows or most providers say.
     Lost,
-    /// Providers object to its fee or its ancestors, the owner has cancelled it, or an earlier version is mined.
+    /// Providers object to its fee, its ancestors or one of the wallet's own coins, the owner has cancelled it, or an earlier version is mined.
     Halted,
 }
 
@@ -51,7 +51,7 @@ impl Wallet {
             _ if newest.block.is_some() => Fate::Won,
             (State::Conflicted, _) => Fate::Lost,
             (State::Cancelling | State::Cancelled | State::Confirmed | State::Final, _)
-            | (_, Some(Cause::Policy)) => Fate::Halted,
+            | (_, Some(Cause::Policy | Cause::Taken)) => Fate::Halted,
             (_, Some(Cause::Conflict | Cause::Other)) => Fate::Lost,
             (_, None) if self.verdicts.is_accepted(txid) => Fate::Won,
             (_, None) => Fate::Awaited,
@@ -139,8 +139,6 @@ impl Wallet {
                 confirmed: !self.graph.open.contains(&outpoint.txid),
                 chain: 0,
                 is_promised: false,
-                is_rumoured: false,
-                is_disputed: false,
                 may_be_spent: false,
             })
         }));

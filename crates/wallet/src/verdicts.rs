@@ -58,7 +58,11 @@ impl Verdicts {
 
     /// Says whether more has changed than the words. Silence leaves an earlier answer standing.
     pub fn note(&mut self, txid: Txid, mut verdict: Verdict) -> bool {
-        let before = (self.is_accepted(txid), self.cause(txid));
+        let gist = |verdicts: &Self| {
+            let refusal = verdicts.refusal(txid).map(|it| (it.cause, it.fee_to_beat));
+            (verdicts.is_accepted(txid), refusal)
+        };
+        let before = gist(self);
         if let Verdict::Refused(Refusal { reason, .. }) = &mut verdict {
             let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
             *reason = plain.take(MAX_REASON_CHARS).collect();
@@ -66,12 +70,13 @@ impl Verdicts {
         if verdict != Verdict::Unanswered || !self.last.contains_key(&txid) {
             self.last.insert(txid, verdict);
         }
-        let is_news = before != (self.is_accepted(txid), self.cause(txid));
+        let is_news = before != gist(self);
         self.changes += u64::from(is_news);
         is_news
     }
 
-    pub fn load(&mut self, txid: Txid, refusal: Option<Refusal>) {
+    pub fn load(&mut self, txid: Txid, refusal: Option<(Cause, String)>) {
+        let refusal = refusal.map(|(cause, reason)| Refusal { cause, reason, fee_to_beat: None });
         self.last.insert(txid, refusal.map_or(Verdict::Accepted, Verdict::Refused));
         self.saved.insert(txid, self.cause(txid));
     }
@@ -79,8 +84,9 @@ impl Verdicts {
     /// The record of a verdict that the file lacks.
     pub fn unsaved(&self, txid: Txid) -> Option<Record> {
         let is_answered = self.is_accepted(txid) || self.is_refused(txid);
+        let refusal = || self.refusal(txid).map(|it| (it.cause, it.reason.clone()));
         (is_answered && self.saved.get(&txid) != Some(&self.cause(txid)))
-            .then(|| Record::Answered { txid, refusal: self.refusal(txid).cloned() })
+            .then(|| Record::Answered { txid, refusal: refusal() })
     }
 
     /// Forgets the verdicts on what is mined or dead, unless a restart would bring them back.

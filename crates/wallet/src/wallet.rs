@@ -27,7 +27,6 @@ use crate::provenance::Provenance;
 use crate::reading::Reading;
 use crate::record::{self, Birth, Record};
 use crate::search::{Search, trail_of};
-use crate::survey::Survey;
 use crate::verdicts::Verdicts;
 use crate::view::{ItemView, View};
 use crate::{Error, Ledger, Network, ProviderKey, Signer, Vault};
@@ -61,7 +60,6 @@ pub struct Wallet {
     pub(crate) endings: Endings,
     pub(crate) requests: Requests,
     pub(crate) waiting: Waiting,
-    pub(crate) survey: Survey,
     pub(crate) copies: Copies,
     pub(crate) verdicts: Verdicts,
     pub(crate) outbox: Outbox,
@@ -232,7 +230,6 @@ impl Wallet {
             is_ringed: false,
             requests: Requests::default(),
             waiting: Waiting::default(),
-            survey: Survey::default(),
             copies: Copies::default(),
             entries: Entries::default(),
             provenance: Provenance::default(),
@@ -419,6 +416,7 @@ impl Wallet {
                 self.postings.retraction = None;
             }
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
+            Record::BareKeysAllowed => self.copies.allow_bare_keys(),
             Record::Prepared(prepared) => self.waiting.push(*prepared),
             Record::Unprepared(number) => self.waiting.remove(number)?,
             Record::Batched(batch) => self.batches.insert(batch),
@@ -535,6 +533,7 @@ impl Wallet {
             has_extension: self.custody.has_extension(),
             restored: self.coverage().first.is_some(),
             other_copy: self.sign_of_other_copy(),
+            takes_bare_keys: self.takes_bare_keys(),
             block: self.search.tip(),
             scanned: self.search.searched(),
             rescanning_from: self.search.rescanning_from(),

@@ -110,6 +110,7 @@ impl Mempool {
         }
         require(!inputs().any(|input| replaced.contains(&input.txid)), Reject::SpendsReplaced)?;
         let lost: Amount = replaced.iter().map(|txid| self.pending[txid].fee).sum();
+        require(fee >= lost, Reject::BelowEvictedFees { paid: fee, evicted: lost })?;
         require(fee >= lost + relay_fee(tx), Reject::ReplacementFeeTooLow)?;
         Ok(replaced)
     }

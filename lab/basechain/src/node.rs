@@ -275,3 +275,14 @@ impl FullNode {
         self.faucets.iter().rfind(is_live).unwrap_or(&self.faucets[0]).clone()
     }
 }
+
+impl kestrel_messages::Mempool for FullNode {
+    fn spent(&self, mut coins: Vec<OutPoint>) -> Option<Vec<OutPoint>> {
+        coins.retain(|coin| self.mempool.spends(coin));
+        Some(coins)
+    }
+
+    fn held(&self, txids: Vec<Txid>) -> Option<Vec<Transaction>> {
+        Some(txids.iter().filter_map(|txid| self.pending(txid)).cloned().collect())
+    }
+}

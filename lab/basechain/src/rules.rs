@@ -50,6 +50,8 @@ pub enum Reject {
     FeeTooLow,
     #[error("insufficient fee")]
     ReplacementFeeTooLow,
+    #[error("insufficient fee, less fees than conflicting txs; {:.8} < {:.8}", .paid.to_btc(), .evicted.to_btc())]
+    BelowEvictedFees { paid: Amount, evicted: Amount },
     #[error("bad-txns-spends-conflicting-tx")]
     SpendsReplaced,
     #[error("mempool full")]

@@ -137,7 +137,7 @@ fn end_of(part: &[u8], whole: &[u8]) -> Option<usize> {
 fn request(line: &str, body: &str) -> Vec<u8> {
     let guards =
         format!("Host: localhost\r\nOrigin: http://localhost\r\nAuthorization: Bearer {TOKEN}");
-    // Any other order's bare key needs a provider, and there is none.
+    // The wallet refuses this key, and then previews the order.
     let key =
         if line.starts_with("POST /v1/wallet/history/") { "Idempotency-Key: k\r\n" } else { "" };
     let rest = format!("{key}Content-Type: application/json");

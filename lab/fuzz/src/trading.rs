@@ -97,7 +97,7 @@ pub const WALLET_QUERY: Target = Target {
             Some(Query::Proofs { fingerprints, from, .. }) => {
                 _ = TRADERS.indexed.proofs(&fingerprints, from)
             }
-            Some(Query::Tags(owners)) => _ = owners.ranges(),
+            Some(Query::Submit(submission)) => _ = submission.decode(),
             Some(Query::Lookup(lookup)) => {
                 let ranges = lookup.ranges().unwrap_or_default();
                 let hits = TRADERS.indexed.hits(lookup.first, &ranges).collect();

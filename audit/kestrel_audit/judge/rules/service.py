@@ -25,7 +25,7 @@ _ERRORS = {
     403: "bad_host bad_origin locked wrong_passphrase",
     404: "no_wallet not_found",
     409: "wallet_exists key_reused key_used_elsewhere key_undecided key_expired key_unverifiable "
-    "no_fresh_address resume_required wrong_state in_progress changed crossed",
+    "bare_key no_fresh_address resume_required wrong_state in_progress changed crossed",
     410: "events_expired",
     413: "too_large",
     422: "insufficient_tokens insufficient_coin too_many_inputs offer_unknown unsafe bad_file "

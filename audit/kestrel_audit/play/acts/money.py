@@ -69,7 +69,8 @@ async def maker_has_small_outputs(stage: Stage) -> None:
         body, preview = await taker.agree("/v1/market/buy", buying)
         if not preview:
             raise StuckError("the purchase had no preview")
-        await taker.client.call("/v1/market/buy", body, key=taker.next_key(), preview=preview)
+        key = await taker.key_for("/v1/market/buy", body)
+        await taker.client.call("/v1/market/buy", body, key=key, preview=preview)
     await stage.mine_for(taker, maker)
 
 

@@ -33,7 +33,6 @@ pub(super) fn recall(
     };
     let id = match previewed.and(key).and_then(|key| wallet.item_under(key)).filter(is_same) {
         Some(id) => Some(id),
-        None if ticket.order.dry_run => wallet.served(key, &ticket.identity())?,
         None => wallet.recall(key, &ticket.identity())?,
     };
     let item = id.map(|id| wallet.activity(id)).transpose()?;

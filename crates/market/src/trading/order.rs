@@ -93,7 +93,7 @@ impl Ticket {
     /// The swaps that the key has already made, and what to say of them.
     fn recall(&self, wallet: &Wallet) -> Result<(Vec<api::Fill>, Vec<String>), Error> {
         let (key, identity) = (self.key.as_deref(), self.identity());
-        wallet.recall(self.signing_key().map(String::as_str), &identity)?;
+        wallet.recall(key, &identity)?;
         let elsewhere = wallet.placed_elsewhere(key, &self.subject())?;
         let notes = Vec::from_iter((!elsewhere.is_empty()).then(|| PLACED_ELSEWHERE.into()));
         // The order's own key decides whether this is a repeat, which may have another fee rate or limit.

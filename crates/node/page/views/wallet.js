@@ -50,7 +50,7 @@ export function walletView() {
     backup(info),
     labelsCard(),
     descriptorsCard(info),
-    info.other_copy && otherCopies(info.other_copy),
+    !info.takes_bare_keys && otherCopies(info.other_copy),
     rescan(info),
   );
 }
@@ -64,7 +64,7 @@ async function call(path, body) {
   await refresh();
 }
 
-/** @param {string} sign Why the wallet may have another copy. */
+/** @param {string | null} sign Why the wallet may have another copy. */
 function otherCopies(sign) {
   return card(
     "Other copies",
@@ -76,12 +76,12 @@ function otherCopies(sign) {
       h(
         "p",
         {},
-        `${sentence(sign)} It therefore refuses new idempotency keys that a bot or a script makes up, such as rent-march. Orders from this page are not affected.`,
+        `${sign ? `${sentence(sign)} ` : ""}The wallet refuses new idempotency keys that a bot or a script makes up, such as rent-march, because no copy of it would know which have been used. Orders from this page are not affected.`,
       ),
       h(
         "p.hint",
         {},
-        "Confirm this only once no other copy will run again, and all of its orders show in the history here. Otherwise a repeated order can be paid twice.",
+        "Confirm this only if no other copy will run, all orders of earlier copies show in the history here, and this disk is never copied or rolled back. Otherwise a repeated order can be paid twice.",
       ),
       declaring.problem(),
       submitButton("This is the only copy", declaring),

@@ -12,6 +12,10 @@ pub struct ErrorBody {
     pub code: String,
     /// For people.
     pub message: String,
+    /// With `bare_key`, the reply to the order's dry run. Its `key` takes the place of the refused one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub preview: Option<Box<serde_json::Value>>,
 }
 
 #[derive(Clone, Debug)]
@@ -22,7 +26,8 @@ pub struct ApiError {
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
-        Self { status, body: ErrorBody { code: code.to_owned(), message: message.to_string() } }
+        let (code, message) = (code.to_owned(), message.to_string());
+        Self { status, body: ErrorBody { code, message, preview: None } }
     }
 
     pub fn bad_request(code: &str, message: impl ToString) -> Self {

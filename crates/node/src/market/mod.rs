@@ -99,6 +99,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
             .merge(orders::routes().merge(unsigned::routes()))
             .merge(quotes::routes())
             .merge(ladder::routes())
+            .layer(axum::middleware::from_fn(crate::wallet::add_preview_to_refusal))
             .with_state(market.clone()),
     );
     setup.spawn(exchange::run(market.clone(), mailbox, notes));

@@ -90,7 +90,7 @@ impl Desk {
         purse.let_search_catch_up().await;
         let given = order.key.clone().filter(|_| dry_run);
         let key = order.key.clone().filter(|_| !dry_run);
-        purse.admit_key(key.clone(), Some(order.action.clone())).await?;
+        purse.admit_key(key.clone()).await?;
         let heard = if dry_run { Ok(()) } else { market.may_sign(&order.action).await };
         let (is_unheard, time) = (heard.is_err(), purse.time());
         let place = purse.reply_to_order(key, move |wallet, ledger| {

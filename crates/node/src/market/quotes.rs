@@ -48,7 +48,6 @@ async fn quote(
     let purse = &market.0.purse;
     quote.posting()?;
     purse.let_search_catch_up().await;
-    purse.admit_key(key.clone().filter(|_| !quote.dry_run), None).await?;
     let call = Call { key, is_dry_run: quote.dry_run, allows_crossing: quote.allow_crossing };
     market.quote(quote, call, |items| json!(items.first())).await
 }

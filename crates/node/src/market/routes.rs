@@ -110,12 +110,8 @@ async fn trade(market: Market, side: Side, order: Order, key: Option<String>) ->
     let (dry_run, purse) = (order.dry_run, &market.0.purse);
     let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
     purse.let_search_catch_up().await;
-    purse.admit_key(key.clone().filter(|_| !dry_run), None).await?;
+    purse.admit_key(key.clone()).await?;
     let given = key.clone().filter(|_| dry_run);
-    if let (Some(key), run) = (given.clone(), purse.run()) {
-        // Another run's key may have placed an order that this wallet can't show.
-        purse.serve(move |wallet, _| wallet.require_verifiable_key(&key, run)).await?;
-    }
     if order.rest.is_some_and(|rest| rest.seconds.is_some()) {
         market.compare_clocks().await;
     }

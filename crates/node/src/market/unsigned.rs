@@ -68,7 +68,7 @@ async fn signed(
         }
         Returned::Waiting { order, may_cross, .. } => (order, may_cross || allow_crossing),
     };
-    purse.admit_key(order.key.clone(), Some(order.action.clone())).await?;
+    purse.admit_key(order.key.clone()).await?;
     let compared = match order.action {
         Action::Sell { tokens, price, .. } if !may_cross => {
             let terms = Terms::new(Side::Sell, tokens, price)?;

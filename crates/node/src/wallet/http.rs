@@ -27,9 +27,8 @@ impl From<Error> for ApiError {
             Locked | WatchOnly | WrongPassphrase => StatusCode::FORBIDDEN,
             NoWallet | NotFound(_) | NoUnsignedOrder(_) => StatusCode::NOT_FOUND,
             WalletExists | WrongState(_) | OrderHeld(_) | Changed(_) | KeyReused
-            | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => {
-                StatusCode::CONFLICT
-            }
+            | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired
+            | BareKey(_) => StatusCode::CONFLICT,
             NoFreshAddress { .. }
             | ResumeRequired { .. }
             | Crossed(_)
@@ -45,7 +44,7 @@ impl From<Error> for ApiError {
             | Unsafe(_)
             | AlteredPsbt(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Unsynced | BookUnknown | Rescanning(_) | MissedBlocks(_) | MempoolUnread | Stopping => {
+            Unsynced | BookUnknown | Rescanning(_) | MissedBlocks(_) | Stopping => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
             Storage(_) | InDoubt(_) => StatusCode::INSUFFICIENT_STORAGE,
@@ -73,16 +72,17 @@ impl<T: DeserializeOwned, S: Send + Sync, const LIMIT: usize> FromRequest<S> for
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        let bytes = read(request.into_body(), LIMIT).await?;
-        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
-        serde_json::from_slice(if json.is_empty() { b"{}" } else { json })
-            .map(Self)
-            .map_err(bad_request)
+        from_json(&read(request.into_body(), LIMIT).await?).map(Self)
     }
 }
 
+pub(super) fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+    let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
+    serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(bad_request)
+}
+
 /// A body that announces too many bytes is refused before any of them is read.
-async fn read(body: axum::body::Body, limit: usize) -> Result<Vec<u8>, ApiError> {
+pub(super) async fn read(body: axum::body::Body, limit: usize) -> Result<Vec<u8>, ApiError> {
     let within_limit = |bytes: u64| match bytes <= limit as u64 {
         true => Ok(bytes as usize),
         false => Err(ApiError::too_large("this route takes a body", limit)),
@@ -102,12 +102,15 @@ pub(crate) fn bad_request(cause: impl ToString) -> ApiError {
     Error::BadRequest(cause.to_string()).into()
 }
 
+pub(super) const KEY_HEADER: &str = "idempotency-key";
+
 /// A call's idempotency key, in its canonical form.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 pub(crate) struct Keyed {
     /// Repeating an order with its key gives the same item and does nothing more. Use the `key` of the
-    /// order's preview, which also holds in every other copy of the wallet.
+    /// order's preview, which also holds in every other copy of the wallet. Any other text gets `bare_key`,
+    /// unless the wallet has been declared the only copy.
     #[param(rename = "Idempotency-Key")]
     pub key: Option<String>,
 }
@@ -116,7 +119,7 @@ impl<S: Sync> FromRequestParts<S> for Keyed {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let key = parts.headers.get("idempotency-key").map(|key| key.to_str()).transpose();
+        let key = parts.headers.get(KEY_HEADER).map(|key| key.to_str()).transpose();
         let key = key.map_err(|_| bad_request("an idempotency key is ASCII text"))?;
         Ok(Self { key: key.map(PreviewKey::canonical).transpose()? })
     }

@@ -388,9 +388,9 @@ async fn words_backed_up(State(purse): State<Purse>, _: Body<Option<Nothing>>) -
     mark.await
 }
 
-/// Declares that every other copy of the wallet is gone, so that it takes new bare keys again.
+/// Declares that every other copy of the wallet is gone, and that this disk is never copied or rolled back.
 ///
-/// An order of another copy that is still unmined may then be paid twice, if its bare key is repeated.
+/// The wallet then takes bare keys. If the declaration is false, an order that is repeated with one may be paid twice.
 #[utoipa::path(post, path = "/v1/wallet/only-copy", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn only_copy(State(purse): State<Purse>, _: Body<Option<Nothing>>) -> Reply<Info> {

@@ -2,6 +2,7 @@
 //!
 //! Until a node has a wallet, this costs it one atomic read for each block and a few parked tasks.
 
+mod bare_keys;
 mod events;
 mod http;
 mod keys;
@@ -24,19 +25,18 @@ use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer};
 use kestrel_wallet::searcher::{Recipient, Request};
 use kestrel_wallet::{
-    Action, Error, Ledger, Network, Parcel, PreviewKey, ProviderKey, Releases, RunId, Wallet,
+    Error, Ledger, Network, Parcel, PreviewKey, ProviderKey, Releases, RunId, Wallet,
 };
 use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use crate::api::ApiError;
 use crate::blocking::SerialQueue;
-use crate::limits::{
-    BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, SURVEY_PROOF_AFTER, UNREAD_BUNDLE_BYTES,
-};
+use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Setup};
+pub(crate) use bare_keys::add_preview_to_refusal;
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request};
 use unlocking::Unlocking;
 
@@ -205,29 +205,13 @@ impl Purse {
         self.await_search(Wallet::signs_from, ORDER_SEARCH_WAIT).await
     }
 
-    /// Refuses a key that the wallet may not carry out. With a new bare key or none, the order's coins are
-    /// yet to be chosen, and so the wallet first asks which are taken.
-    pub(crate) async fn admit_key(
-        &self,
-        key: Option<String>,
-        action: Option<Action>,
-    ) -> Result<(), ApiError> {
-        let asks = match action {
-            // It races whoever can complete its item.
-            Some(Action::Cancel(_)) => false,
-            // Its bare key gets no check, which is what asks for the other orders.
-            Some(Action::Bump(_)) => {
-                key.as_ref().is_none_or(|it| it.parse::<PreviewKey>().is_err())
-            }
-            _ => key.is_none(),
-        };
-        if asks {
-            self.hear_of_other_copies(self.0.handle.clock().elapsed()).await;
-        }
-        let Some(key) = key else { return Ok(()) };
-        let Err(fault) = self.check_key(key.clone(), action).await else { return Ok(()) };
-        // A key that the saved wallet has served needs no check.
-        self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))
+    /// Refuses a new key that only the run which gave it out may carry out.
+    pub(crate) async fn admit_key(&self, key: Option<String>) -> Result<(), ApiError> {
+        let Some(given) = key.clone() else { return Ok(()) };
+        let run = self.run();
+        let check =
+            move |wallet: &mut Wallet, _: &dyn Ledger| wallet.require_verifiable_key(&given, run);
+        self.reply_to_order(key, check).await.map(drop)
     }
 
     /// Makes a preview's key one that no other preview has.
@@ -238,65 +222,6 @@ impl Purse {
 
     pub(crate) fn run(&self) -> RunId {
         self.0.run
-    }
-
-    async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {
-        let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
-        let (run, handle) = (self.run(), self.0.handle.clone());
-        let ordered_at = handle.clock().elapsed();
-        let goal = self.serve(move |wallet, ledger| {
-            wallet.require_verifiable_key(&begun, run)?;
-            wallet.begin_key_check(ledger, &begun, action.as_ref(), handle.clock().elapsed())
-        });
-        let Some(height) = goal.await? else { return Ok(()) };
-        // The providers' time runs only once one of them has been heard, and no heartbeat wakes the search.
-        let prove_line = async {
-            tokio::time::sleep(SURVEY_PROOF_AFTER).await;
-            self.0.handle.hear_provider().await;
-            self.0.search.notify_one();
-            std::future::pending().await
-        };
-        let survey = async {
-            self.hear_of_other_copies(ordered_at).await;
-            self.await_survey(key, height, deadline).await
-        };
-        tokio::select! {
-            checked = survey => checked,
-            never = prove_line => never,
-        }
-    }
-
-    async fn hear_of_other_copies(&self, ordered_at: Duration) {
-        let (began, mut turns) = (Instant::now(), self.0.scanned.subscribe());
-        let asked = self.serve(move |wallet, ledger| {
-            Ok(ledger.is_synced().then(|| wallet.survey_before_order(ordered_at)))
-        });
-        let Ok(Some(())) = asked.await else { return };
-        let awaited = || self.with(move |wallet, _| Ok(wallet.lists_awaited_until(ordered_at)));
-        while let Ok(Some(until)) = awaited().await {
-            let deadline = began + until.saturating_sub(ordered_at);
-            if Instant::now() >= deadline {
-                return;
-            }
-            let _ = timeout_at(deadline, turns.changed()).await;
-        }
-    }
-
-    async fn await_survey(&self, key: String, height: u32, deadline: Instant) -> Result<(), Error> {
-        // Every turn of the search marks this as changed.
-        let mut turns = self.0.scanned.subscribe();
-        loop {
-            let (key, is_late) = (key.clone(), Instant::now() >= deadline);
-            let check = self.with(move |wallet, _| match is_late && wallet.is_surveying() {
-                true => Err(Error::MempoolUnread),
-                false => wallet.check_key(&key, height),
-            });
-            let checked = check.await;
-            if is_late || !matches!(checked, Err(Error::Rescanning(_))) {
-                return checked;
-            }
-            let _ = timeout_at(deadline, turns.changed()).await;
-        }
     }
 
     async fn await_search(&self, goal: fn(&Wallet) -> Option<u32>, patience: Duration) {

@@ -1,7 +1,5 @@
 //! The wallet's lock, its words and its backups, through the HTTP API.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use kestrel_basechain::Order;
 use kestrel_node::Hooks;
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
@@ -80,12 +78,9 @@ fn key_for(trader: &Trader, order: &Value) -> String {
 }
 
 #[test]
-fn a_previews_key_holds_across_running_copies_that_are_shown_no_mempool() {
-    static IS_DEAF: AtomicBool = AtomicBool::new(true);
+fn a_previews_key_holds_across_running_copies_and_its_dearer_version_replaces_the_other() {
     let bench = Bench::new(1);
-    let deaf = Deaf(|query| matches!(query, Query::Tags(_)) && IS_DEAF.load(Ordering::SeqCst));
-    let hooks = Hooks { tap: Box::new(deaf), ..bench.hooks() };
-    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let _provider = bench.provider(0);
     let first = Trader::funded(&bench, "first", &MemoryDisk::new(), "");
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
     copy.ok("/restore", json!({ "backup": first.get("/backup")["backup"], "passphrase": "" }));
@@ -109,106 +104,63 @@ fn a_previews_key_holds_across_running_copies_that_are_shown_no_mempool() {
         let item = trader.post("/send", Some(&key.to_uppercase()), at(2)).1;
         assert_eq!((&item["txid"], &item["state"]), (&dearer["txid"], &json!("confirmed")));
         assert_eq!(trader.post("/send", Some(&key[..40]), at(2)).1["code"], "bad_request");
-        assert_eq!(trader.post("/send", Some("rent"), at(2)).1["code"], "key_unverifiable");
+        assert_eq!(trader.post("/send", Some("rent"), at(2)).1["code"], "bare_key");
         assert!(trader.get("")["other_copy"].is_string());
     }
     assert!(first.ok("/only-copy", json!({}))["other_copy"].is_null());
-    assert_eq!(first.post("/send", Some("rent"), at(2)).1["code"], "rescanning");
-    IS_DEAF.store(false, Ordering::SeqCst);
-    eventually(|| match first.post("/send", Some("rent"), at(2)) {
-        (200, _) => Ok(()),
-        (_, refusal) => Err(refusal.to_string()),
-    });
+    assert_eq!(first.post("/send", Some("rent"), at(2)).0, 200);
 }
 
 #[test]
-fn a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order() {
+fn the_refusal_of_a_bare_key_has_a_preview_whose_key_places_the_order() {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);
-    let first = Trader::funded(&bench, "first", &MemoryDisk::new(), "");
-    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
-    copy.ok("/restore", json!({ "backup": first.get("/backup")["backup"], "passphrase": "" }));
-    copy.expect(|balance| balance.coin.spendable == COIN.into());
-    copy.ok("/only-copy", json!({}));
-    let order = json!({ "to": bench.owners[0].to_string(), "amount": "1" });
-    let txid = copy.post("/send", Some("rent"), order.clone()).1["txid"].take();
-    eventually(|| copy.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
-    // The wallet can't afford this, so it may be repeated if the provider is slow.
-    let order = json!({ "to": order["to"], "amount": "999999999999" });
-    eventually(|| {
-        let refusal = first.post("/send", Some("rent"), order.clone()).1;
-        (refusal["code"] == "key_undecided").then_some(()).ok_or(refusal.to_string())
-    });
+    let trader = Trader::funded(&bench, "trader", &MemoryDisk::new(), "");
+    let order = |amount: &str| json!({ "to": bench.owners[0].to_string(), "amount": amount });
+    let (status, refusal) = trader.post("/send", Some("rent"), order("1"));
+    assert_eq!((status, &refusal["code"]), (409, &json!("bare_key")));
+    assert_eq!((&refusal["preview"]["tokens"], trader.mempool()), (&json!("-1"), Vec::new()));
+    let key = refusal["preview"]["key"].as_str().unwrap();
+    assert!(refusal["message"].as_str().unwrap().ends_with(key));
+    let [first, again] = [(); 2].map(|()| trader.post("/send", Some(key), order("1")));
+    assert_eq!((first.0, &first.1["id"]), (200, &again.1["id"]));
+
+    let refusal = trader.post("/send", Some("rent"), order("999999")).1;
+    assert_eq!((&refusal["code"], &refusal["preview"]), (&json!("bare_key"), &Value::Null));
+    assert!(refusal["message"].as_str().unwrap().contains("this needs 999999 KST"), "{refusal}");
 }
 
 #[test]
-fn a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost() {
-    for (repeated, was_mined) in [(&[0, 1][..], false), (&[1], false), (&[0, 1], true)] {
+fn a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own() {
+    // The contested coin is mined, or is the change of a transaction that both copies know.
+    for has_parent in [false, true] {
         let (bench, disk) = (Bench::new(1), MemoryDisk::new());
-        let (provider, base) = (bench.provider(0), bench.base.client());
+        let provider = bench.provider(0);
         let payer = Trader::funded(&bench, "payer", &disk, "");
-        let payee = Trader::start(&bench, "payee", &MemoryDisk::new());
-        payee.ok("", json!({ "passphrase": "" }));
-        let (script, to) = (payer.addresses().coin_script, payee.addresses().coin_address);
-        let deposit = |sats| {
-            base.faucet(&[Payment { script: script.clone(), sats, tokens: 0 }]).unwrap();
-            bench.mine(Order::extend(1, LOAD));
+        let to = bench.owners[0].to_string();
+        let sent = |trader: &Trader, path: &str, body: Value| {
+            let item = trader.ok(path, body);
+            let is_sent = || trader.mempool().contains(&item["txid"]);
+            eventually(|| is_sent().then_some(()).ok_or("not sent".into()));
+            item
         };
-        let pay = |trader: &Trader, nth: u64| {
-            let order = json!({ "to": to, "amount": (9_000 + nth).to_string() });
-            let txid = eventually(|| {
-                match trader.post("/send", Some(&format!("rent-{nth}")), order.clone()) {
-                    (200, mut item) => Ok(item["txid"].take()),
-                    (_, refusal) => Err(refusal.to_string()),
-                }
-            });
-            let raw = || base.call::<String>("getrawtransaction", json!([txid]));
-            eventually(|| raw().map_err(|error| error.to_string()))
-        };
-        deposit(2 * COIN);
-        payer.expect(|balance| balance.coin.spendable == (3 * COIN).into());
+        let at = |rate: u32| json!({ "to": to, "amount": "1", "fee_rate": rate });
+        has_parent.then(|| sent(&payer, "/send", at(2)));
         let image = disk.fork();
-        let lost = [0, 1].map(|nth| pay(&payer, nth));
-        // A provider that stops within a moment of relaying an order may not have saved its tag.
-        let last: bitcoin::Transaction =
-            bitcoin::consensus::encode::deserialize_hex(&lost[1]).unwrap();
-        let last = last.compute_txid();
-        eventually(|| {
-            let files = std::fs::read_dir(bench.config("p0").folder).unwrap().flatten();
-            let files = files.filter(|it| it.file_name().to_string_lossy().starts_with("relayed-"));
-            let mut saved = files.flat_map(|it| std::fs::read(it.path()));
-            let has_it = saved.any(|bytes| bytes.windows(32).any(|it| *it == last[..]));
-            has_it.then_some(()).ok_or("the tag is not saved".into())
-        });
-        let mut provider = Some(provider);
-        if was_mined {
-            bench.mine(Order::extend(1, LOAD));
-            payer.expect(|it| it.coin.total.is_some() && it.coin.block == bench.tip());
-            // A preview has the provider find the coins spent, once its last reading is too old.
-            std::thread::sleep(std::time::Duration::from_secs(1));
-            let preview = json!({ "to": to, "amount": "9000", "dry_run": true });
-            eventually(|| match payer.post("/send", None, preview.clone()) {
-                (200, _) => Ok(()),
-                (_, refusal) => Err(refusal.to_string()),
-            });
-            drop(payer);
-            bench.mine(Order { mempool: false, ..Order::reorganise(1, LOAD, 0) });
-        } else {
-            drop(payer);
-            bench.stop(provider.take().unwrap());
-        }
-        base.call::<Value>("lab_forget", json!([])).unwrap();
-        deposit(COIN / 10);
+        let rent = sent(&payer, "/send", at(2));
+        // It forgets the tags that it has relayed.
+        bench.stop(provider);
+        let _provider = bench.provider(0);
 
-        let _provider = provider.unwrap_or_else(|| bench.provider(0));
         let image = Trader::start(&bench, "image", &image);
-        image.expect(|balance| balance.coin.spendable == (3 * COIN + COIN / 10).into());
-        repeated.iter().for_each(|&nth| _ = pay(&image, nth));
-        bench.mine(Order::extend(1, LOAD));
-        lost.iter().for_each(|raw| _ = base.call::<Value>("sendrawtransaction", json!([raw])));
-        bench.mine(Order::extend(1, LOAD));
-        let paid = payee.expect(|it| it.coin.total.is_some() && it.coin.block == bench.tip());
-        assert_eq!(paid.coin.total, Some(18_001.into()), "{repeated:?}");
+        image.balance();
+        let path = format!("/history/{}", image.ok("/send", at(50))["id"]);
+        let reason = eventually(|| {
+            image.get(&path)["rejected"].as_str().map(String::from).ok_or("no verdict".into())
+        });
+        assert!(reason.contains("another copy") && payer.mempool().contains(&rent["txid"]));
+        payer.balance();
+        sent(&payer, &format!("/history/{}/bump", rent["id"]), json!({}));
     }
 }
 
@@ -255,6 +207,7 @@ fn a_repeated_order_gets_its_item_on_a_full_disk() {
     let (bench, disk) = (Bench::new(1), MemoryDisk::new());
     let _provider = bench.provider(0);
     let trader = Trader::funded(&bench, "trader", &disk, "");
+    trader.ok("/only-copy", json!({}));
     let payment = json!({ "to": trader.addresses().token_address, "amount": "5" });
     let (status, first) = trader.post("/send", Some("rent"), payment.clone());
     assert_eq!(status, 200, "{first}");
@@ -272,21 +225,16 @@ fn a_repeated_order_gets_its_item_on_a_full_disk() {
 }
 
 #[test]
-fn a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers() {
+fn a_copy_refuses_a_bare_key_at_whatever_moment_its_disk_recovers() {
     const ENOSPC: i32 = 28;
     let (bench, disk) = (Bench::new(1), MemoryDisk::new());
     let _provider = bench.provider(0);
     let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
-    let backup = payer.get("/backup")["backup"].take();
+    payer.ok("/only-copy", json!({}));
     let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
-    let txid = payer.post("/send", Some("rent"), rent.clone()).1["txid"].take();
-    eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
-    drop(payer);
-
     let copy = Trader::start(&bench, "copy", &disk);
-    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
+    copy.ok("/restore", json!({ "backup": payer.get("/backup")["backup"], "passphrase": "" }));
     copy.expect(|balance| balance.coin.spendable == COIN.into());
-    copy.ok("/only-copy", json!({}));
     for failures in 1..24 {
         disk.fail_calls(0..failures, ENOSPC);
         // A write that fails makes the node read the wallet anew.
@@ -295,7 +243,7 @@ fn a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers() {
             (500.., reply) => Err(reply.to_string()),
             (_, reply) => Ok(reply),
         });
-        assert_eq!(reply["code"], "key_undecided", "after {failures} failures: {reply}");
+        assert_eq!(reply["code"], "bare_key", "after {failures} failures: {reply}");
     }
 }
 

@@ -3,13 +3,11 @@
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kestrel_basechain::Order;
 use kestrel_liars::Liar;
 use kestrel_node::{Hooks, Node};
-use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_scenario::{Lie, Lying};
 use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, MemoryDisk};
 use kestrel_traffic::{Load, Payment};
@@ -18,7 +16,7 @@ use kestrel_wallet::query::Query;
 use serde_json::{Value, json};
 
 use crate::bench::{Bench, LOAD, agent, call, eventually, key, rpc, url};
-use crate::trader::{COIN, Count, Trader, liar, liar_with};
+use crate::trader::{Count, Trader, liar, liar_with};
 
 #[test]
 fn one_honest_provider_is_enough_to_find_deposits_and_to_swap() {
@@ -165,6 +163,7 @@ fn an_order_that_cannot_be_saved_is_never_sent() {
     assert_eq!(trader.refusal("/send", order("7")), "507 storage");
     disk.set_capacity(None);
 
+    trader.ok("/only-copy", json!({}));
     let [first, again] = [(); 2].map(|()| trader.post("/send", Some("k"), order("5")));
     assert_eq!((first.0, &first.1["id"]), (200, &again.1["id"]));
     assert_eq!(trader.post("/send", Some("k"), order("6")).1["code"], "key_reused");
@@ -172,80 +171,6 @@ fn an_order_that_cannot_be_saved_is_never_sent() {
     drop(trader);
     let trader = Trader::start(&bench, "trader", &disk);
     assert_eq!((trader.balance().tokens.spendable, trader.mempool()), (Units(995), vec![]));
-}
-
-/// Makes a provider keep wallets' queries until the time that it is given.
-struct Delay(Arc<RwLock<Instant>>, Vec<Input>);
-
-impl Tap for Delay {
-    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
-        match input {
-            Input::Received { message: Message::Ask { service: Service::Wallet, .. }, .. } => {
-                self.1.push(input)
-            }
-            other => machine.handle(now, other),
-        }
-        if Instant::now() >= *self.0.read().unwrap() {
-            self.1.drain(..).for_each(|input| machine.handle(now, input));
-        }
-    }
-}
-
-#[test]
-fn an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search() {
-    let (bench, until) = (Bench::new(1), Arc::new(RwLock::new(Instant::now())));
-    let hooks = Hooks { tap: Box::new(Delay(until.clone(), Vec::new())), ..bench.hooks() };
-    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
-    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
-    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
-    copy.ok("/restore", json!({ "backup": payer.get("/backup")["backup"], "passphrase": "" }));
-    copy.expect(|balance| balance.coin.spendable == COIN.into());
-    copy.ok("/only-copy", json!({}));
-    let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
-    let txid = payer.post("/send", Some("rent"), rent.clone()).1["txid"].take();
-    eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
-    drop(payer);
-
-    *until.write().unwrap() = Instant::now() + Duration::from_secs(2);
-    bench.mine(Order::extend(1, LOAD));
-    bench.expect_current(&copy.node);
-    let (status, reply) = copy.post("/send", Some("rent"), rent.clone());
-    assert_eq!((status, &reply["code"]), (409, &json!("key_used_elsewhere")), "{reply}");
-    copy.ok("/only-copy", json!({}));
-    assert_eq!(copy.post("/send", Some("next rent"), rent).0, 200);
-}
-
-#[test]
-fn an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool() {
-    let bench = Bench::new(1);
-    let _provider = bench.provider(0);
-    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
-    let backup = payer.get("/backup")["backup"].take();
-    let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
-    let pay = |key| {
-        let txid = payer.post("/send", key, rent.clone()).1["txid"].take();
-        eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
-        txid
-    };
-    // Each spends an output of the one before, and the first two have no tag.
-    pay(None);
-    pay(None);
-    let orders = ["march", "april"].map(|key| (key, pay(Some(key))));
-    drop(payer);
-
-    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
-    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
-    copy.expect(|balance| balance.coin.spendable == COIN.into());
-    copy.ok("/only-copy", json!({}));
-    for (key, txid) in orders {
-        let (status, reply) = copy.post("/send", Some(key), rent.clone());
-        assert_eq!((status, &reply["code"]), (409, &json!("key_undecided")), "{reply}");
-        assert!(reply["message"].as_str().unwrap().contains(txid.as_str().unwrap()), "{reply}");
-    }
-    bench.mine(Order::extend(1, LOAD));
-    bench.expect_current(&copy.node);
-    copy.ok("/only-copy", json!({}));
-    assert_eq!(copy.post("/send", Some("may"), rent).0, 200);
 }
 
 #[test]

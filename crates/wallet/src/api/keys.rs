@@ -132,6 +132,9 @@ pub struct Info {
     pub restored: bool,
     /// Why the wallet may have another copy. While this is set, it refuses new bare idempotency keys.
     pub other_copy: Option<String>,
+    /// Whether it takes new idempotency keys that are not a preview's. `POST /v1/wallet/only-copy` allows that.
+    #[serde(default)]
+    pub takes_bare_keys: bool,
     /// The newest block that the wallet has followed.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,

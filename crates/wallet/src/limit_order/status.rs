@@ -102,7 +102,7 @@ impl Wallet {
             Some(Cause::Policy) => true,
             // No verdict tells why full nodes lack the other side's parents.
             Some(Cause::Other) => !self.graph.txs[&txid].foreign.is_empty(),
-            Some(Cause::Conflict) | None => false,
+            Some(Cause::Conflict | Cause::Taken) | None => false,
         };
         let rows = self.open_rows(order, |swap| {
             view.get(swap).is_some_and(|open| {

@@ -80,10 +80,6 @@ impl Waiting {
         self.keys.get(key).map_or(&[], |bound| &bound.numbers)
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &str> {
-        self.keys.keys().map(String::as_str)
-    }
-
     pub fn tags_of(&self, key: &str) -> &[Tagged] {
         self.keys.get(key).map_or(&[], |bound| &bound.tags)
     }

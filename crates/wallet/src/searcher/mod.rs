@@ -1,17 +1,15 @@
 //! Runs a wallet's [search](kestrel_search), and beside it the wallet's other questions to providers.
 
-mod mempool;
 mod traces;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::{BlockHash, Txid};
+use bitcoin::Txid;
 use kestrel_chain::BlockId;
-use kestrel_search::{Calls, doubled};
+use kestrel_search::Calls;
 pub use kestrel_search::{Provider, Situation};
 
-use self::mempool::Mempool;
 use self::traces::Traces;
 use crate::ancestors::Reward;
 use crate::query::{Answer, Query};
@@ -24,15 +22,8 @@ use crate::{Ledger, ProviderKey, Wallet};
 #[derive(Default)]
 pub struct Searcher {
     search: kestrel_search::Searcher,
-    errands: BTreeMap<ProviderKey, Box<Errands>>,
+    traces: BTreeMap<ProviderKey, Box<Traces>>,
     calls: Calls<Purpose>,
-}
-
-/// What one provider is asked apart from the search.
-#[derive(Default)]
-struct Errands {
-    traces: Traces,
-    mempool: Mempool,
 }
 
 enum Purpose {
@@ -41,17 +32,12 @@ enum Purpose {
     StaleTips,
     /// To compare with one that an orphan descends from.
     Coinbase(Txid, Reward),
-    /// Of the mempool, with the time of the call.
-    Tags(Duration),
-    /// A block above the ledger's, for its tags.
-    HeldBlock(BlockHash),
 }
 
 struct Context<'a> {
     provider: ProviderKey,
     wallet: &'a mut Wallet,
     ledger: &'a dyn Ledger,
-    situation: &'a Situation,
     calls: &'a mut Calls<Purpose>,
     /// Whether the wallet stands at a block that the node confirms.
     is_ready: bool,
@@ -78,31 +64,25 @@ impl Searcher {
         ledger: &dyn Ledger,
         situation: &Situation,
     ) -> Vec<Request> {
-        let Self { search, errands, calls } = self;
+        let Self { search, traces, calls } = self;
         let is_listed =
             |key: &ProviderKey| situation.providers.iter().any(|listed| listed.key == *key);
-        errands.retain(|key, _| is_listed(key));
+        traces.retain(|key, _| is_listed(key));
         calls.retain(|key, _| is_listed(key));
         calls.begin_poll();
         // Answers come first, since ancestors give the search more to look for.
-        for (&provider, errands) in errands.iter_mut() {
-            errands.take_answers(&mut Context::new(provider, wallet, ledger, situation, calls));
+        for (&provider, traces) in traces.iter_mut() {
+            traces.take_answers(&mut Context::new(provider, wallet, ledger, calls));
         }
         let searching = search.poll(wallet, ledger, situation);
-        wallet.survey_if_copy(ledger, situation.now);
         for provider in &situation.providers {
-            let errands = errands.entry(provider.key).or_default();
-            let context = &mut Context::new(provider.key, wallet, ledger, situation, calls);
-            errands.mempool.ask(context);
+            let traces = traces.entry(provider.key).or_default();
+            let context = &mut Context::new(provider.key, wallet, ledger, calls);
             if !provider.is_given_up(context.wallet) {
-                errands.traces.ask(context);
+                traces.ask(context);
             }
         }
         let witnesses = situation.witnesses();
-        let reading = calls.iter().filter(|(_, it)| matches!(it, Purpose::Tags(_))).map(|it| *it.0);
-        if let Some(time) = wallet.conclude_survey(ledger, &witnesses, reading, situation) {
-            calls.wake_at(time);
-        }
         wallet.fee_rates.retain(|provider, _| witnesses.contains(provider));
 
         // The search's requests get the even numbers.
@@ -112,30 +92,23 @@ impl Searcher {
     }
 }
 
-impl Errands {
+impl Traces {
     fn take_answers(&mut self, context: &mut Context) {
         while let Some(answered) = context.calls.take_answer(&context.provider) {
             match answered {
                 (Purpose::Ancestors(txid, block), Some(Answer::Ancestors { shown, next })) => {
-                    self.traces.take((txid, block), (&shown, next), context)
+                    self.take((txid, block), (&shown, next), context)
                 }
                 (Purpose::Coinbase(txid, reward), Some(Answer::Coinbase(proof)))
                     if context.is_ready =>
                 {
                     context.wallet.check_reward(context.ledger, (txid, reward), &proof)
                 }
-                (Purpose::StaleTips, Some(Answer::StaleTips(tips))) => self.traces.take_tips(tips),
-                (Purpose::Tags(asked), Some(Answer::Tags { tip, tags, dropped })) => {
-                    let call = asked..context.situation.now;
-                    context.wallet.survey.note(call, context.provider, tip, tags, dropped)
-                }
-                (Purpose::HeldBlock(hash), Some(Answer::Block(raw))) => {
-                    context.wallet.survey.note_block(hash, &raw)
-                }
+                (Purpose::StaleTips, Some(Answer::StaleTips(tips))) => self.take_tips(tips),
                 _ => {}
             }
         }
-        self.traces.conclude(context);
+        self.conclude(context);
     }
 }
 
@@ -144,11 +117,10 @@ impl<'a> Context<'a> {
         provider: ProviderKey,
         wallet: &'a mut Wallet,
         ledger: &'a dyn Ledger,
-        situation: &'a Situation,
         calls: &'a mut Calls<Purpose>,
     ) -> Self {
         let is_ready = ledger.is_synced() && wallet.is_at(ledger);
-        Self { provider, wallet, ledger, situation, calls, is_ready }
+        Self { provider, wallet, ledger, calls, is_ready }
     }
 
     fn cursor(&self) -> u32 {

@@ -223,7 +223,7 @@ impl<'a> Pass<'a> {
     /// Whether the refusal of `child` suggests that providers lack `parent`.
     fn hints_at_loss(&self, parent: &Node, child: &Node) -> bool {
         match self.verdicts.cause(child.txid) {
-            None | Some(Cause::Policy) => false,
+            None | Some(Cause::Policy | Cause::Taken) => false,
             Some(Cause::Other) => true,
             // A mempool that holds a rival which spends the parent holds the parent too.
             Some(Cause::Conflict) => {

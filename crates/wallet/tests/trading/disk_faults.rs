@@ -9,8 +9,6 @@ use kestrel_wallet::api::Activity;
 use kestrel_wallet::{Action, Error, Posting, Side, Terms, Wallet, backup};
 use kestrel_worker::wallet::WalletFile;
 
-use crate::providers::Line;
-use crate::repeats::{check, mute, rent};
 use crate::trader::{Trader, market, sell, send};
 use crate::world::World;
 
@@ -328,8 +326,8 @@ fn a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original
     // Only the copy takes no new bare key.
     for (folder, is_copy) in [(first, false), (copy, true)] {
         maker.wallet = WalletFile::new(Arc::new(folder), world.network).last_saved().unwrap();
-        let (checked, _) = check(&world, &mut Line::to([mute()]), &mut maker, &rent());
-        assert_eq!(matches!(checked, Err(Error::KeyUnverifiable(_))), is_copy, "{checked:?}");
+        let recalled = maker.wallet.recall(Some("rent"), &());
+        assert_eq!(matches!(recalled, Err(Error::BareKey(_))), is_copy, "{recalled:?}");
     }
 }
 

@@ -51,7 +51,7 @@ mod reserves;
 mod restoring;
 mod revoked;
 mod searching;
-mod standby;
+mod sparing;
 mod steps;
 mod telling;
 mod trader;

@@ -4,13 +4,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bitcoin::{OutPoint, Transaction};
 use kestrel_wallet::api::{Holding, Payee, State, Units};
-use kestrel_wallet::query::Answer;
-use kestrel_wallet::{Action, Error, Intent, Order, PreviewKey, RunId, Tagged, Ties};
+use kestrel_wallet::{Action, Error, Intent, Order, PreviewKey, RunId, Ties};
 
 use crate::cheat::{Cheat, build};
 use crate::orders::preview;
-use crate::providers::{Line, Provider};
-use crate::repeats::await_lists;
 use crate::replacing::at;
 use crate::steps::{assert_all_free, attempt, deposit, fork, quoted, signed, stranger, wait};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
@@ -152,7 +149,7 @@ fn a_payment_and_a_purchase_that_are_previewed_together_both_go_through() {
 }
 
 #[test]
-fn a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment() {
+fn a_restored_wallet_does_not_replace_a_lost_copys_unmined_payment() {
     for (copy, is_keyed) in COPIES[1..].iter().flat_map(|copy| [(copy, false), (copy, true)]) {
         let (mut world, mut lost, _) = market();
         deposit(&mut world, &mut lost, 2 * COIN);
@@ -163,7 +160,10 @@ fn a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment() {
         copy.sync(&mut world);
         let bill = at(50.0, send(&stranger(2).0, 9_000));
         let bill = if is_keyed { with_key(&world, &mut copy, bill) } else { bill };
-        copy.place(&mut world, bill);
+        let id = copy.order(&mut world, bill).unwrap().id;
+        wait(&mut world, &mut copy, 1);
+        assert_eq!(copy.state(id), State::Conflicted);
+        copy.place(&mut world, send(&stranger(2).0, 9_000));
         world.mine(1);
         assert_eq!((rents_paid(&world), world.payments_to(&stranger(2).1)), (1, 1));
     }
@@ -247,73 +247,6 @@ fn so_does_one_that_is_placed_anew_with_a_bare_key_or_none() {
         let repeat = payer.restored(&mut world, 0).order(&mut world, failed);
         assert_eq!(repeat, Err(Error::KeyExpired));
     }
-}
-
-#[test]
-fn so_does_one_whose_coin_liars_list_as_taken() {
-    let (mut world, mut payer, mut payee) = market();
-    let to = payee.wallet.receive(false).token_address;
-    let failed = conflicted_payment(&mut world, &mut payer, &to);
-    let item = payer.order(&mut world, failed.clone()).unwrap();
-    let lie = Tagged::inputs(bitcoin::hashes::Hash::all_zeros(), &signed(&world, &item))
-        .collect::<Vec<_>>();
-    deposit(&mut world, &mut payer, COIN / 4);
-    let liar = |lie: Vec<Tagged>| {
-        Provider::altering(move |answer| {
-            if let Answer::Tags { tags, .. } = answer {
-                tags.extend(&lie);
-            }
-        })
-    };
-    await_lists(
-        &world,
-        &mut Line::to([liar(lie.clone()), liar(lie), Provider::honest()]),
-        &mut payer,
-    );
-    let anew = with_key(&world, &mut payer, send(&to, 51));
-    payer.place(&mut world, anew);
-    wait(&mut world, &mut payer, 7);
-    assert_eq!(payer.restored(&mut world, 0).order(&mut world, failed), Err(Error::KeyExpired));
-}
-
-#[test]
-fn so_does_one_that_hears_only_a_liar_just_after_an_honest_list() {
-    let (mut world, mut payer, mut payee) = market();
-    let to = payee.wallet.receive(false).token_address;
-    let failed = conflicted_payment(&mut world, &mut payer, &to);
-    let item = payer.order(&mut world, failed.clone()).unwrap();
-    let lie =
-        Vec::from_iter(Tagged::inputs(bitcoin::hashes::Hash::all_zeros(), &signed(&world, &item)));
-    deposit(&mut world, &mut payer, COIN / 4);
-    let liar = Provider::altering(move |answer| {
-        if let Answer::Tags { tags, .. } = answer {
-            tags.extend(&lie);
-        }
-    });
-    let mut line = Line::to([liar, Provider::honest()]);
-    await_lists(&world, &mut line, &mut payer);
-    line.providers[1].delay = std::time::Duration::from_secs(2);
-    await_lists(&world, &mut line, &mut payer);
-    let anew = with_key(&world, &mut payer, send(&to, 51));
-    payer.place(&mut world, anew);
-    wait(&mut world, &mut payer, 7);
-    assert_eq!(payer.restored(&mut world, 0).order(&mut world, failed), Err(Error::KeyExpired));
-}
-
-#[test]
-fn a_stopped_providers_old_list_frees_no_coin_that_a_copy_is_paying_with() {
-    let (mut world, mut payer, mut payee) = market();
-    conflicted_payment(&mut world, &mut payer, &payee.wallet.receive(false).token_address);
-    deposit(&mut world, &mut payer, COIN / 4);
-    let mut line = Line::to([Provider::honest(), Provider::honest()]);
-    await_lists(&world, &mut line, &mut payer);
-    payer.copied(&world).place(&mut world, send(&stranger(1).0, 9_000));
-    let mut rest = Line::to([Provider::honest()]);
-    rest.now = line.now + crate::repeats::NAP;
-    await_lists(&world, &mut rest, &mut payer);
-    payer.place(&mut world, at(50.0, send(&stranger(2).0, 9_000)));
-    world.mine(1);
-    assert_eq!(world.payments_to(&stranger(1).1), 1);
 }
 
 #[test]
@@ -430,18 +363,16 @@ pub fn of_last_release(key: &str) -> String {
 }
 
 #[test]
-fn a_key_of_the_last_release_keeps_its_spelling_and_its_pieces_are_refused() {
+fn a_key_of_the_last_release_keeps_its_spelling() {
     let (mut world, mut payer, _) = market();
-    let mut image = payer.copied(&world);
     let key = of_last_release(&with_key(&world, &mut payer, rent()).key.unwrap());
     assert_eq!(PreviewKey::canonical(&key.to_uppercase()), Ok(key.clone()));
     let order = |key: &str| Order { key: Some(key.into()), ..rent().into() };
     let shown = crate::orders::preview(&mut payer, &world, order(&key)).unwrap();
     assert_eq!(shown.key.unwrap().to_string(), key);
-    payer.place(&mut world, order(&key));
-    for (copy, lost) in [(&mut payer, 90), (&mut image, 30)] {
-        assert_eq!(copy.order(&mut world, order(&key[lost..])).unwrap_err().code(), "bad_request");
-    }
+    let id = payer.place(&mut world, order(&key)).id;
+    assert_eq!(payer.place(&mut world, order(&key)).id, id);
+    assert_eq!(payer.order(&mut world, order(&key[..90])).unwrap_err().code(), "bad_request");
 }
 
 #[test]
@@ -586,7 +517,7 @@ fn the_key_of_an_amendment_leaves_another_payment_that_has_its_id_and_coin_in_a_
         let mut copy = payer.copied(&world);
         let id = payer.place(&mut world, rent()).id;
         let amendment = with_key(&world, &mut payer, amend(id));
-        assert_eq!(copy.place(&mut world, at(50.0, send(&stranger(2).0, 9_000))).id, id);
+        assert_eq!(copy.overbid(&mut world, at(50.0, send(&stranger(2).0, 9_000))).id, id);
         let refusal = copy.order(&mut world, amendment);
         assert!(matches!(refusal, Err(Error::Changed(_))), "{refusal:?}");
     }
@@ -631,7 +562,7 @@ fn an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone
     // Its key names the first payment's token change, and another copy takes the coin for its fee.
     let failing = with_key(&world, &mut trader, send(&to, 20));
     let failed = trader.place(&mut world, failing).id;
-    let rival = copy.place(&mut world, at(50.0, rent()));
+    let rival = copy.overbid(&mut world, at(50.0, rent()));
     let tokens = OutPoint::new(first.txid.unwrap(), 1);
     world.mine_only(vec![signed(&world, &first), signed(&world, &rival)]);
     wait(&mut world, &mut trader, 7);

@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::{BlockHash, OutPoint};
+use bitcoin::BlockHash;
 use kestrel_chain::BlockId;
 use kestrel_poll::Presence;
 use kestrel_wallet::commitment::Commitment;
 use kestrel_wallet::filter::{self, Indexed};
-use kestrel_wallet::lookup::Fingerprint;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{self, Recipient, Searcher, Situation};
-use kestrel_wallet::{Addendum, Annex, Archive, Digest, Ledger, Tagged, Wallet};
+use kestrel_wallet::{Addendum, Annex, Archive, Digest, Ledger, Wallet};
 
 use crate::world::{Shown, World};
 
@@ -42,17 +41,6 @@ impl Archive for World {
 
     fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
         Some(&self.blocks.get(&block)?.indexed)
-    }
-
-    fn tagged(&self) -> Vec<(Fingerprint, Tagged)> {
-        let pending = self.sent.iter().filter_map(|tx| self.base.pending(&tx.compute_txid()));
-        let tagged = pending.filter(|tx| Tagged::is_in(tx));
-        let pending = tagged.flat_map(|tx| Tagged::inputs(tx.compute_txid(), tx));
-        let script = |from: OutPoint| match self.base.pending(&from.txid) {
-            Some(parent) => parent.output[from.vout as usize].script_pubkey.clone(),
-            None => self.base.utxo(&from, false).unwrap().output.script_pubkey,
-        };
-        pending.filter_map(|it| Some((Tagged::owner(&script(it.from))?, it))).collect()
     }
 }
 
@@ -121,7 +109,7 @@ impl Provider {
         Self::new(move |world, query| world.answer(query).map(|mut it| (alter(&mut it), it).1))
     }
 
-    /// It says that neither a block nor its mempool holds anything.
+    /// It says that no block holds anything.
     pub fn hiding() -> Self {
         Self::altering(|answer| match answer {
             Answer::Listing { listing, .. } => listing.hits.clear(),
@@ -129,7 +117,6 @@ impl Provider {
             Answer::Filters(filters) => filters.fill(vec![0]),
             Answer::Block(raw) => raw.clear(),
             Answer::Opening(opening) => opening.nodes.clear(),
-            Answer::Tags { tags, .. } => tags.clear(),
             _ => {}
         })
     }

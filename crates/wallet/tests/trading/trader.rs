@@ -68,7 +68,19 @@ pub fn market() -> (World, Trader, Trader) {
 }
 
 impl Trader {
+    /// It takes bare keys, which spare most tests a preview.
     pub fn new(world: &mut World, number: u8) -> Self {
+        Self::undeclared(world, number).declared(world)
+    }
+
+    fn declared(mut self, world: &World) -> Self {
+        self.wallet.declare_only_copy(&world.shown()).unwrap();
+        self.save();
+        self
+    }
+
+    /// A wallet as it is made, which its owner has not called the only copy.
+    pub fn undeclared(world: &mut World, number: u8) -> Self {
         let mut trader =
             Self::with(world, number, Origin::New { height: world.base.tip().height() });
         trader.sync(world);
@@ -87,14 +99,14 @@ impl Trader {
         trader.wallet =
             Wallet::create(world.network, vault, Signer::new(&trader.seed(), 1), origin);
         trader.sync(world);
-        trader.with_funds(world)
+        trader.declared(world).with_funds(world)
     }
 
     pub fn unlock(&mut self) {
         self.wallet.unlock(Signer::new(&self.seed(), 1)).unwrap();
     }
 
-    fn with_funds(self, world: &mut World) -> Self {
+    pub fn with_funds(self, world: &mut World) -> Self {
         let mut trader = self;
         let to = trader.wallet.receive(false);
         world.pay(&to.coin_script, COIN, 0);
@@ -211,12 +223,7 @@ impl Trader {
     pub fn flush(&mut self, world: &mut World) {
         self.save();
         while let Some(parcel) = self.wallet.poll_send() {
-            let verdicts: Vec<_> =
-                parcel.transactions.into_iter().map(|tx| world.send(tx)).collect();
-            self.wallet.submitted(
-                parcel.txid,
-                verdicts.last().unwrap().as_ref().err().map(String::as_str),
-            );
+            self.wallet.submitted(parcel.txid, world.submit(parcel));
             // A verdict may change an item, and nothing more is sent until that is saved.
             self.save();
         }
@@ -338,6 +345,21 @@ impl Trader {
         let item = self.order(world, order).unwrap();
         assert_eq!(item.rejected, None);
         item
+    }
+
+    /// Places an order that goes straight to the miner, and so replaces whatever it outbids there.
+    #[track_caller]
+    pub fn overbid(&mut self, world: &mut World, order: impl Into<Order>) -> Activity {
+        let outcome = self.wallet.place(&world.shown(), 1_800_000_000, &order.into());
+        let Ok(Outcome::Placed(item)) = outcome else { panic!("{outcome:?}") };
+        self.save();
+        let mut parcels = std::iter::from_fn(|| self.wallet.poll_send());
+        let parcel = parcels.find(|parcel| Some(parcel.txid) == item.txid || item.offer.is_some());
+        let parcel = parcel.unwrap();
+        parcel.transactions.into_iter().for_each(|tx| world.send(tx).unwrap());
+        self.wallet.submitted(parcel.txid, None);
+        self.flush(world);
+        self.wallet.activity(item.id).unwrap()
     }
 
     /// Offers tokens, and mines the split. If a swap holds up its coins, that is mined first.

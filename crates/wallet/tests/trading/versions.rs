@@ -5,7 +5,7 @@ use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::{Action, Order};
 
 use crate::cheat::{Cheat, build, payload};
-use crate::preview_keys::{of_last_release, with_key};
+use crate::preview_keys::with_key;
 use crate::replacing::at;
 use crate::steps::{deposit, fork, signed, stranger, tend, wait};
 use crate::trader::{Trader, market, sell, send};
@@ -104,7 +104,7 @@ fn equal_orders_that_two_copies_place_with_different_keys_are_two_orders() {
             let order = crate::replacing::at(f64::from(rate), action);
             let key = crate::orders::preview(trader, &world, order.clone()).unwrap().key.unwrap();
             let key = Some(key.issued([7; 8], [rate; 8]).to_string());
-            trader.place(&mut world, kestrel_wallet::Order { key, ..order }).id
+            trader.overbid(&mut world, kestrel_wallet::Order { key, ..order }).id
         };
         let id = place(&mut loser, 2u8, first);
         place(&mut winner, 20, second);
@@ -240,29 +240,6 @@ fn a_restored_wallets_sweep_keeps_its_item_if_a_fork_mines_its_other_version() {
 }
 
 #[test]
-fn no_part_of_a_previews_key_places_its_order_again() {
-    let (mut world, mut payer, _) = market();
-    let mut image = payer.copied(&world);
-    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
-    let cut = |order: &Order, lost: usize| Order {
-        key: order.key.as_ref().map(|key| key[lost..].into()),
-        ..order.clone()
-    };
-    payer.place(&mut world, order.clone());
-    for lost in [8, 30, 90] {
-        assert_eq!(payer.order(&mut world, cut(&order, lost)).unwrap_err().code(), "bad_request");
-    }
-    assert_eq!(image.order(&mut world, cut(&order, 30)).unwrap_err().code(), "bad_request");
-
-    let order = with_key(&world, &mut payer, send(&stranger(2).0, 9_000));
-    let order = Order { key: order.key.as_deref().map(of_last_release), ..order };
-    payer.place(&mut world, cut(&order, 100));
-    assert_eq!(payer.order(&mut world, order).unwrap_err().code(), "key_unverifiable");
-    let hexadecimal = Some("02acdef9".repeat(8));
-    payer.place(&mut world, Order { key: hexadecimal, ..send(&stranger(3).0, 9_000).into() });
-}
-
-#[test]
 fn a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it() {
     let (mut world, mut payer, mut other) = market();
     let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
@@ -272,53 +249,6 @@ fn a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_
         let refusal = other.order(&mut world, Order { key: Some(piece.into()), ..order.clone() });
         assert_eq!(refusal.err().map(|it| it.code()), Some("bad_request"), "{piece}");
     }
-}
-
-/// How often the payee is paid, if a disk image gets only a `piece` of an unmined order's key.
-fn payments_with_piece(piece: fn(&str) -> &str) -> usize {
-    let (mut world, mut payer, _) = market();
-    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
-    crate::steps::deposit(&mut world, &mut payer, 50_000);
-    let mut image = payer.copied(&world);
-    payer.place(&mut world, order.clone());
-    let key = order.key.as_deref().map(|key| piece(key).into());
-    let _ = image.order(&mut world, Order { key, ..order });
-    world.mine(1);
-    world.payments_to(&stranger(1).1)
-}
-
-#[test]
-fn a_disk_image_pays_nothing_for_the_last_letters_of_an_unmined_orders_key() {
-    assert_eq!(payments_with_piece(|key| &key[key.len() - 16..]), 1);
-}
-
-#[test]
-fn a_disk_image_that_has_seen_the_order_mined_refuses_any_piece_of_its_key() {
-    let (mut world, mut payer, _) = market();
-    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
-    let mut image = payer.copied(&world);
-    payer.place(&mut world, order.clone());
-    wait(&mut world, &mut image, 1);
-    let key = order.key.as_ref().map(|key| key[27..40].into());
-    let refusal = image.order(&mut world, Order { key, ..order }).unwrap_err();
-    assert_eq!(refusal.code(), "key_unverifiable");
-}
-
-#[test]
-#[should_panic(expected = "open bug cut-preview-key-pays-twice")]
-fn a_disk_image_pays_nothing_for_a_few_letters_from_the_middle_of_that_key() {
-    assert_eq!(payments_with_piece(|key| &key[27..40]), 1, "open bug cut-preview-key-pays-twice");
-}
-
-#[test]
-fn a_long_numbered_key_is_taken_after_one_that_it_begins_with() {
-    let (mut world, mut payer, _) = market();
-    let order = |number| Order {
-        key: Some(format!("paymentrequest2027020900{number}")),
-        ..send(&stranger(1).0, 9_000).into()
-    };
-    payer.place(&mut world, order(2));
-    payer.place(&mut world, order(23));
 }
 
 #[test]

@@ -566,11 +566,6 @@ fn a_bare_key_gives_the_item_of_a_signers_transaction_that_was_never_tied_to_it(
     world.send(finished(&psbts[0])).unwrap();
     wait(&mut world, &mut watcher, 1);
     let item = watcher.items().remove(0);
-    let (shown, action) = (world.shown(), rent(5_000).action);
-    assert_eq!(
-        watcher.wallet.begin_key_check(&shown, "rent", Some(&action), Default::default()),
-        Ok(None)
-    );
     assert_eq!(watcher.ask(&world, rent(5_000)), Ok(Outcome::Placed(item).into()));
     assert_eq!(watcher.ask(&world, rent(6_000)).unwrap_err().code(), "key_reused");
 }

@@ -8,7 +8,9 @@ use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Tx
 use kestrel_basechain::FullNode;
 use kestrel_chain::{BlockId, Bundle, Chain, Header, Params};
 use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, View, apply};
+use kestrel_messages::{Refusal, RelayedTags, Verdict};
 use kestrel_traffic::{Block, History, Load, Payment, Recipe};
+use kestrel_wallet::Parcel;
 use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::proofs::Proofs;
 use kestrel_wallet::{Ledger, Network, Wallet};
@@ -136,7 +138,7 @@ pub struct World {
     builder: kestrel_traffic::World,
     /// Every transaction that the mempool has taken, parents first.
     pub sent: Vec<Transaction>,
-    /// Every transaction that the mempool has been offered, each time.
+    /// Every transaction that a provider or the mempool has been offered, each time.
     pub offered: Vec<Transaction>,
     /// The swaps that takers have signed, whether or not their makers did.
     pub proposed: Vec<Transaction>,
@@ -144,6 +146,7 @@ pub struct World {
     pub fee_floor: u64,
     /// Whether the mempool lets a transaction replace another, which Litecoin Core's default does not.
     pub replaces: bool,
+    relayed: RelayedTags,
     time: u32,
     /// The seconds between blocks.
     spacing: u32,
@@ -180,6 +183,7 @@ impl World {
             proposed: Vec::new(),
             fee_floor: 0,
             replaces: true,
+            relayed: RelayedTags::default(),
             time: end_time,
             spacing,
             runs: Cell::new(0),
@@ -224,6 +228,23 @@ impl World {
             at: self.blocks[&self.base.tip().ancestor(height).unwrap().hash()].clone(),
             synced: true,
         }
+    }
+
+    /// Does with a parcel what an honest provider does.
+    pub fn submit(&mut self, Parcel { transactions, replaces, .. }: Parcel) -> Verdict {
+        let versions = self.relayed.versions_of(&transactions);
+        let refusals = replaces.check(&transactions, &versions, &self.base).unwrap();
+        let relay = |(tx, refusal): (Transaction, Option<Refusal>)| {
+            if let Some(refusal) = refusal {
+                self.offered.push(tx);
+                return Err(refusal);
+            }
+            self.send(tx.clone()).map_err(|error| Refusal::of(&error, tx.vsize() as u64))?;
+            self.relayed.note(&tx);
+            Ok(())
+        };
+        let mut verdicts = Vec::from_iter(transactions.into_iter().zip(refusals).map(relay));
+        verdicts.pop().unwrap().map_or_else(Verdict::Refused, |()| Verdict::Accepted)
     }
 
     /// Offers a transaction to the mempool, which gives its reason for refusing.

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result};
 use bitcoin::Transaction;
-use bitcoin::consensus::deserialize;
 use bitcoin::hashes::Hash as _;
 use kestrel_basechain::Reject;
 use kestrel_chain::{BlockHash, OutPoint, Txid};
 use kestrel_market::Listing;
+use kestrel_messages::{Refusal, RelayedTags, Submission};
 use kestrel_reference::Movement;
 use kestrel_scenario::{BlockShape, BlockSize, ChainEvent, Hash, Holdings, Host, Seen};
 use kestrel_traders::{CLOSING_BLOCKS, Statement, Stock, delivery, pay_out};
@@ -33,6 +33,7 @@ const PATIENCE: Nanos = 300 * SECOND;
 #[derive(Default)]
 pub(super) struct Market {
     stock: Option<Stock>,
+    relayed: RelayedTags,
     /// The lots that have yet to be listed, each with its place in the order of prices.
     lots: VecDeque<(usize, OutPoint)>,
     /// The height at which the wallet of each `purchase` step was paid.
@@ -101,23 +102,33 @@ impl Director<'_> {
             Query::Outspends(query) => {
                 (Some(Answer::Outspends(self.miners.full_node.outspends(&query))), None)
             }
-            Query::Submit(mut raw) => {
-                let send = |raw: &Vec<u8>| Some(self.send_transaction(at, deserialize(raw).ok()?));
-                match raw.iter().map(send).collect::<Vec<_>>().pop().flatten() {
-                    Some(Ok(())) => (Some(Answer::Accepted), raw.pop()),
-                    Some(Err(Reject::AlreadyMined)) => (Some(Answer::Accepted), None),
-                    refused => (
-                        refused
-                            .and_then(Result::err)
-                            .map(|it| Answer::Rejected(it.to_string().as_str().into())),
-                        None,
-                    ),
-                }
-            }
+            Query::Submit(mut submission) => match self.relay(at, &submission) {
+                Some(Ok(true)) => (Some(Answer::Accepted), submission.transactions.pop()),
+                Some(Ok(false)) => (Some(Answer::Accepted), None),
+                refused => (refused.and_then(Result::err).map(Answer::Rejected), None),
+            },
             _ => (None, None),
         };
         let work = Work::FullNodeSaid(Box::new(FullNodeAnswer { peer, call, answer, accepted }));
         self.engine.inject(provider, at, Event::Work { run, work });
+    }
+
+    /// The verdict on a submission's last transaction, which says whether that is still unmined.
+    fn relay(&mut self, at: Nanos, submission: &Submission) -> Option<Result<bool, Refusal>> {
+        let transactions = submission.decode()?;
+        let versions = self.market.relayed.versions_of(&transactions);
+        let refusals =
+            submission.replaces.check(&transactions, &versions, &self.miners.full_node)?;
+        let send = |(tx, refusal): (Transaction, Option<Refusal>)| {
+            refusal.map_or(Ok(()), Err)?;
+            match self.send_transaction(at, tx.clone()) {
+                Ok(()) => self.market.relayed.note(&tx),
+                Err(Reject::AlreadyMined) => return Ok(false),
+                Err(reject) => return Err(Refusal::of(&reject.to_string(), tx.vsize() as u64)),
+            }
+            Ok(true)
+        };
+        transactions.into_iter().zip(refusals).map(send).collect::<Vec<_>>().pop()
     }
 
     /// Records each swap of a `purchase` step when a full node first sees it.

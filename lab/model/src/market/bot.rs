@@ -162,6 +162,10 @@ impl Call {
     fn make(&mut self, desk: &mut Desk, context: &Context) -> Stage {
         let (key, time) = (format!("step-{}", self.step), desk.now.unix.as_secs());
         self.made = context.now;
+        // No scenario copies a trader's disk. An unsynced node refuses the order as well.
+        if !desk.wallet.takes_bare_keys() {
+            let _ = desk.wallet.declare_only_copy(desk.ledger);
+        }
         let placed = match self.intent.clone() {
             Intent::Pick(side, kind) => return self.pick(side, kind, desk, context),
             Intent::Trade(side, order) => {

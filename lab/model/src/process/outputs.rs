@@ -163,8 +163,8 @@ impl Process {
                 let call = FullNodeCall { run: host.sockets.run(), peer, call, query };
                 return context.note(Note::FullNode(Box::new(call)));
             }
-            Event::Asked { peer, call, .. } if let Some(Query::Submit(transactions)) = query => {
-                context.note(Note::Submitted(transactions));
+            Event::Asked { peer, call, .. } if let Some(Query::Submit(submission)) = query => {
+                context.note(Note::Submitted(submission.transactions));
                 let body = Some(query::encode(&Answer::Accepted).into());
                 (context.now + rpc_cost(0), Command::Answer { peer, call, body })
             }

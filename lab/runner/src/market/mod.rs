@@ -17,7 +17,7 @@ use kestrel_scenario::{Hash, Holdings, Millis, Move, Placed, Seen};
 use kestrel_traders::{Intent, Lot, Mover, cancel_receipts, delivery, item_receipt, terms};
 use kestrel_wallet::api::{Activity, History, Options, Sell, State};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::task::JoinSet;
 
 use crate::chain::BaseChain;
@@ -185,7 +185,7 @@ impl Turn<'_> {
         self.count(&match &reply {
             Ok(items) => items.last().map_or(String::new(), |item| item.state.to_string()),
             // The end of this message says why the last row was passed over.
-            Err(ErrorBody { code, message }) if code == "no_match" => message
+            Err(ErrorBody { code, message, .. }) if code == "no_match" => message
                 .rsplit_once(": ")
                 .map_or(code.as_str(), |(_, cause)| cause.trim_end_matches(')'))
                 .into(),
@@ -209,6 +209,12 @@ impl Turn<'_> {
         body: &impl Serialize,
     ) -> Result<Answer<T>> {
         let (key, body) = (format!("step-{}", self.step), serde_json::to_string(body)?);
+        let answer = self.desk.persist("POST", path, Some(&key), &body).await?;
+        if !answer.reply.as_ref().is_err_and(|refusal| refusal.code == "bare_key") {
+            return Ok(answer);
+        }
+        // No scenario copies a trader's disk.
+        self.desk.persist::<IgnoredAny>("POST", "/v1/wallet/only-copy", None, "{}").await?;
         self.desk.persist("POST", path, Some(&key), &body).await
     }
 }

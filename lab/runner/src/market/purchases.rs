@@ -102,7 +102,7 @@ pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) 
     stage.observe(purchased(step, bought.await.as_ref().map_err(|error| format!("{error:#}"))));
 }
 
-/// Orders with its preview's key, as the command and the page do. A bare key would wait for slow providers.
+/// Orders with its preview's key, as the command and the page do.
 async fn preview_and_buy(desk: &Desk) -> Result<Result<Traded, ErrorBody>> {
     let preview = match post(desk, None).await? {
         Ok(preview) => preview,

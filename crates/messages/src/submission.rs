@@ -1,0 +1,183 @@
+//! What a wallet gives providers to relay, and which conflicts a provider lets it win.
+//!
+//! A full node replaces whatever a transaction outbids. Another copy of the wallet may have paid
+//! someone from the same coin, and that payee would go unpaid. So a submission names what it means to
+//! replace, and a provider relays nothing that conflicts with anything else in its mempool.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bitcoin::{OutPoint, Sequence, Transaction, Txid};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, REMEMBERED_TAGS};
+use crate::tags::is_tag;
+use crate::{Refusal, bounded};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    /// They are raw, and parents come first. The answer is about the last.
+    #[serde(deserialize_with = "bounded::list::<MAX_PARCEL_TRANSACTIONS, _, _>")]
+    pub transactions: Vec<Vec<u8>>,
+    pub replaces: Replaces,
+}
+
+/// What a submission may evict from a mempool.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replaces {
+    /// Whatever spends one of these. They are the coins that other parties can spend.
+    pub coins: Vec<OutPoint>,
+    /// The wallet's own earlier transactions. Naming their coins would let a bump or a cancellation of
+    /// a refused payment evict the very transaction that it was refused for.
+    #[serde(deserialize_with = "bounded::list::<MAX_NAMED_RIVALS, _, _>")]
+    pub txids: Vec<Txid>,
+}
+
+/// What the check reads of a full node. None means that the full node gave no answer.
+pub trait Mempool {
+    /// Those of `coins` that a transaction in the mempool spends.
+    fn spent(&self, coins: Vec<OutPoint>) -> Option<Vec<OutPoint>>;
+    /// Those of these transactions that are in the mempool.
+    fn held(&self, txids: Vec<Txid>) -> Option<Vec<Transaction>>;
+}
+
+/// The last transaction that a provider has relayed with each tag on each coin. Any version of an order
+/// may replace another, but a copy of the wallet can't name one that it has never seen.
+#[derive(Default)]
+pub struct RelayedTags {
+    txids: BTreeMap<(OutPoint, Sequence), Txid>,
+    /// Oldest first.
+    order: VecDeque<(OutPoint, Sequence)>,
+}
+
+impl RelayedTags {
+    /// Notes a transaction that the full node has taken, and whose tags are therefore signed.
+    pub fn note(&mut self, tx: &Transaction) {
+        let txid = tx.compute_txid();
+        for tag in tags(tx) {
+            if self.txids.insert(tag, txid).is_none() {
+                self.order.push_back(tag);
+            }
+        }
+        for oldest in self.order.drain(..self.order.len().saturating_sub(REMEMBERED_TAGS)) {
+            self.txids.remove(&oldest);
+        }
+    }
+
+    /// The other versions of these transactions.
+    pub fn versions_of(&self, transactions: &[Transaction]) -> Vec<Txid> {
+        transactions.iter().flat_map(tags).filter_map(|tag| self.txids.get(&tag)).copied().collect()
+    }
+}
+
+fn tags(tx: &Transaction) -> impl Iterator<Item = (OutPoint, Sequence)> {
+    let tagged = tx.input.iter().filter(|input| is_tag(input.sequence));
+    tagged.map(|input| (input.previous_output, input.sequence))
+}
+
+fn spends(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
+    tx.input.iter().map(|input| input.previous_output)
+}
+
+impl Submission {
+    /// None if one of them is malformed.
+    pub fn decode(&self) -> Option<Vec<Transaction>> {
+        self.transactions.iter().map(|raw| bitcoin::consensus::deserialize(raw).ok()).collect()
+    }
+}
+
+impl Replaces {
+    /// For each of `transactions`, the refusal that keeps it from the full node, if there is one.
+    /// `versions` are from [`RelayedTags::versions_of`].
+    pub fn check(
+        &self,
+        transactions: &[Transaction],
+        versions: &[Txid],
+        mempool: &impl Mempool,
+    ) -> Option<Vec<Option<Refusal>>> {
+        let named = BTreeSet::from_iter(&self.coins);
+        let unnamed = transactions.iter().flat_map(spends).filter(|coin| !named.contains(coin));
+        let mut taken = BTreeSet::from_iter(mempool.spent(unnamed.collect())?);
+        if !taken.is_empty() {
+            let own = transactions.iter().filter(|tx| spends(tx).any(|it| taken.contains(&it)));
+            let others = self.txids.iter().chain(versions).copied();
+            let harmless = BTreeSet::from_iter(own.map(Transaction::compute_txid).chain(others));
+            let held = mempool.held(Vec::from_iter(harmless))?;
+            held.iter().flat_map(spends).for_each(|coin| _ = taken.remove(&coin));
+            // A harmless spender may have been mined between the first two questions.
+            taken = BTreeSet::from_iter(mempool.spent(Vec::from_iter(taken))?);
+        }
+        let refusal = |tx| spends(tx).any(|coin| taken.contains(&coin)).then(Refusal::taken);
+        Some(transactions.iter().map(refusal).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::absolute::LockTime;
+    use bitcoin::hashes::Hash;
+    use bitcoin::{TxIn, transaction::Version};
+
+    use super::*;
+
+    const TAG: u32 = 1 << 31;
+
+    impl Mempool for Vec<Transaction> {
+        fn spent(&self, mut coins: Vec<OutPoint>) -> Option<Vec<OutPoint>> {
+            coins.retain(|coin| self.iter().flat_map(spends).any(|it| it == *coin));
+            Some(coins)
+        }
+
+        fn held(&self, txids: Vec<Txid>) -> Option<Vec<Transaction>> {
+            Some(self.iter().filter(|tx| txids.contains(&tx.compute_txid())).cloned().collect())
+        }
+    }
+
+    fn coin(vout: u32) -> OutPoint {
+        OutPoint::new(Txid::all_zeros(), vout)
+    }
+
+    /// A transaction with these coins and sequence numbers.
+    fn spending(inputs: &[(u32, u32)]) -> Transaction {
+        let input = |&(vout, sequence)| TxIn {
+            previous_output: coin(vout),
+            sequence: Sequence(sequence),
+            ..TxIn::default()
+        };
+        let input = inputs.iter().map(input).collect();
+        Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output: Vec::new() }
+    }
+
+    #[test]
+    fn only_a_named_rival_or_another_version_is_replaced() {
+        let (held, other) = (spending(&[(0, TAG), (1, 0)]), spending(&[(2, TAG)]));
+        let mut relayed = RelayedTags::default();
+        relayed.note(&held);
+        let on_coin = |vout| Replaces { coins: vec![coin(vout)], ..Replaces::default() };
+        let of = |tx: &Transaction| Replaces { txids: vec![tx.compute_txid()], coins: Vec::new() };
+        let evicted = spending(&[(0, TAG + 2)]);
+        for (what, tx, replaces, passes) in [
+            ("a free coin", spending(&[(3, TAG)]), Replaces::default(), true),
+            ("a repeat", other.clone(), Replaces::default(), true),
+            ("another order", spending(&[(0, TAG + 1)]), Replaces::default(), false),
+            ("another version", spending(&[(1, 0), (0, TAG)]), Replaces::default(), true),
+            ("that tag elsewhere", spending(&[(1, TAG)]), Replaces::default(), false),
+            ("a named coin", spending(&[(0, 0)]), on_coin(0), true),
+            ("one named coin of two", spending(&[(0, 0), (2, 0)]), on_coin(0), false),
+            ("a named rival", spending(&[(0, 0)]), of(&held), true),
+            ("one named rival of two", spending(&[(0, 0), (2, 0)]), of(&held), false),
+            ("a rival that is not held", spending(&[(0, 0)]), of(&evicted), false),
+        ] {
+            let (sent, mempool) = ([tx], vec![held.clone(), other.clone()]);
+            let refusals = replaces.check(&sent, &relayed.versions_of(&sent), &mempool);
+            assert_eq!(refusals, Some(vec![(!passes).then(Refusal::taken)]), "{what}");
+        }
+    }
+
+    #[test]
+    fn the_oldest_tag_makes_room() {
+        let mut relayed = RelayedTags::default();
+        (0..=REMEMBERED_TAGS as u32).for_each(|vout| relayed.note(&spending(&[(vout, TAG)])));
+        let known = [0, 1].map(|vout| relayed.versions_of(&[spending(&[(vout, TAG)])]).len());
+        assert_eq!(known, [0, 1]);
+    }
+}
