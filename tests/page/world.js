@@ -167,8 +167,10 @@ export class LiteNode {
    * @param {string} path
    * @param {object} body
    */
-  place(path, body) {
+  async place(path, body) {
+    // The chain does not enforce this key, so no other order can take its coin.
     const key = randomUUID();
+    await eventually(() => this.call("/v1/wallet/only-copy", {}));
     return eventually(() => this.call(path, body, key));
   }
 
