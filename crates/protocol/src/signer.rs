@@ -15,7 +15,7 @@ use rand::Rng;
 use crate::check::CrossCheck;
 use crate::limits::{
     ASK_DIRECTLY, DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG,
-    REPLAY_TAKES, SILENCE, SOURCE_SILENCE,
+    MINER_CLOCK_SLACK, REPLAY_TAKES, SILENCE, SOURCE_SILENCE,
 };
 use crate::net::annexes::OwnAnnex;
 use crate::outbox::Outbox;
@@ -138,6 +138,16 @@ impl Signer {
         self.woke = true;
     }
 
+    /// Nodes age blocks by the providers' clocks, so one that was wrong at the start must not stay wrong. A new
+    /// boot tells them that their anchors no longer hold.
+    fn follow_system_clock(&mut self, out: &mut Outbox) {
+        let (started_at, wall_clock) = self.started;
+        if (wall_clock + (out.now - started_at)).abs_diff(out.unix) > MINER_CLOCK_SLACK {
+            self.started = (out.now, out.unix);
+            (self.boot, self.last_time_ms) = (out.rng.random_range(1..=u32::MAX), 0);
+        }
+    }
+
     pub fn sign_past(&self, network: &NetworkId, past: PastHashes) -> SignedPast {
         past.sign(network, &self.key)
     }
@@ -193,6 +203,7 @@ impl Signer {
 
     /// Signs if there is news or a heartbeat is due, and gives a provider's reason.
     pub fn review(&mut self, cx: &mut Context) -> Reason {
+        self.follow_system_clock(cx.out);
         let Some(announced) = cx.source.and_then(|it| it.announced) else {
             return Reason::NoFullNode;
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_protocol::{ClockRefusal, Command, Input, Message, Reason};
 
 use crate::bench::Bench;
+use crate::provider::Provider;
 use crate::world::at;
 
 const QUIET_S: u64 = 13 * 63;
@@ -612,5 +613,19 @@ fn a_node_stays_synced_while_its_only_provider_restarts() {
     for _ in 0..60 {
         bench.wait(1);
         assert_eq!(bench.shows(), Ok("a2"));
+    }
+}
+
+#[test]
+fn a_provider_whose_clock_is_put_right_signs_the_right_time_under_a_new_boot() {
+    for (set_back_s, follows) in [(30, false), (DAY_S as u64, true)] {
+        let mut provider = Provider::new();
+        let (first_boot, _) = provider.clock();
+        provider.set_back = Duration::from_secs(set_back_s);
+        provider.give(Input::Woke);
+        provider.wait(1);
+        let (boot, time) = provider.clock();
+        let set_back = at(provider.now).unix.saturating_sub(time).as_secs();
+        assert_eq!((boot != first_boot, set_back), (follows, set_back_s * u64::from(follows)));
     }
 }

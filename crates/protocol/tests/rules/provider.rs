@@ -28,6 +28,8 @@ pub struct Provider {
     pub headers_take: Duration,
     slow_answers: Vec<(Duration, Input)>,
     pub is_hung: bool,
+    /// How far its system clock has been set back since its start.
+    pub set_back: Duration,
     /// The next request for a block fails, which closes the link to the full node.
     pub fails_once: bool,
     pub source: Option<PeerId>,
@@ -86,6 +88,7 @@ impl Provider {
             headers_take: Duration::ZERO,
             slow_answers: Vec::new(),
             is_hung: false,
+            set_back: Duration::ZERO,
             fails_once: false,
             source: None,
             inputs: VecDeque::new(),
@@ -175,6 +178,13 @@ impl Provider {
         self.answer.take().unwrap().claim.dissents.iter().map(|it| it.ground).collect()
     }
 
+    /// The boot and the time in its answer to a nonce.
+    pub fn clock(&mut self) -> (u32, Duration) {
+        self.visit(Hello { nonce: Some([9; 16]), ..Hello::default() });
+        let Claim { boot, time_ms, .. } = self.answer.take().unwrap().claim;
+        (boot, Duration::from_millis(time_ms))
+    }
+
     pub fn let_ledger_run(&mut self) {
         self.inputs.extend(self.held_up.take().into_iter().flatten().map(Input::Done));
         self.give(Input::Tick);
@@ -203,7 +213,8 @@ impl Provider {
 
     /// Gives an input, and leaves the outputs for later.
     pub fn hand(&mut self, input: Input) {
-        self.machine.handle(at(self.now), input);
+        let now = at(self.now);
+        self.machine.handle(Now { unix: now.unix - self.set_back, ..now }, input);
     }
 
     pub fn give(&mut self, input: Input) {
