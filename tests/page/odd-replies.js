@@ -25,7 +25,7 @@ export function oddReplies(world, browser) {
   let tab;
 
   beforeEach(async () => {
-    tab = await Tab.open(await browser, world.told(/Alice's page: +(\S+)/));
+    tab = await Tab.open(await browser, world.alicesLink);
     await tab.sees("Confirmed", tab.region("Balance"));
   });
   afterEach(() => tab.close());

@@ -86,6 +86,12 @@ export class World {
     return found;
   }
 
+  /** A new link each time, since the one that the demo prints works once. */
+  get alicesLink() {
+    const folder = dirname(this.told(/KESTREL_DATA_DIR='(.*)'/));
+    return new LiteNode(join(folder, "node-0"), join(folder, "network.toml")).link;
+  }
+
   /** Starts a node with an empty folder, as a new trader does. */
   async join() {
     const network = join(dirname(this.told(/KESTREL_DATA_DIR='(.*)'/)), "network.toml");
