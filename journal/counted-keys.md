@@ -1,5 +1,19 @@
 # Which keys count
 
+## Only the rings count
+
+This is today's rule. The sections after it tell of the rule that it replaced, under which the counted keys grew with the payments.
+
+That rule made a restore's KST wait for its search, so one silent provider could hold it for a day, and pruned providers for good. It took 336 lines, a saved range of missed blocks, and a bookmark across failed saves.
+Of the [three wishes](#when-kst-waits), the first is now given up: a wallet that release 5b2e521 took past its ring shows those funds as uncounted until one migration has moved them.
+
+| Fixed set | Verdict |
+|---|---|
+| 540 keys on each chain | Every search would ask for 8% more, to spare a migration for wallets that stopped within 40 keys of the ring's end |
+| **The 500 of the ring** | Chosen. It is the `descriptor_range` that the manual already states |
+
+The *watched* keys still grow with the payments, and far keys stay, since an owner can only migrate what the wallet has found. No total depends on either. A later chain of deposit addresses can be one more fixed set.
+
 ## The problem
 
 [The ring](key-ring.md) was meant to make every copy of a wallet count the same keys, but far keys undid that. A restore knew 10,500 keys on each chain, and the wallet that it came from knew 500.
@@ -88,12 +102,9 @@ reread only placed blocks when it derived more.
 
 If every provider has pruned the missed blocks, nothing can tell where they led. The wallet at first derived its far keys and gave a total, which [could be too low](bugs/pruned-gap-hides-far-tokens.md). It now refuses its balance until a provider has them.
 
-## Room for more addresses
-
-A wallet for 100,000 deposit addresses can't keep its size in its file, since a restore has only the words. The chain must tell it. `Reach::trace` is the one place that turns payments into counted keys, and `Keychain::watched_in`
-the one that turns them into watched keys. A payment to an agreed key could raise both for the receiving chains from its block on. Other wallets would pay nothing for that. It has not been built.
-
 ## Fresh addresses
+
+[One payer for each address](one-payer-per-address.md) has replaced this.
 
 The 501st fresh address was the first again, with no word. A ring now remembers each key's newest payment since the key was last handed out. After the first lap it gives only keys whose payment is on the chain.
 Counting payments against handings would have let a customer who pays twice free the next customer's address. A payment that a reorganisation mines again frees nothing.

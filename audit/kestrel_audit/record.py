@@ -35,7 +35,7 @@ class Block:
     valid: bool
 
 
-# `late_words` is a restore from after the wallet was first paid, until its rescan has ended.
+# `late_words` is a restore that is judged as still searching, until its rescan has ended.
 # A `twin` was off while another copy of it traded. A `rescan` mends what pruning hid.
 Origin = Literal["new", "words", "late_words", "backup", "old_folder", "twin", "rescan"]
 
@@ -48,7 +48,6 @@ class Wallet:
     host: str
     words: str
     origin: Origin
-    from_height: int = 0
 
 
 What = Literal[

@@ -50,7 +50,7 @@ class Story:
         # The calls that forgeries change.
         self.calls: dict[str, Call] = {}
         self.items = self._trade()
-        self.late_wallet = record.Wallet(230, "late", WORDS, "late_words", from_height=5)
+        self.late_wallet = record.Wallet(230, "late", WORDS, "late_words")
         genesis = {"vout": 0, "amount": "10000", "owner": address(BANK)}
         network = {
             "mark": f"{MARK:x}",

@@ -1,7 +1,7 @@
 # fork-makes-tokens-wait: after some forks a wallet refused its balance until it had searched
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/reach.rs::tokens_wait_for_a_search_after_a_deep_fork_only_if_the_wallet_missed_its_first_block`, `crates/wallet/tests/trading/reach.rs::tokens_wait_for_no_search_after_a_fork_that_cannot_be_saved`
+- **Test:** `crates/wallet/tests/trading/reach.rs::tokens_wait_for_no_search_after_a_stop_a_proven_run_a_fork_or_a_rescan`
 - **Found by:** the audit's rule `token_balances_need_no_search`, with seed 8413
 
 A wallet counted every block as missed that lay between a fork's start and the first replayed block. It took that start from the search, whose answer can be too low in two ways. No figure was wrong.

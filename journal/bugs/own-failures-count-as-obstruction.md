@@ -1,7 +1,7 @@
 # own-failures-count-as-obstruction: a restore gave its KST without an honest provider that answered each call in time
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_tokens`, `crates/wallet/tests/trading/figures/unhelpful.rs::calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens`
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_coin`, `crates/wallet/tests/trading/figures/unhelpful.rs::calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens`
 - **Found by:** a model that read the rule on obstruction; it is in no release, and has not been shown on real nodes
 
 Every call of a restore failed for 90 s, as it may in a crowd or on a bad line. Then all providers answered. Two liars were quicker than the honest one, and the wallet at once gave 1,000 tokens for a true 1,005.

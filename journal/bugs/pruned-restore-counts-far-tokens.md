@@ -1,7 +1,7 @@
 # pruned-restore-counts-far-tokens: a restore from pruned providers confirms more tokens than the wallet that it came from
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach`
+- **Test:** `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_has_its_tokens_and_can_move_in_those_outside_the_ring`
 - **Found by:** a model that tried to break the rule for counted keys
 
 With the old blocks lost, a wallet counted tokens on every key that it knew. A restore knows far keys and a created wallet does not, so the two confirmed different totals at one block.

@@ -1,7 +1,7 @@
 # total-before-search-misses-far-tokens: a wallet with no far keys confirmed too few tokens until its search had led it past the ring
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/reach.rs::a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring`, `crates/wallet/tests/trading/reach.rs::a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks`, `crates/wallet/tests/trading/reach.rs::copies_agree_after_random_payments_to_any_index_and_forks`
+- **Test:** `crates/wallet/tests/trading/reach.rs::payments_that_run_on_past_the_ring_count_only_inside_it_and_can_all_be_moved_in`, since [only the rings count](../counted-keys.md#only-the-rings-count) now
 - **Found by:** a model, while it wrote the rule for counted keys
 
 Other software ignored the range of a created wallet's token descriptor, and payments ran on past index 539 while the wallet was away. None of the keys from 500 to 539 held tokens when it returned,

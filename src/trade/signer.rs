@@ -109,7 +109,7 @@ fn create(
         let text = String::from_iter(backup::export(vec![write], sealing)?);
         anyhow::Ok(kestrel_network::write_private(file, &text, false)?)
     })?;
-    let created = Created { words: seed.words(), has_extension: false, from_height: None };
+    let created = Created { words: seed.words(), has_extension: false };
     wallet::print_words(&created, context)
         .with_context(|| format!("delete {}, and make another", file.display()))
 }

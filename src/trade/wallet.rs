@@ -58,7 +58,7 @@ pub enum Command {
         more_keys: Option<u32>,
     },
     /// Try the same words with another BIP39 passphrase, after a restore that found nothing
-    Extension(SearchArgs),
+    Extension(Waiting),
     /// Move what lies on keys outside the wallet's rings into them
     Migrate(Consent),
     /// Declare that this is the wallet's only copy, so that it takes keys of your own, such as `--key rent`
@@ -87,9 +87,6 @@ pub struct RestoreArgs {
     /// Words given here by mistake, so that the refusal can say what to do
     #[arg(hide = true)]
     more: Vec<String>,
-    /// Has no effect: a restore searches every block
-    #[arg(long, hide = true, value_name = "HEIGHT", value_parser = typed::height)]
-    from_height: Option<u32>,
     /// With words: ask for the BIP39 passphrase that another wallet made them with
     #[arg(long)]
     extension: bool,
@@ -154,9 +151,9 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Migrate(consent) => {
             return consent.place(context, "/v1/wallet/migrate", |options| options);
         }
-        Command::Extension(SearchArgs { from_height, waiting }) => {
+        Command::Extension(waiting) => {
             let (passphrase, extension) = (own_passphrase(&client)?, secret::extension()?);
-            let body = json!({ "passphrase": passphrase, "extension": extension, "from_height": from_height });
+            let body = json!({ "passphrase": passphrase, "extension": extension });
             await_restore(client.post("/v1/wallet/extension", &body)?, &waiting, &client)?
         }
         Command::OnlyCopy => client.post("/v1/wallet/only-copy", &())?,
@@ -208,7 +205,7 @@ pub(super) fn print_words(seed: &Created, context: &Context) -> anyhow::Result<(
 }
 
 fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
-    let RestoreArgs { file, more, from_height, extension, protection, waiting } = args;
+    let RestoreArgs { file, more, extension, protection, waiting } = args;
     // The refusal must not repeat them, as one about a missing file would.
     let is_seed = |file: &PathBuf| {
         !file.exists() && file.to_string_lossy().split_whitespace().count() >= FEWEST_WORDS
@@ -238,7 +235,7 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
         let extension = extension.then(secret::extension).transpose()?;
         Seed::from_words(&text, extension.as_ref().map_or("", |text| text))?;
         let passphrase = protection.new_passphrase()?;
-        Restore { words: Some(text), extension, from_height, passphrase, ..common }
+        Restore { words: Some(text), extension, passphrase, ..common }
     };
     let info = client.post("/v1/wallet/restore", &restore)?;
     if restore.replace {

@@ -20,8 +20,7 @@ fn what_wallet_create_prints_restores_the_wallet() {
         let [old, new] = names.map(|name| floor.newcomer(name));
         let printed = old.text(&format!("wallet create --no-passphrase {option}")).unwrap();
         std::fs::write(new.folder().join("saved.txt"), printed).unwrap();
-        let restored: Info =
-            new.run("wallet restore saved.txt --no-passphrase --from-height 1,000");
+        let restored: Info = new.run("wallet restore saved.txt --no-passphrase");
         assert_eq!(restored.descriptors, old.run::<Info>("wallet info").descriptors);
         assert!(restored.words_backed_up);
     }

@@ -113,7 +113,7 @@ class Owner:
             shutil.copytree(self.host.folder, self._saved_folder)
             await self.host.start()
 
-    async def restore(self, origin: Origin, from_height: int = 0) -> None:
+    async def restore(self, origin: Origin) -> None:
         """Throws the wallet away and brings it back. Faults may hit the search that follows."""
         async with self.host.turn:
             self.stop_following()
@@ -122,10 +122,8 @@ class Owner:
             began = time.time()
             await self.host.start()
             if origin != "old_folder":
-                await self._insist(
-                    "/v1/wallet/restore", self._source(origin, from_height) | _SECRET
-                )
-            self._begin(origin, began, from_height)
+                await self._insist("/v1/wallet/restore", self._source(origin) | _SECRET)
+            self._begin(origin, began)
         if origin == "late_words":
             await until(self.has_searched, _PATIENCE_S)
             await asyncio.sleep(_LINGER_S)
@@ -158,11 +156,9 @@ class Owner:
             self.host.note("new_folder")
             shutil.rmtree(self.host.folder, ignore_errors=True)
 
-    def _source(self, origin: Origin, from_height: int) -> Json:
+    def _source(self, origin: Origin) -> Json:
         if origin == "backup":
             return {"backup": self._dice.choice(self._backups)}
-        if origin == "late_words":
-            return {"words": self.words, "from_height": from_height}
         return {"words": self.words}
 
     async def _insist(self, path: str, body: Json) -> None:
@@ -175,8 +171,8 @@ class Owner:
         call = await self.client.call("/v1/wallet")
         return call.ok and call.reply["rescanning_from"] is None
 
-    def _begin(self, origin: Origin, at: float, from_height: int = 0) -> None:
-        self.host.world.recorder.add(Wallet(at, self.host.name, self.words, origin, from_height))
+    def _begin(self, origin: Origin, at: float) -> None:
+        self.host.world.recorder.add(Wallet(at, self.host.name, self.words, origin))
         self.has_wallet.set()
         self.stop_following()
         self._events = self._tasks.create_task(follow_events(self.host))

@@ -27,8 +27,6 @@ PROVIDERS_FOLDER = "providers"
 _SETTLE_S = 150
 _PATIENCE_S = 90
 _SERVICE_S = 58
-# Just after the wallets are first paid. Half of the late restores begin anywhere up to the tip.
-_LATE_HEIGHTS = (166, 190)
 
 
 @asynccontextmanager
@@ -249,12 +247,7 @@ class Stage:
         dice = self.world.dice(f"copyist {owner.host.name}")
         while not calm.is_set():
             owner.words = dice.choice(self.traders).owner.words
-            if dice.random() < 0.3:
-                latest = dice.choice([0, await self.chain.height()])
-                height = dice.randint(_LATE_HEIGHTS[0], max(latest, _LATE_HEIGHTS[1]))
-                await owner.restore("late_words", height)
-            else:
-                await owner.restore("words")
+            await owner.restore("late_words" if dice.random() < 0.3 else "words")
             await until(lambda: asyncio.sleep(0, calm.is_set()), dice.uniform(10, 60))
 
     async def _drain_mempool(self) -> None:

@@ -87,7 +87,6 @@ interface WalletInfo {
 interface Seed {
   words: string;
   has_extension: boolean;
-  from_height: number | null;
 }
 
 type Holding = Record<"spendable" | "swappable" | "waiting" | "maturing" | "pending", Units>;

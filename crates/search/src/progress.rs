@@ -326,11 +326,6 @@ impl Search {
         self.findings.lost.clone()
     }
 
-    /// False for a position that release 0.5.0 or an earlier one saved.
-    pub fn is_weighed(&self) -> bool {
-        self.work.is_some()
-    }
-
     /// No provider had the blocks just below this height.
     pub fn lost_below(&self) -> Option<u32> {
         self.findings.lost.as_ref().map(|lost| lost.end)

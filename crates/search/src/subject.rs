@@ -38,8 +38,6 @@ pub trait Subject {
     fn is_at(&self, ledger: &dyn Ledger) -> bool;
     /// Whether the wallet waits for something that a search could find.
     fn is_expecting(&self) -> bool;
-    /// Whether its KST waits for some blocks to be whole.
-    fn has_missed_blocks(&self) -> bool;
 
     /// What to look for in a block's filter.
     fn watched(&self, block: BlockId) -> Vec<filter::Item>;

@@ -10,8 +10,7 @@ use crate::api::{Balance, CoinBalance, TokenBalance, Units};
 use crate::coins::{Coins, Line};
 use crate::coverage::Coverage;
 use crate::graph::Coin;
-use crate::reach::Reach;
-use crate::{Asset, Error, Ledger, Wallet};
+use crate::{Error, Ledger, Wallet};
 
 impl Wallet {
     /// Refuses unless the node is synced and the wallet has followed it.
@@ -48,27 +47,6 @@ impl Wallet {
 
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
-        if let Some(below) = self
-            .pruned_unread()
-            .filter(|_| !coverage.is_rescanning && coverage.whole == coverage.seen)
-        {
-            let found = sum(self.entries.values().map(|entry| entry.amount.0));
-            return Err(Error::WrongState(format!(
-                "the balance is unknown until a provider has the blocks below {below}, which this wallet missed and the providers have pruned: ask the network's maintainer for one. The wallet has found {}, and still signs",
-                found.named(Asset::TOKEN)
-            )));
-        }
-        if !self.reading.is_whole() {
-            return Err(Error::MissedBlocks(coverage.searching()));
-        }
-        self.balance_of_known_keys(ledger)
-    }
-
-    /// What the keys hold that this copy has derived. Blocks that it has missed may lead to more.
-    pub fn balance_of_known_keys(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
-        let coverage = self.current(ledger)?;
-        let reach = Reach::of(self);
-        reach.check_decided()?;
         let block = ledger.block();
         let (searched, unknown) = self.last_whole_block(ledger)?;
         let (coins, waiting) = (Coins::of(self), [Line::Waiting, Line::Contested]);
@@ -85,8 +63,8 @@ impl Wallet {
         let free = [Line::Spendable, Line::Contested];
         // While the total is unknown, only the wallet's own transactions are pending.
         let found = match unknown {
-            None => self.coin_at(&reach, searched.height),
-            Some(_) => Units(self.coin_at(&reach, block.height).0 + self.moved_unseen()),
+            None => self.coin_at(searched.height),
+            Some(_) => Units(self.coin_at(block.height).0 + self.moved_unseen()),
         };
         let offered = coins.outputs().iter().filter(|(lot, line)| {
             let mined = self.graph.coins.get(&lot.outpoint);
@@ -106,7 +84,7 @@ impl Wallet {
             maturing: lines.of(&[Line::Maturing]),
             unheard_providers: self.search.unheard_providers(searched.height, older),
         };
-        let counted = self.entries.iter().filter(|(outpoint, _)| reach.counts(outpoint));
+        let counted = self.entries.iter().filter(|(outpoint, _)| self.counts(outpoint));
         let (lines, total) = (coins.tokens(), sum(counted.map(|(_, entry)| entry.amount.0)));
         let tokens = TokenBalance {
             total,
@@ -125,7 +103,8 @@ impl Wallet {
         };
         let (outside_ring, counted_from) =
             (self.outside_ring().count() as u32, self.network.genesis_height);
-        let (uncounted, not_counted) = (reach.uncounted(), reach.caveat());
+        let uncounted = self.uncounted();
+        let not_counted = uncounted.caveat();
         Ok(Balance {
             // Only the node knows the providers' names.
             waiting_for: Vec::new(),
@@ -192,13 +171,13 @@ impl Wallet {
 
     /// The confirmed base coin after the block at `height`. Later blocks are only partly known
     /// until they are searched, so their transactions are left out.
-    fn coin_at(&self, reach: &Reach, height: u32) -> Units {
+    fn coin_at(&self, height: u32) -> Units {
         let counts = |mined| mined <= height && self.search_covers(mined);
         let unspent =
-            self.graph.coins.iter().filter(|(at, coin)| counts(coin.height) && reach.counts(at));
+            self.graph.coins.iter().filter(|(at, coin)| counts(coin.height) && self.counts(at));
         let later = self.graph.placed_above(height).flat_map(|(_, contents)| &contents.txids);
         let spent_later = later.flat_map(|txid| self.graph.txs[txid].spends()).filter_map(|from| {
-            self.own_key(&from).filter(|_| reach.counts(&from))?;
+            self.own_key(&from).filter(|_| self.counts(&from))?;
             self.graph.txs.get(&from.txid)?.block.filter(|block| counts(block.height))?;
             Some(self.graph.output(&from)?.value.to_sat())
         });

@@ -11,7 +11,6 @@ use crate::coverage::Gap;
 use crate::graph::{Coin, is_pegout};
 use crate::keys::{Branch, KeyId};
 use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS};
-use crate::reach::Reach;
 use crate::view::{Footing, Prospect, Standing};
 use crate::{Side, Wallet};
 
@@ -108,7 +107,7 @@ impl Line {
 #[derive(Default)]
 pub(crate) struct Coins {
     outputs: Vec<(Spendable, Line)>,
-    /// Outputs that are in no line, since they are out of [reach](crate::reach), and are free to be moved.
+    /// Outputs that are in no line, since they are [outside the rings](crate::migrate), and are free to be moved.
     uncounted: Vec<Spendable>,
     tokens: Sums,
     coin: Sums,
@@ -147,7 +146,6 @@ impl Coins {
         let spent = inputs(|prospect| matches!(prospect.standing, Standing::Leading(_)));
         let held = inputs(|prospect| prospect.holds_inputs);
         let overtaken = overtaken_by_ledger(wallet, open.clone().map(|(txid, _)| txid));
-        let reach = Reach::of(wallet);
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
             Some(KeyId { branch: Branch::Offer, .. }) | None if wallet.is_offered(outpoint) => {
@@ -187,14 +185,14 @@ impl Coins {
                 }
                 true => Line::Spendable,
             };
-            coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
+            coins.add(wallet, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
         }
         let is_search_over = matches!(coverage.gap, Some(Gap::Pruned { .. })) && !is_searching;
         for (outpoint, entry, coin) in joined(&wallet.entries, &wallet.graph.coins) {
             if coin.is_none()
                 && !spent.contains(outpoint)
                 && !overtaken.contains(&outpoint.txid)
-                && reach.counts(outpoint)
+                && wallet.counts(outpoint)
             {
                 // An entry whose output is not spent waits for the search to find its transaction.
                 let is_pruned = is_search_over && wallet.graph.output(outpoint).is_none();
@@ -245,14 +243,14 @@ impl Coins {
                         || wallet.on_full_chains.contains(&outpoint),
                     may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
                 };
-                coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), true);
+                coins.add(wallet, output, or_claimed(&outpoint, Some(output.key), line), true);
             }
         }
         coins
     }
 
-    fn add(&mut self, reach: &Reach, output: Spendable, line: Line, is_counted: bool) {
-        if !reach.counts(&output.outpoint) {
+    fn add(&mut self, wallet: &Wallet, output: Spendable, line: Line, is_counted: bool) {
+        if !wallet.keys.is_in_ring(output.key) {
             return self.uncounted.extend((line == Line::Spendable).then_some(output));
         }
         self.tokens.add(line, output.tokens);

@@ -85,7 +85,6 @@ impl Wallet {
             self.put_on_rings(earlier);
         }
         self.search_skipped_blocks();
-        self.unread_pruned_blocks();
         self.derive();
         self.unlist_invented_offers();
         self.upgrade_quotes();

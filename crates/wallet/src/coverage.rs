@@ -34,7 +34,7 @@ impl Wallet {
     fn ahead_of_node(&self) -> Option<(u32, String)> {
         let (shown, tip) = (self.entries.block()?, self.search.tip()?);
         let is_ancestor = self.search.trail().contains(&shown)
-            || self.reading.ancestor_of(tip, shown.height) == Some(shown);
+            || self.followed.ancestor_of(tip, shown.height) == Some(shown);
         let (shown, tip) = (shown.height, tip.height);
         let shared = self.search.trail().iter().map(|it| it.height).find(|&it| it <= shown);
         let why = || {

@@ -47,10 +47,6 @@ pub enum Error {
     Unsynced,
     #[error("the wallet is still searching the chain, and has reached block {0}")]
     Rescanning(u32),
-    #[error(
-        "the balance is unknown until the wallet has searched the blocks that it has missed. {0}"
-    )]
-    MissedBlocks(String),
     #[error("{0}")]
     BadRequest(String),
     #[error("that is not a seed: {0}")]
@@ -165,7 +161,7 @@ impl Error {
             Self::OtherOrder(_) => "other_order",
             Self::WrongPassphrase => "wrong_passphrase",
             Self::Unsynced | Self::BookUnknown => "unsynced",
-            Self::Rescanning(_) | Self::MissedBlocks(_) => "rescanning",
+            Self::Rescanning(_) => "rescanning",
             Self::BadRequest(_) => "bad_request",
             Self::BadSeed(_) => "bad_seed",
             Self::BadAddress(_) => "bad_address",

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 
 use crate::api::{Activity, Payee, State, Uncounted, Units};
-use crate::reach::Reach;
 use crate::{Asset, Destination, Error, Ledger, Wallet};
 
 /// Programs read columns by their places too, so a new one goes at the end.
@@ -116,7 +115,7 @@ impl Wallet {
             let rest = Units(total - legs().flatten().map(|leg| leg.0).sum::<i128>());
             rows.push(Row { tokens: in_tokens(Some(rest)), ..Row::without_item("unknown") });
         }
-        let Uncounted { tokens, coin } = Reach::of(self).uncounted();
+        let Uncounted { tokens, coin } = self.uncounted();
         if (tokens, coin) != (Units(0), Units(0)) {
             // The uncounted tokens are the ledger's, which must be at the history's block.
             self.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;

@@ -22,7 +22,6 @@ impl Wallet {
     pub fn observe(&mut self, block: BlockId, data: impl Into<TokenBlock>, delta: &Delta) -> bool {
         let data = data.into();
         self.entries.expect_replay_of(block.height);
-        self.reading.note_replayed(block.height);
         let watched = self.keys.watched_extent();
         let mut relevant = self.learn_marked_transactions(&data);
         relevant.extend(self.known_plain_transactions(&data));
@@ -208,7 +207,7 @@ impl Wallet {
         self.postings.is_synced = ledger.is_synced();
         let shown = ledger.block();
         let tip = self.search.tip();
-        self.reading.note_start(ledger, tip);
+        self.followed.note_start(ledger, tip);
         // A ledger that is rebuilt comes back to the same block, by way of some that were missed.
         let is_current = self.entries.block() == Some(shown)
             && self.graph.unplaced().all(|block| ledger.contains(block) != Some(true));
@@ -228,17 +227,10 @@ impl Wallet {
         }
         let has_seen_the_way = self.entries.changes_up_to(shown).is_some();
         let has_skipped = !has_seen_the_way || self.entries.block() != tip;
-        let unseen_fork = self.reading.fork_height(ledger, fork).filter(|_| !has_seen_the_way);
-        if old_tip.is_some() && tip.is_some_and(|it| it.height > shown.height) {
-            self.reading.note_shortened(shown.height);
-        }
-        self.reading.note_shown(ledger, unseen_fork);
+        self.followed.note_shown(ledger);
         if self.search.tip() != Some(shown) {
             self.keep_entries();
         }
-        self.read_entries(ledger);
-        self.read_by_search();
-        // That may have added keys.
         self.read_entries(ledger);
         if self.search.tip() == Some(shown) {
             // Blocks that are still placed above a fork show that the true fork is higher.

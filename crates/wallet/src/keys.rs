@@ -2,7 +2,7 @@
 //!
 //! Each branch hands out a fixed ring of keys, which every copy of a wallet knows whole. The first
 //! release and other software may go on past the ring, so a wallet that has been paid there, or that
-//! can't tell, also knows *far keys*. [`Reach`](crate::reach) says which outputs on those count.
+//! can't tell, also knows *far keys*. What it finds on those is [uncounted](crate::migrate).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -153,10 +153,6 @@ impl Keychain {
 
     pub fn keep_far_keys(&mut self) {
         self.has_unknown_past = true;
-    }
-
-    pub fn keeps_far_keys(&self) -> bool {
-        self.has_unknown_past
     }
 
     fn has_far_keys(&self) -> bool {

@@ -12,7 +12,7 @@ pub(crate) const GAP: u32 = 20;
 /// Keys in each chain's ring. Every copy of a wallet must agree on it, so it can never shrink or grow.
 /// `journal/key-ring.md` has the measurements behind it.
 pub(crate) const RING_KEYS: u32 = 500;
-/// Keys that count past the highest one paid, also outside the ring. It can never change either.
+/// Keys that are watched past the highest one paid, also outside the ring.
 pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
 /// A wallet that may have been paid outside its rings knows this many more keys on each chain.
 pub(crate) const FAR_KEYS: u32 = 10_000;

@@ -1,15 +1,55 @@
 //! Finding what lies on keys outside the rings, and moving it into them.
+//!
+//! Only the rings count. Every copy of a wallet knows them whole, so all give the same totals, and the
+//! ledger alone gives the KST. What a copy finds further out is *uncounted*.
 
 use bitcoin::OutPoint;
 
+use crate::api::{Uncounted, Units};
 use crate::coins::{Coins, Funds, Line, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES};
 use crate::limits::{MAX_INPUTS, MAX_MORE_KEYS};
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Error, Wallet};
+use crate::{Asset, Error, Wallet};
+
+impl Uncounted {
+    /// What the totals leave out, in words.
+    pub(crate) fn caveat(&self) -> Option<String> {
+        (self.tokens.0 + self.coin.0 > 0).then(|| {
+            format!(
+                "Not counted: {} and {} on addresses outside the wallet's range, until they are moved in.",
+                self.tokens.named(Asset::TOKEN),
+                self.coin.named(Asset::COIN)
+            )
+        })
+    }
+}
 
 impl Wallet {
+    /// Whether the balances count one of the wallet's outputs. The ledger names an entry's key before
+    /// the search has found its transaction.
+    pub(crate) fn counts(&self, output: &OutPoint) -> bool {
+        !self.keys.has_left_ring() || self.own_key(output).is_none_or(|it| self.keys.is_in_ring(it))
+    }
+
+    pub(crate) fn uncounted(&self) -> Uncounted {
+        let entries = self.entries.iter().filter(|(entry, _)| !self.counts(entry));
+        let coins = self.graph.coins.iter().filter(|(coin, _)| !self.counts(coin));
+        Uncounted {
+            tokens: Units(entries.map(|(_, entry)| i128::from(entry.amount.0)).sum()),
+            coin: Units(coins.map(|(_, coin)| i128::from(coin.value)).sum()),
+        }
+    }
+
+    /// Whether a search has yet to find the block of some entry outside the rings.
+    pub(crate) fn lacks_far_parent(&self) -> bool {
+        let is_placed =
+            |at: &OutPoint| self.graph.txs.get(&at.txid).is_some_and(|it| it.block.is_some());
+        self.search.lost_below().is_none()
+            && self.entries.keys().any(|entry| !self.counts(entry) && !is_placed(entry))
+    }
+
     /// Adds `count` keys to each chain, for an owner who was paid further out than the wallet looks.
     /// Follow it with a rescan.
     pub fn look_further(&mut self, count: u32) -> Result<(), Error> {

@@ -12,7 +12,6 @@ use crate::entries::HeldChange;
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
-use crate::reading::Heights;
 use crate::reserve::Presigned;
 use crate::search::{Completeness, Findings, Position};
 use crate::{Error, Mandate, Offer, ProviderKey, Vault, convert};
@@ -196,8 +195,11 @@ pub(crate) enum Record {
         purpose: Purpose,
         raises: Option<u64>,
     },
-    /// The blocks whose marked transactions the wallet has been shown.
-    Read(Heights),
+    /// The blocks that an earlier release had been shown. No figure depends on them.
+    Read {
+        passed: u32,
+        unread: Option<std::ops::RangeInclusive<u32>>,
+    },
     /// An item is a limit order, whose line begins at `root`.
     Ordered {
         order: u64,

@@ -14,7 +14,6 @@ use crate::limits::{
 };
 use crate::lookup::Fingerprint;
 use crate::proofs::Proofs;
-use crate::reach::Reach;
 use crate::record::Record;
 use crate::{Ledger, ProviderKey, Wallet};
 
@@ -47,7 +46,7 @@ impl Wallet {
         if self.keys.searched_anew_for != watched
             && coverage.lag() == 0
             && self.has_entries_at_tip()
-            && Reach::of(self).lacks_far_parent()
+            && self.lacks_far_parent()
         {
             self.keys.searched_anew_for = watched;
             self.rescan_all();
@@ -64,8 +63,13 @@ impl Wallet {
         let height = ledger.block().height;
         let placed = self.graph.placed_above(0).map(|(block, _)| block);
         let placed = placed.filter(|block| block.height <= height).take(1);
-        let ancestor = self.reading.ancestor_of(self.search.tip()?, height);
+        let ancestor = self.followed.ancestor_of(self.search.tip()?, height);
         self.search.fork_height(ledger, ancestor.into_iter().chain(placed))
+    }
+
+    /// Has the next save write how far the search has come, even if nothing else has changed.
+    pub fn keep_place(&mut self) {
+        self.record_search(true);
     }
 
     /// Adds the search's progress to the next write.
@@ -326,10 +330,6 @@ impl Subject for Wallet {
         }
     }
 
-    fn has_missed_blocks(&self) -> bool {
-        !self.reading.is_whole()
-    }
-
     fn passed(&mut self, provider: ProviderKey, height: u32) {
         let (before, front) = (self.search.cursor(&provider), self.search.front());
         self.search.passed(provider, height);
@@ -401,7 +401,6 @@ impl Subject for Wallet {
         self.release_history();
         self.search_for_far_entries();
         self.review();
-        self.read_by_search();
         self.restate();
         lead
     }

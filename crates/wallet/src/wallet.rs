@@ -14,6 +14,7 @@ use crate::custody::Custody;
 use crate::descriptor;
 use crate::ending::Endings;
 use crate::entries::Entries;
+use crate::followed::Followed;
 use crate::graph::Graph;
 use crate::handouts::Handouts;
 use crate::idempotency::Requests;
@@ -24,7 +25,6 @@ use crate::outbox::Outbox;
 use crate::outside::Waiting;
 use crate::postings::{Part, Postings};
 use crate::provenance::Provenance;
-use crate::reading::Reading;
 use crate::record::{self, Birth, Record};
 use crate::search::{Search, trail_of};
 use crate::verdicts::Verdicts;
@@ -51,7 +51,7 @@ pub struct Wallet {
     pub(crate) graph: Graph,
     pub(crate) entries: Entries,
     pub(crate) provenance: Provenance,
-    pub(crate) reading: Reading,
+    pub(crate) followed: Followed,
     pub(crate) activities: Activities,
     pub(crate) batches: Batches,
     pub(crate) labels: Labels,
@@ -119,10 +119,7 @@ impl Wallet {
     fn begun_at(mut self, origin: Origin) -> Self {
         self.record(Record::Ringed);
         self.search = match origin {
-            Origin::New { height } => {
-                self.reading = Reading::after(height);
-                Search::after(height)
-            }
+            Origin::New { height } => Search::after(height),
             Origin::Restored => {
                 // Words don't say which release has used them.
                 self.record(Record::ReachedFar);
@@ -233,7 +230,7 @@ impl Wallet {
             copies: Copies::default(),
             entries: Entries::default(),
             provenance: Provenance::default(),
-            reading: Reading::default(),
+            followed: Followed::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
             run: Default::default(),
@@ -255,7 +252,6 @@ impl Wallet {
         self.record_search(!self.unsaved.is_empty());
         if !self.unsaved.is_empty() {
             self.keep_entries();
-            self.record_reading();
             write(&record::encode(&self.unsaved))?;
             self.unsaved = Vec::new();
         }
@@ -330,7 +326,7 @@ impl Wallet {
             Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::SearchedOlder(findings) => self.older = findings,
-            Record::Read(heights) => self.reading.load(heights),
+            Record::Read { .. } => {}
             Record::Held(change) => self.entries.load(change),
             Record::Dated { id, time } => self.activities.fill(id, time)?,
             Record::Purposed { id, purpose, raises } => {

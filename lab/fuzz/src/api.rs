@@ -184,7 +184,7 @@ fn seeds() -> Vec<Vec<u8>> {
         ),
         ("/v1/market/quotes/1/withdraw", json!({})),
         ("/v1/wallet", json!({ "kdf_memory_mib": 8, "passphrase": "" })),
-        ("/v1/wallet/restore", json!({ "words": words, "passphrase": "", "from_height": 1 })),
+        ("/v1/wallet/restore", json!({ "words": words, "passphrase": "" })),
         ("/v1/wallet/restore", json!({ "backup": backup, "passphrase": "" })),
         ("/v1/wallet/words", json!({ "passphrase": "" })),
         ("/v1/wallet/unlock", json!({ "passphrase": "", "seconds": 9 })),

@@ -30,10 +30,8 @@ impl Desk {
                     self.call_until("/send", Some(order.clone()), |_| true).await?;
                 }
             }
-            HostEvent::Restore { late, .. } => {
-                let tip = spawn_blocking(move || chain.tip()).await??;
-                let from_height = late.then_some(tip.height);
-                let order = json!({ "words": words, "passphrase": "", "from_height": from_height });
+            HostEvent::Restore { .. } => {
+                let order = json!({ "words": words, "passphrase": "" });
                 match self.call_until("/restore", Some(order), |_| true).await {
                     // The node goes on deriving the keys after its caller has hung up.
                     Err(error) if error.is::<Elapsed>() => self.await_wallet().await?,

@@ -189,7 +189,7 @@ pub enum HostEvent {
         payments: u32,
     },
     /// Restores a wallet on a running node that has none, from the words of a trader: by default
-    /// the node's own. If `late`, it names the present height as the wallet's first.
+    /// the node's own. `late` changes nothing, since a restore names no height.
     Restore {
         words_of: Option<u32>,
         #[serde(default)]

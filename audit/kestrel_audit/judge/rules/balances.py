@@ -45,7 +45,7 @@ def wallet_tokens_are_right(case: Case) -> Iterator[Check]:
         for call in purse.answers("/v1/wallet/balance"):
             if link := case.tree.find(call.reply["block"]):
                 true = case.held(purse, link).tokens
-                yield Check(int(call.reply["tokens"]["total"]) == true, call, (true, call.reply))
+                yield Check(_found(case, purse, call, "tokens") == true, call, (true, call.reply))
 
 
 def wallet_coin_is_right(case: Case) -> Iterator[Check]:
@@ -53,11 +53,11 @@ def wallet_coin_is_right(case: Case) -> Iterator[Check]:
     for purse, call, link in _searched(case):
         true = case.held(purse, link).coin
         facts = (purse.wallet.origin, true, call.reply)
-        yield Check(int(call.reply["coin"]["total"]) == true, call, facts)
+        yield Check(_found(case, purse, call, "coin") == true, call, facts)
 
 
 def late_restores_count_no_spent_coin(case: Case) -> Iterator[Check]:
-    """After a restore from too late a height, no more coin is spendable than the wallet holds."""
+    """While a restore is searching, no more coin is spendable than the wallet holds."""
     for purse in (purse for purse in case.purses if purse.is_late):
         for call in purse.answers("/v1/wallet/balance"):
             coin = call.reply["coin"]
@@ -110,6 +110,13 @@ def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
             link = case.tree.find(coin["block"])
             if link and link.valid and coin["total"] and _has_honest_filters(case, call):
                 yield purse, call, link
+
+
+def _found(case: Case, purse: Purse, call: Call, asset: str) -> int:
+    """A total, with what an older build has left outside the ring."""
+    is_far = purse.wallet.words in case.truth.far_wallets
+    uncounted = call.reply.get("uncounted", {}).get(asset, 0) if is_far else 0
+    return int(call.reply[asset]["total"]) + int(uncounted)
 
 
 def _has_honest_filters(case: Case, call: Call) -> bool:

@@ -2,19 +2,16 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
-from math import inf
 
 from ...bitcoin import Tx, unshown
 from ...record import Json
 from ..case import SIGNING, Case, Purse, View, placed_items
 from ..payload import Transfer, payload
 from ..rule import Check
-from ..timeline import LAG_S, Spell, touched
+from ..timeline import LAG_S, touched
 
 # A wallet has this long to ask every provider for the first blocks of its search.
 _ASKING_S = 45
-# After a start it has this long to search the blocks since its last write.
-_REREADING_S = 120
 # By docs/lab.md, these give a wallet false answers in its search.
 _HIDING_LIES = {"omit", "truncate", "babble"}
 
@@ -127,22 +124,10 @@ def only_spent_remainders_stay_unknown(case: Case) -> Iterator[Check]:
 
 
 def token_balances_need_no_search(case: Case) -> Iterator[Check]:
-    """A search that is under way does not hold back the token balance.
-
-    It may until the first balance after a restore or a start, since blocks may have been missed.
-    It also may if the wallet came from words that an older build took past the ring.
-    """
+    """No search holds back the token balance, as it did in the builds before an upgrade."""
     for purse in case.purses:
-        if purse.wallet.words in case.truth.far_wallets and purse.wallet.origin.endswith("words"):
-            continue
-        changes = case.timeline.lives[purse.wallet.host].changes
-        starts = [it.at for it in changes if it.what == "start" and it.at > purse.wallet.at]
-        missed = [(at, at + _REREADING_S) for at in starts]
-        missed += [] if purse.is_original else [(purse.wallet.at, inf)]
-        given = [it.got for it in purse.answers("/v1/wallet/balance")]
-        waits = [Spell(at, min([end, *(it for it in given if it >= at)]), []) for at, end in missed]
         for call in purse.calls:
-            if call.route == "/v1/wallet/balance" and not touched(waits, call.sent, call.got):
+            if call.route == "/v1/wallet/balance" and call.sent > case.upgraded(call.host):
                 yield Check(call.code != "rescanning", call, (purse.wallet.origin, call.reply))
 
 

@@ -120,7 +120,7 @@ async def addresses_outlast_the_ring(stage: Stage) -> None:
     await stage.upgrade()
     copy = stage.guest_owner("copy")
     copy.words = merchant.words
-    await copy.restore("late_words", await stage.chain.height())
+    await copy.restore("late_words")
     await merchant.unlock()
 
     async def has_migrated() -> bool:

@@ -44,9 +44,7 @@ impl From<Error> for ApiError {
             | Unsafe(_)
             | AlteredPsbt(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Unsynced | BookUnknown | Rescanning(_) | MissedBlocks(_) | Stopping => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Unsynced | BookUnknown | Rescanning(_) | Stopping => StatusCode::SERVICE_UNAVAILABLE,
             Storage(_) | InDoubt(_) => StatusCode::INSUFFICIENT_STORAGE,
         };
         Self::new(status, error.code(), error)

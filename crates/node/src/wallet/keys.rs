@@ -10,9 +10,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use kestrel_market::limits::SWAP_TIME;
 use kestrel_wallet::api::{
-    Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Units, Unlock, Watch,
+    Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Unlock, Watch,
 };
-use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH, SEARCH_GRACE};
+use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, SEARCH_GRACE};
 use kestrel_wallet::{Error, Ledger, Network, Origin, Seed, Signer, Vault, Wallet, backup};
 use kestrel_worker::wallet::WalletFile;
 use serde::Deserialize;
@@ -127,16 +127,13 @@ impl Purse {
     /// Refuses unless the wallet has searched all that it can, and found nothing.
     fn require_empty(&self, file: &mut WalletFile) -> Result<Info, Error> {
         let check = |wallet: &mut Wallet, ledger: &dyn Ledger| {
-            let balance = match wallet.balance(ledger) {
-                // Every provider has pruned some blocks, so it can search no further.
-                Err(Error::WrongState(_)) => wallet.balance_of_known_keys(ledger),
-                other => other,
-            }?;
+            let balance = wallet.balance(ledger)?;
             let (history, info) = (wallet.history(None, 1, false), wallet.info());
             let lags = history
                 .incomplete_from
                 .is_some_and(|from| info.gaps.is_empty() || from < ledger.genesis_height());
-            if balance.tokens.total != Units(0) || !history.items.is_empty() {
+            if balance.tokens.total.0 + balance.uncounted.tokens.0 != 0 || !history.items.is_empty()
+            {
                 let in_use = "this wallet is in use; restore the other one into a new data folder";
                 Err(Error::WrongState(in_use.into()))
             } else if lags || info.rescanning_from.is_some() {
@@ -221,22 +218,17 @@ async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<C
     let words = seed.words();
     let made = purse.stretch(move |purse| {
         let Create { passphrase, kdf_memory_mib, unlock_seconds } = body;
-        let (wallet, height) = purse.with_ledger(|ledger| {
+        let wallet = purse.with_ledger(|ledger| {
             let (network, height) = (purse.0.network, ledger.block().height);
             let origin = Origin::New { height };
             let mut wallet = from_seed(network, &seed, &passphrase, kdf_memory_mib, origin)?;
             wallet.made_on(ledger);
-            Ok::<_, Error>((wallet, height))
+            Ok::<_, Error>(wallet)
         })?;
-        purse.install(wallet, Vec::new(), false, unlock_seconds)?;
-        purse.use_file(|file| {
-            let applied = purse.0.applied.load(Ordering::SeqCst);
-            file.loaded().into_iter().for_each(|wallet| wallet.begin_reading_after(applied));
-        });
-        Ok::<_, Error>(height)
+        purse.install(wallet, Vec::new(), false, unlock_seconds)
     });
-    let from_height = Some(made.await?.saturating_sub(FINAL_DEPTH));
-    Ok(Json(Created { words, has_extension: false, from_height }))
+    made.await?;
+    Ok(Json(Created { words, has_extension: false }))
 }
 
 /// Restores a wallet from its words or from a backup, and starts to search the chain.
@@ -313,9 +305,6 @@ struct Extension {
     /// The BIP39 passphrase to try. The empty string is none.
     #[schema(value_type = String)]
     extension: Zeroizing<String>,
-    /// It has no effect: every block since the token's genesis is searched.
-    #[expect(dead_code, reason = "programs may give it, and unknown fields are refused")]
-    from_height: Option<u32>,
 }
 
 /// Restores the same words again with another BIP39 extension, if the wallet has found nothing.
@@ -370,11 +359,7 @@ async fn words(
 ) -> Reply<Created> {
     let vault = purse.vault().await?;
     let seed = purse.stretch(move |_| vault.open(&passphrase)).await?;
-    Ok(Json(Created {
-        words: seed.words(),
-        has_extension: seed.has_extension(),
-        from_height: None,
-    }))
+    Ok(Json(Created { words: seed.words(), has_extension: seed.has_extension() }))
 }
 
 /// Notes that the owner has written the words down, which ends the reminders.

@@ -13,7 +13,7 @@ mod shops;
 mod submit;
 mod unlocking;
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -52,8 +52,6 @@ struct Shared {
     /// All that tasks do with the file.
     file_work: SerialQueue,
     exists: AtomicBool,
-    /// The height of the block that was applied last, also while there is no wallet to read it.
-    applied: AtomicU32,
     unread: Mutex<Unread>,
     /// Takes the search's questions to the service that fetches filters from the swarm. The search
     /// has only a few open for each provider.
@@ -116,7 +114,6 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
         file: Mutex::new(file),
         file_work,
         exists: exists.into(),
-        applied: AtomicU32::default(),
         unread: Mutex::default(),
         swarm,
         waste: Mutex::default(),
@@ -454,7 +451,6 @@ fn keys_of(roster: &Roster) -> Vec<ProviderKey> {
 /// What a crash loses, the search finds again.
 impl Observer for Purse {
     fn applied(&mut self, view: &LedgerView, bundle: &TokenBlock, delta: &Delta) {
-        self.0.applied.store(view.block().height, Ordering::SeqCst);
         if !self.exists() {
             return;
         }
@@ -484,7 +480,7 @@ impl Observer for Purse {
             let mut file = purse.file();
             if file.wallet().is_ok() {
                 purse.catch_up(&mut file);
-                file.save_reading();
+                file.keep_place();
             }
         })
     }

@@ -326,8 +326,7 @@ fn a_long_restore_ends_with_what_a_liar_hides_and_what_came_before_the_height_th
     let words = lost.ok("/words", json!({ "passphrase": "" }))["words"].take();
     bench.mine(Order::extend(300, Load::EMPTY));
     let found = Trader::start(&bench, "found", &MemoryDisk::new());
-    let too_late = bench.tip().height;
-    found.ok("/restore", json!({ "words": words, "passphrase": "", "from_height": too_late }));
+    found.ok("/restore", json!({ "words": words, "passphrase": "" }));
     let whole = lost.expect(|balance| balance.coin.unheard_providers == 0);
     found.expect(|balance| *balance == whole);
 }

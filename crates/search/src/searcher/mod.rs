@@ -299,12 +299,9 @@ impl Searcher {
             let lane = self.lanes.entry(provider.key).or_default();
             provider.stuck_at = lane.fork.bound(provider.stuck_at);
             provider.is_blamed |= lane.has_lied;
-            // With a gap there is no base-coin total to guard, so only KST waits for a provider that may close it.
+            // With a gap there is no base-coin total to guard, so nothing waits for a provider that may close it.
             let progress = wallet.progress();
-            if progress.is_revisiting(&provider.key)
-                && progress.lost_below().is_some()
-                && !wallet.has_missed_blocks()
-            {
+            if progress.is_revisiting(&provider.key) && progress.lost_below().is_some() {
                 provider.presence = Presence::Lapsed;
             }
         }

@@ -30,8 +30,6 @@ pub struct Created {
     /// wherever the words are shown.
     #[serde(default)]
     pub has_extension: bool,
-    /// For a new wallet, a block from before its first use. A restore does not need it.
-    pub from_height: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -57,8 +55,6 @@ pub struct Restore {
     /// The BIP39 passphrase, for words that were made with one.
     #[schema(value_type = Option<String>)]
     pub extension: Option<Zeroizing<String>>,
-    /// It has no effect: a restore searches every block since the token's genesis.
-    pub from_height: Option<u32>,
     /// The text of a backup file.
     pub backup: Option<String>,
     /// With words, a new passphrase; with a backup, the one that it was made under.

@@ -36,7 +36,7 @@ fn run(line: &mut Line, world: &World, trader: &mut Trader, time: Duration) {
     let (truth, shown) = (Truth::of(world, trader), world.shown());
     trader.observe(world, &shown);
     line.run((world, &shown), &mut trader.wallet, time, |wallet| {
-        let coin = wallet.balance_of_known_keys(&shown).unwrap().coin;
+        let coin = wallet.balance(&shown).unwrap().coin;
         assert_eq!(coin.total, Some(truth.holdings(coin.block.height).1), "{coin:?}");
     });
 }

@@ -253,10 +253,9 @@ fn an_old_folder_lists_the_swaps_that_it_replays_and_says_what_it_has_yet_to_sea
 }
 
 #[test]
-fn an_old_folder_that_skips_to_a_newer_release_has_its_tokens_once_it_has_searched() {
+fn an_old_folder_that_skips_to_a_newer_release_has_its_tokens_at_once() {
     let (mut world, mut old, mut trader) = old_folder();
     old.skip(&world);
-    assert!(matches!(old.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
     assert_eq!(old.balance(&world).tokens.total, Units(940));
     assert!(old.wallet.history(None, 1, false).incomplete_from.is_some());
     let refusal = old.order(&mut world, send(&trader.wallet.receive(false).coin_address, 1_000));

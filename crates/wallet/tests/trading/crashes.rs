@@ -261,7 +261,7 @@ fn a_node_on_a_shorter_fork_never_mixes_it_with_the_wallets_chain() {
     // Stale providers confirm the dead fork, which holds the same payment in another block.
     payee.restart(&world);
     payee.observe(&world, &dead);
-    let coin = payee.wallet.balance_of_known_keys(&dead).unwrap().coin;
+    let coin = payee.wallet.balance(&dead).unwrap().coin;
     assert_eq!(dead.contains(coin.block), Some(true));
     assert!(coin.block.height + 2 <= dead.block().height, "{coin:?}");
     assert_eq!(payee.audit(&mut world), paid);

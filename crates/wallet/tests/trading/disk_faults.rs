@@ -352,7 +352,7 @@ fn a_failed_save_neither_pauses_an_active_quote_nor_resumes_a_paused_one() {
 }
 
 #[test]
-fn the_balance_waits_for_a_search_after_a_crash_but_not_after_a_failed_save_or_a_stop() {
+fn the_tokens_wait_for_no_search_after_a_crash_a_failed_save_or_a_stop() {
     let (mut world, trader, _) = market();
     let [disk, ..] = folders(&trader);
     let mut running = file(&disk, &world);
@@ -362,14 +362,17 @@ fn the_balance_waits_for_a_search_after_a_crash_but_not_after_a_failed_save_or_a
         let block = world.shown_at(height).at;
         running.observe(block.chain.id(), &(&block.bundle).into(), &block.delta);
     }
-    let balance = |file: &mut WalletFile| file.wallet().unwrap().balance(&world.shown());
-    assert!(matches!(balance(&mut file(&disk.fork(), &world)), Err(Error::MissedBlocks(_))));
+    let balance = |file: &mut WalletFile| {
+        let total = file.wallet().unwrap().balance(&world.shown()).unwrap().tokens.total;
+        assert_eq!(total.0, crate::trader::TOKENS.into());
+    };
+    balance(&mut file(&disk.fork(), &world));
 
     running.wallet().unwrap().receive(true);
     disk.fail_calls(0..1, ENOSPC);
     assert!(running.save().is_err());
     disk.fail_calls(0..0, 0);
-    balance(&mut running).unwrap();
-    running.save_reading();
-    balance(&mut file(&disk, &world)).unwrap();
+    balance(&mut running);
+    running.keep_place();
+    balance(&mut file(&disk, &world));
 }

@@ -49,7 +49,7 @@ fn search(line: &mut Line, world: &World, trader: &mut Trader, time: Duration) {
     let (truth, shown) = (Truth::of(world, trader), world.shown());
     trader.skip(world);
     line.run((world, &shown), &mut trader.wallet, time, |wallet| {
-        let coin = wallet.balance_of_known_keys(&shown).unwrap().coin;
+        let coin = wallet.balance(&shown).unwrap().coin;
         assert!(coin.total.is_none_or(|it| it == truth.holdings(coin.block.height).1), "{coin:?}");
     });
 }

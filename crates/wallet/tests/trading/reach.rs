@@ -6,14 +6,15 @@ use bitcoin::ScriptBuf;
 use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use kestrel_chain::RUN_BLOCKS;
+use kestrel_wallet::Action;
 use kestrel_wallet::api::{Uncounted, Units};
-use kestrel_wallet::{Action, Error};
 use miniscript::{Descriptor, DescriptorPublicKey};
 
-use crate::cheat::{Cheat, build, output, payload, prevout};
+use crate::cheat::{Cheat, build, output};
 use crate::providers::{Line, Provider};
 use crate::searching::search_pruned;
 use crate::trader::{COIN, TOKENS, Trader, market, send};
+use crate::truth::Truth;
 use crate::world::World;
 
 const COIN_CHAIN: usize = 0;
@@ -41,39 +42,32 @@ pub fn draws(seed: u32) -> impl FnMut(u32) -> u32 {
     }
 }
 
-/// Pays some token keys with a void transfer, which extends their reach and leaves no entry.
-fn step_over(world: &mut World, payer: &Cheat, trader: &Trader, indexes: &[u32]) {
-    let from = payer.coin(world);
-    let coin = prevout(world, from);
-    let mut outputs =
-        vec![output(coin.value.to_sat() - 10_000, &coin.script_pubkey), payload(&[], 0)];
-    outputs
-        .extend(indexes.iter().map(|&index| output(1_000, &script_at(trader, TOKEN_CHAIN, index))));
-    world.send(payer.sign(world, build(&[from], outputs))).unwrap();
-}
-
 /// Only a block with an unmarked transaction needs a run's proof.
 fn pay_plainly(world: &mut World, payer: &mut Trader) {
     let to = payer.wallet.receive(false).coin_address;
     payer.place(world, send(&to, 5_000));
 }
 
-/// A created wallet that has yet to see the block which pays it 5 tokens past all of its keys.
-pub fn paid_past_its_keys() -> (World, Trader) {
-    let (mut world, mut made, other) = market();
-    pay_plainly(&mut world, &mut made);
-    world.pay(&script_at(&made, TOKEN_CHAIN, 200), 1_000, 5);
-    step_over(&mut world, &Cheat::new(&other), &made, &[40, 80, 120, 160]);
+/// A created wallet that has yet to see the block which pays it base coin. Only a search finds that.
+pub fn paid_unseen() -> (World, Trader) {
+    let (mut world, made, other) = market();
+    let payer = Cheat::new(&other);
+    let to = output(COIN - 5_000, &script_at(&made, COIN_CHAIN, 20));
+    world.send(payer.sign(&world, build(&[payer.coin(&world)], vec![to]))).unwrap();
     world.mine(1);
     (world, made)
 }
 
-/// The token total before any search. None if it waits for one.
-pub fn unsearched_total(trader: &mut Trader, world: &World) -> Option<i128> {
-    match trader.wallet.balance(&world.shown()) {
-        Err(Error::Rescanning(_) | Error::MissedBlocks(_)) => None,
-        balance => Some(balance.unwrap().tokens.total.0),
-    }
+/// The token total, which waits for no search.
+pub fn token_total(trader: &mut Trader, world: &World) -> i128 {
+    trader.wallet.balance(&world.shown()).unwrap().tokens.total.0
+}
+
+/// Whether the base-coin total is right. None while there is none for the node's block.
+pub fn is_coin_right(trader: &mut Trader, world: &World) -> Option<bool> {
+    let balance = trader.wallet.balance(&world.shown()).unwrap();
+    let total = balance.coin.total.filter(|_| balance.coin.block == balance.block)?;
+    Some(total == Truth::of(world, trader).holdings(u32::MAX).1)
 }
 
 fn totals(trader: &mut Trader, world: &mut World) -> (i128, i128) {
@@ -101,11 +95,7 @@ fn agreed(running: &mut Trader, old: &Trader, world: &mut World) -> (i128, i128)
         ("rescanned", rescanned),
     ] {
         copy.observe(world, &world.shown());
-        let early = unsearched_total(&mut copy, world);
-        assert!(
-            early.is_none_or(|early| early == expected.0),
-            "{name} gave {early:?} before its search"
-        );
+        assert_eq!(token_total(&mut copy, world), expected.0, "{name}, before its search");
         assert_eq!(totals(&mut copy, world), expected, "{name}");
         copy.restart(world);
         assert_eq!(totals(&mut copy, world), expected, "{name}, restarted");
@@ -214,140 +204,41 @@ fn the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds() {
 }
 
 #[test]
-fn payments_that_run_on_past_the_ring_count_in_every_copy() {
+fn payments_that_run_on_past_the_ring_count_only_inside_it_and_can_all_be_moved_in() {
     let (mut world, mut made, _) = market();
     let (old, (tokens, coin)) = (made.copied(&world), totals(&mut made, &mut world));
     for index in (1..=8).map(|step| 40 * step) {
         world.pay(&script_at(&made, TOKEN_CHAIN, index), 546, 1);
-        world.pay(&script_at(&made, COIN_CHAIN, index), 1_000, 0);
+        world.pay(&script_at(&made, COIN_CHAIN, index), 10_000, 0);
         world.mine(3);
     }
-    assert_eq!(agreed(&mut made, &old, &mut world), (tokens + 8, coin + 8 * 1_546));
-}
-
-#[test]
-fn no_token_total_is_given_before_the_search_has_shown_whether_an_entry_is_in_reach() {
-    let (mut world, mut made, _) = market();
-    // Only the search finds this payment, which brings the next one within reach.
-    world.pay(&script_at(&made, TOKEN_CHAIN, 45), 1_000, 0);
-    world.pay(&script_at(&made, TOKEN_CHAIN, 70), 546, 5);
+    assert_eq!(agreed(&mut made, &old, &mut world), (tokens + 1, coin + 10_546));
+    let uncounted = Uncounted { tokens: Units(7), coin: Units(7 * 10_546) };
+    let mut found = made.restored(&mut world, 0);
+    assert_eq!([made.balance(&world).uncounted, found.balance(&world).uncounted], [uncounted; 2]);
+    let fee = found.place(&mut world, Action::Migrate).fee.unwrap().0;
     world.mine(1);
-    made.skip(&world);
-    assert!(matches!(made.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
-    assert_eq!(totals(&mut made, &mut world).0, i128::from(TOKENS) + 5);
+    assert_eq!(agreed(&mut made, &old, &mut world), (tokens + 8, coin + 8 * 10_546 - fee));
 }
 
 #[test]
-fn a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring() {
-    let (mut world, mut made, _) = market();
-    for (index, tokens) in [(40, 0), (80, 0), (120, 5)] {
-        world.pay(&script_at(&made, TOKEN_CHAIN, index), 1_000, tokens);
-    }
+fn an_offer_outside_the_ring_can_be_cancelled_and_its_tokens_moved_in() {
+    let (mut world, mut seller, _) = market();
+    let offers = [(); 4].map(|()| seller.list(&mut world, 100, 9_000).0);
+    world.network.ring_keys = 2;
+    seller.restart(&world);
+    assert_eq!(totals(&mut seller, &mut world).0, 200);
+    seller.place(&mut world, Action::Migrate);
     world.mine(1);
-    made.skip(&world);
-    let early = made.wallet.balance(&world.shown()).ok().map(|balance| balance.tokens.total.0);
-    let (searched, _) = totals(&mut made, &mut world);
-    assert_eq!(searched, i128::from(TOKENS) + 5);
-    let is_right = early.is_none_or(|early| early == searched);
-    assert!(is_right, "{early:?}");
-}
-
-#[test]
-fn a_plain_payment_brings_no_tokens_within_reach() {
-    let (mut world, mut made, other) = market();
-    let (old, payer) = (made.copied(&world), Cheat::new(&other));
-    let plain = build(
-        &[payer.coin(&world)],
-        vec![output(COIN - 5_000, &script_at(&made, TOKEN_CHAIN, 45))],
-    );
-    world.send(payer.sign(&world, plain)).unwrap();
-    world.pay(&script_at(&made, TOKEN_CHAIN, 70), 546, 5);
+    seller.sync(&mut world);
+    assert_eq!(seller.balance(&world).uncounted.tokens, Units(200));
+    offers.into_iter().for_each(|id| _ = seller.place(&mut world, Action::Cancel(id)));
     world.mine(1);
-    assert_eq!(agreed(&mut made, &old, &mut world).0, TOKENS.into());
-    assert_eq!(made.balance(&world).uncounted.tokens, Units(5));
+    assert_eq!(totals(&mut seller, &mut world).0, TOKENS.into());
 }
 
 #[test]
-fn a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks() {
-    let (mut world, mut made) = paid_past_its_keys();
-    made.skip(&world);
-    for mut copy in [made.restored_unsynced(&world, 0), made] {
-        assert_eq!(unsearched_total(&mut copy, &world), None);
-        copy.wallet.record_reading();
-        copy.save();
-        copy.restart(&world);
-        assert_eq!(unsearched_total(&mut copy, &world), None);
-        assert_eq!(totals(&mut copy, &mut world).0, i128::from(TOKENS) + 5);
-    }
-}
-
-#[test]
-fn a_replay_leads_past_the_ring_with_no_search_and_a_proven_run_gives_no_lower_total() {
-    let (mut world, mut made) = paid_past_its_keys();
-    let mut proven = made.copied(&world);
-    world.mine(RUN_BLOCKS - 1);
-    made.observe(&world, &world.shown());
-    assert_eq!(unsearched_total(&mut made, &world), Some(i128::from(TOKENS) + 5));
-    proven.observe_by_proof(&world);
-    assert_eq!(unsearched_total(&mut proven, &world), None);
-    assert_eq!(totals(&mut proven, &mut world).0, i128::from(TOKENS) + 5);
-}
-
-#[test]
-fn tokens_wait_for_no_search_after_a_stop_a_proven_run_a_fork_or_a_rescan() {
-    let (mut world, made, mut other) = market();
-    for mut trader in [made.restored(&mut world, 0), made] {
-        world.mine(3);
-        trader.observe(&world, &world.shown());
-        trader.wallet.record_reading();
-        trader.save();
-        trader.restart(&world);
-        other.sync(&mut world);
-        pay_plainly(&mut world, &mut other);
-        world.mine(RUN_BLOCKS);
-        trader.observe_by_proof(&world);
-        assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
-        world.reorganise(2, Vec::new());
-        trader.observe(&world, &world.shown());
-        trader.wallet.rescan(0);
-        assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
-    }
-}
-
-#[test]
-fn tokens_wait_for_a_search_after_a_deep_fork_only_if_the_wallet_missed_its_first_block() {
-    for (depth, misses) in [9, 13, 70].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let (mut world, mut trader, _) = market();
-        world.mine(80);
-        trader.sync(&mut world);
-        trader.restart(&world);
-        trader.sync(&mut world);
-        world.reorganise(depth, Vec::new());
-        if misses {
-            trader.applied = world.shown_at(world.base.tip().height() - depth).at.chain.clone();
-        }
-        trader.observe(&world, &world.shown());
-        assert_eq!(unsearched_total(&mut trader, &world).is_none(), misses, "{depth}");
-    }
-}
-
-#[test]
-fn tokens_wait_for_no_search_after_a_fork_that_cannot_be_saved() {
-    let (mut world, mut trader, _) = market();
-    world.mine(60);
-    trader.sync(&mut world);
-    world.reorganise(2, Vec::new());
-    trader.observe(&world, &world.shown());
-    for _ in 0..2 {
-        let bookmark = trader.wallet.bookmark();
-        trader.restart(&world);
-        trader.wallet.continue_reading(bookmark);
-        assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
-    }
-}
-
-#[test]
-fn a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach() {
+fn a_restore_from_pruned_providers_has_its_tokens_and_can_move_in_those_outside_the_ring() {
     let (mut world, mut made, _) = market();
     let first = world.base.tip().height() + 1;
     world.pay(&script_at(&made, TOKEN_CHAIN, world.network.ring_keys), 546, 1_234);
@@ -356,21 +247,32 @@ fn a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach()
     let (tokens, _) = totals(&mut made, &mut world);
     let mut found = made.restored_unsynced(&world, 0);
     search_pruned(&world, &mut found, &[first, first], 0);
-    let is_refused = |found: &mut Trader, world: &World| {
-        let balance = found.wallet.balance(&world.shown());
-        balance.is_err_and(|it| it.to_string().contains(&format!("has the blocks below {first}")))
-    };
-    assert!(is_refused(&mut found, &world));
-
+    assert_eq!(token_total(&mut found, &world), tokens);
     found.place(&mut world, Action::Migrate);
     world.mine(1);
     search_pruned(&world, &mut found, &[first, first], 0);
-    let moved = [totals(&mut made, &mut world).0, found.balance(&world).tokens.total.0];
+    let moved = [totals(&mut made, &mut world).0, token_total(&mut found, &world)];
     assert_eq!(moved, [tokens + 1_234; 2]);
-    // The pruned blocks may lead to further keys.
-    assert!(is_refused(&mut found, &world));
-    found.sync(&mut world);
-    assert_eq!(unsearched_total(&mut found, &world), Some(tokens + 1_234));
+}
+
+#[test]
+fn tokens_wait_for_no_search_after_a_stop_a_proven_run_a_fork_or_a_rescan() {
+    let (mut world, made, mut other) = market();
+    for mut trader in [made.restored(&mut world, 0), made] {
+        world.mine(3);
+        trader.observe(&world, &world.shown());
+        trader.save();
+        trader.restart(&world);
+        other.sync(&mut world);
+        pay_plainly(&mut world, &mut other);
+        world.mine(RUN_BLOCKS);
+        trader.observe_by_proof(&world);
+        assert_eq!(token_total(&mut trader, &world), TOKENS.into());
+        world.reorganise(2, Vec::new());
+        trader.observe(&world, &world.shown());
+        trader.wallet.rescan(0);
+        assert_eq!(token_total(&mut trader, &world), TOKENS.into());
+    }
 }
 
 #[test]
@@ -388,7 +290,8 @@ fn a_file_that_never_had_the_lookahead_is_searched_again_for_it() {
     old.save();
     world.network.ring_keys *= 2;
     old.restart(&world);
-    assert_eq!(totals(&mut old, &mut world), (0, 2_000));
+    assert_eq!(totals(&mut old, &mut world), (0, 1_000));
+    assert_eq!(old.balance(&world).uncounted.coin, Units(1_000));
 }
 
 #[test]
@@ -396,14 +299,8 @@ fn copies_agree_after_random_payments_to_any_index_and_forks() {
     // In seed 1036 a wallet comes to watch a key whose entry its search has passed.
     for seed in (0..seed_count()).chain([1_036u32]) {
         let mut draw = draws(seed);
-        let (mut world, mut made, other) = market();
-        let stranger = Cheat::new(&other);
+        let (mut world, mut made, _) = market();
         let (old, mut highest) = (made.copied(&world), [0; 5]);
-        if seed % 3 == 2 {
-            let steps = [40 + draw(10), 75 + draw(5), 110 + draw(5)];
-            step_over(&mut world, &stranger, &made, &steps);
-            highest[TOKEN_CHAIN] = steps[2];
-        }
         for _ in 0..12 {
             for _ in 0..=draw(3) {
                 let chain =

@@ -410,13 +410,10 @@ impl Trader {
         assert_eq!(told, states);
     }
 
-    /// It is given during a search too, so that its lines can be checked at every step.
+    /// Its lines must add up, also during a search.
     pub fn balance(&mut self, world: &World) -> Balance {
-        let balance = self.wallet.balance_of_known_keys(&world.shown()).unwrap();
+        let balance = self.wallet.balance(&world.shown()).unwrap();
         let Balance { tokens, coin, .. } = &balance;
-        if coin.total.is_some() && coin.block == balance.block {
-            self.wallet.balance(&world.shown()).expect("tokens never wait longer than base coin");
-        }
         let sum = |lines: &[Units]| lines.iter().map(|line| line.0).sum::<i128>();
         assert_eq!(
             sum(&[tokens.total, tokens.pending]),

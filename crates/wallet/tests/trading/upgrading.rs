@@ -61,12 +61,20 @@ fn upgraded(world: &World, name: &str) -> Trader {
     trader
 }
 
+/// The totals with what lies outside the rings, which release 5b2e521 counted too.
+fn all_found(Balance { tokens, coin, uncounted, .. }: &Balance) -> (Units, Option<Units>) {
+    (
+        Units(tokens.total.0 + uncounted.tokens.0),
+        coin.total.map(|it| Units(it.0 + uncounted.coin.0)),
+    )
+}
+
 #[track_caller]
 fn assert_shows(trader: &mut Trader, world: &mut World, old: &Shown) {
     // The upgrade searches again for the whole ring, and gives no base-coin total meanwhile.
     trader.sync(world);
     let balance = trader.balance(world);
-    assert_eq!((balance.tokens.total, balance.coin.total), (old.tokens, Some(old.coin)));
+    assert_eq!(all_found(&balance), (old.tokens, Some(old.coin)));
     assert_eq!(trader.items().len(), old.items.len());
     for (mut item, old) in trader.items().into_iter().zip(&old.items) {
         // Those releases did not read the payee of a payment that they had only found.
@@ -109,17 +117,20 @@ fn journals_and_backups_open_whole_and_go_on_trading() {
         let (mut world, fixture) = replay(chain);
         let (mut trader, old) = (upgraded(&world, name), &fixture.wallets[name]);
         let mut from_backup = trader.backed_up(&world);
-        assert_eq!(trader.balance(&world).tokens.total, old.tokens);
+        assert_eq!(all_found(&trader.balance(&world)).0, old.tokens);
         assert_eq!(trader.items().len(), old.items.len());
         assert_shows(&mut trader, &mut world, old);
         trader.save();
         trader.restart(&world);
-        assert_eq!(trader.balance(&world).coin.total, Some(old.coin));
+        assert_eq!(all_found(&trader.balance(&world)).1, Some(old.coin));
         assert_shows(&mut trader, &mut world, old);
         from_backup.sync(&mut world);
         assert_shows(&mut from_backup, &mut world, old);
 
         let to = Trader::new(&mut world, 2).wallet.receive(false).token_address;
+        if name == "heavy" {
+            trader.place(&mut world, Action::Migrate);
+        }
         trader.place(&mut world, send(&to, 3));
         world.mine(1);
         trader.sync(&mut world);
@@ -179,24 +190,22 @@ fn the_copy_that_showed_no_tokens_is_mended_by_the_upgrade_alone() {
 }
 
 #[test]
-fn an_old_folder_and_the_words_give_no_total_until_the_search_has_followed_them_past_the_ring() {
+fn an_old_folder_and_the_words_count_the_ring_at_once_and_show_the_rest_apart() {
     let (mut world, fixture) = replay("heavy");
     world.network.far_keys = Network::new([0; 32], "bcrt", MARK, 1).unwrap().far_keys;
     let old = &fixture.wallets["heavy"];
-    let mut early = upgraded(&world, "heavy-early");
-    assert!(matches!(early.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
-    early.sync(&mut world);
-    assert_eq!(early.balance(&world).tokens.total, old.tokens);
-    assert_eq!(early.balance(&world).coin.total, Some(old.coin));
-
-    let mut late = early.restored_unsynced(&world, fixture.tip.height);
-    // Such a wallet may have keys that only the search leads to.
-    assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
-    late.sync(&mut world);
-    // Its providers have pruned the blocks that put those keys within reach.
-    let refusal = late.wallet.balance(&world.shown());
-    assert!(matches!(refusal, Err(Error::WrongState(why)) if why.contains("have pruned")));
-    assert_eq!(early.restored(&mut world, 0).balance(&world).tokens.total, old.tokens);
+    let counted = upgraded(&world, "heavy").balance(&world).tokens.total;
+    assert!(counted < old.tokens);
+    let early = upgraded(&world, "heavy-early");
+    let [pruned, whole] = [fixture.tip.height, 0].map(|it| early.restored_unsynced(&world, it));
+    for (mut copy, has_blocks) in [(early, true), (pruned, false), (whole, true)] {
+        let balance = copy.balance(&world);
+        assert_eq!((balance.tokens.total, all_found(&balance).0), (counted, old.tokens));
+        copy.sync(&mut world);
+        let balance = copy.balance(&world);
+        assert_eq!(balance.tokens.total, counted);
+        assert_eq!(all_found(&balance), (old.tokens, has_blocks.then_some(old.coin)));
+    }
 }
 
 #[test]
@@ -206,7 +215,7 @@ fn a_restore_follows_the_old_release_past_its_far_keys() {
     let mut found = Trader::with(&world, 1, Origin::Restored);
     found.sync(&mut world);
     let (balance, old) = (found.balance(&world), &fixture.wallets["heavy"]);
-    assert_eq!((balance.tokens.total, balance.coin.total), (old.tokens, Some(old.coin)));
+    assert_eq!(all_found(&balance), (old.tokens, Some(old.coin)));
 }
 
 #[test]
@@ -384,6 +393,6 @@ fn a_restore_from_words_knows_the_amounts_of_the_first_releases_transfers() {
         let amounts =
             moved.map(|it| likely_tokens(it).unwrap_or_else(|| panic!("{name}: {it:?}")).0);
         assert!(amounts.clone().any(|it| it < 0), "{name} has spent no tokens");
-        assert_eq!(amounts.sum::<i128>(), restored.balance(&world).tokens.total.0, "{name}");
+        assert_eq!(amounts.sum::<i128>(), all_found(&restored.balance(&world)).0.0, "{name}");
     }
 }

@@ -8,8 +8,8 @@ use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
 use kestrel_wallet::{
-    Bookmark, DerivedKeys, Error, Network, Parcel, QuoteSession, Releases, Signer, Vault, Wallet,
-    backup, compaction,
+    DerivedKeys, Error, Network, Parcel, QuoteSession, Releases, Signer, Vault, Wallet, backup,
+    compaction,
 };
 
 use super::Shown;
@@ -35,8 +35,6 @@ pub struct WalletFile {
     quote_session: QuoteSession,
     /// The public keys that the file last opened with, until a save succeeds.
     derived: Option<DerivedKeys>,
-    /// How far a discarded wallet had read, so that a fault does not also hold up the token balance.
-    bookmark: Option<Bookmark>,
     /// The blocks with news since the last save. The ledger will not apply them again, so the
     /// wallet that replaces a discarded one reads them from here.
     unsaved: Vec<(BlockId, TokenBlock, Delta)>,
@@ -54,7 +52,6 @@ impl WalletFile {
             signer: None,
             quote_session: QuoteSession::default(),
             derived: None,
-            bookmark: None,
             unsaved: Vec::new(),
         }
     }
@@ -80,9 +77,6 @@ impl WalletFile {
             }
             for (block, bundle, delta) in &self.unsaved {
                 wallet.observe(*block, bundle, delta);
-            }
-            if let Some(bookmark) = self.bookmark.take() {
-                wallet.continue_reading(bookmark);
             }
             self.wallet = Some(wallet);
         }
@@ -210,9 +204,9 @@ impl WalletFile {
         self.wallet()
     }
 
-    /// Saves how far the wallet has read. If that fails, the next start may have to search.
-    pub fn save_reading(&mut self) {
-        self.wallet.iter_mut().for_each(Wallet::record_reading);
+    /// Saves how far the wallet has searched. If that fails, the next start searches some blocks again.
+    pub fn keep_place(&mut self) {
+        self.wallet.iter_mut().for_each(Wallet::keep_place);
         let _ = self.save();
     }
 
@@ -256,7 +250,6 @@ impl WalletFile {
     /// Forgets what is unsaved, but for blocks. The next use reads the file again.
     pub fn discard(&mut self) {
         if let Some(wallet) = self.wallet.take() {
-            self.bookmark = Some(wallet.bookmark());
             self.signer = wallet.into_signer();
         }
     }

@@ -276,7 +276,6 @@ impl Process {
         if let Input::Done(done) = &input {
             self.marks.on_done(done, context.now);
             if let Done::Applied { block, .. } = done {
-                self.wallet.iter_mut().for_each(|wallet| wallet.on_applied(*block));
                 let mined = context.world.commons.catalogue.get(*block);
                 self.counters.bundle_bytes += mined.map_or(0, |it| it.plain_len as u64);
             }

@@ -68,10 +68,6 @@ impl OpenWallet {
         self.shown.is_some_and(|shown| is_there(shown.tokens) && shown.coin.is_some_and(is_there))
     }
 
-    pub fn on_applied(&mut self, block: BlockId) {
-        self.wallet.observe_unrelated(block.height);
-    }
-
     pub fn on_status(&mut self) {
         self.has_news = (true, true);
     }

@@ -91,7 +91,7 @@ fn a_restore_waits_for_the_blocks_of_a_provider_that_has_long_been_stuck() {
     let slow = Provider { delay: 8 * SECOND, ..Provider::honest() };
     let (world, mut trader, mut line) = restore_beside(Provider::honest, slow);
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 7);
-    assert!(trader.wallet.balance_of_known_keys(&world.shown()).unwrap().coin.total.is_none());
+    assert!(trader.wallet.balance(&world.shown()).unwrap().coin.total.is_none());
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 30);
     assert!(is_current(&world, &mut trader));
 }

@@ -30,7 +30,7 @@ fn pass(line: &mut Line, world: &World, trader: &mut Trader, heard: &[usize], se
     for _ in 0..seconds {
         heard.iter().for_each(|&at| line.providers[at].heard_at = Some(line.now));
         line.run((world, &shown), &mut trader.wallet, SECOND, |wallet| {
-            let coin = wallet.balance_of_known_keys(&shown).unwrap().coin;
+            let coin = wallet.balance(&shown).unwrap().coin;
             let held = truth.holdings(coin.block.height).1;
             assert!(coin.total.is_none_or(|it| it == held && coin.spendable <= held), "{coin:?}");
         });

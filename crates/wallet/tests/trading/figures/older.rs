@@ -148,7 +148,7 @@ fn older_coin_is_not_spendable_before_providers_have_been_asked_for_its_spend() 
         let mut found = lost.restored_unsynced(&world, 0);
         let spendable = (0..40).map(|_| {
             listen(&mut line, &world, &mut found, 1);
-            found.wallet.balance_of_known_keys(&world.shown()).unwrap().coin.spendable
+            found.wallet.balance(&world.shown()).unwrap().coin.spendable
         });
         assert_eq!(spendable.max(), Some(Units(7_000)), "{liars}");
     }
@@ -159,7 +159,7 @@ fn older_coin_is_spendable_while_its_total_waits_for_providers_that_fail_or_hang
     let (world, mut found) = restored_after(1_100);
     let mut line = Line::to([Provider::honest(), without_older_index(), hanging()]);
     pass(&mut line, &world, &mut found, ALL, 30);
-    let coin = found.wallet.balance_of_known_keys(&world.shown()).unwrap().coin;
+    let coin = found.wallet.balance(&world.shown()).unwrap().coin;
     assert_eq!((coin.total, coin.spendable), (None, Units(50_000)));
 }
 
@@ -238,7 +238,8 @@ fn is_helped_without_older_parts(third: Provider) -> bool {
     };
     let mut line = signing(&world, [helper(), helper(), third]);
     pass(&mut line, &world, &mut found, ALL, 30);
-    found.wallet.balance(&world.shown()).is_ok() && whole_blocks(&line) == 0
+    let whole = kestrel_search::Subject::progress(&found.wallet).coverage().whole;
+    whole == world.height() && whole_blocks(&line) == 0
 }
 
 fn older_blocks_read(world: &World, line: &Line) -> usize {
@@ -377,7 +378,8 @@ fn older_payments_lead_to_keys_past_the_ring_that_later_blocks_pay() {
     }
     world.pay(&script_at(&lost, 0, RING_KEYS + 135), 1_000, 0);
     launch(&mut world);
-    assert_eq!(lost.restored(&mut world, 0).balance(&world).coin.total, Some(Units(55_000)));
+    let found = lost.restored(&mut world, 0).balance(&world);
+    assert_eq!((found.coin.total, found.uncounted.coin), (Some(Units(51_000)), Units(4_000)));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::unhelpful::listen;
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::preview_keys::{RUN, with_key};
 use crate::providers::{Line, Provider};
-use crate::reach::{paid_past_its_keys, unsearched_total};
+use crate::reach::{is_coin_right, paid_unseen, token_total};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
@@ -316,17 +316,15 @@ fn a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late() 
 
 #[test]
 fn no_token_total_is_wrong_while_every_provider_has_pruned_the_missed_blocks() {
-    let (mut world, mut away) = paid_past_its_keys();
+    let (mut world, mut away) = paid_unseen();
     world.mine(40);
     away.skip(&world);
     for mut trader in [away.restored_unsynced(&world, 0), away] {
         let mut line = Line::to([Provider::pruned(30)]);
         for _ in 0..2 {
             listen(&mut line, &world, &mut trader, 10);
-            let balance = trader.wallet.balance(&world.shown());
-            let says_why =
-                matches!(&balance, Err(Error::WrongState(it)) if it.contains("below 30"));
-            assert!(says_why, "{balance:?}");
+            assert_eq!(token_total(&mut trader, &world), TOKENS.into());
+            assert_eq!(is_coin_right(&mut trader, &world), None);
             trader.save();
             trader.restart(&world);
             line.begin_anew();
@@ -334,10 +332,9 @@ fn no_token_total_is_wrong_while_every_provider_has_pruned_the_missed_blocks() {
         line.providers[0] = Provider::honest();
         for _ in 0..30 {
             listen(&mut line, &world, &mut trader, 1);
-            let total = trader.wallet.balance(&world.shown()).ok().map(|it| it.tokens.total.0);
-            assert!(total.is_none_or(|it| it == i128::from(TOKENS) + 5));
+            assert_ne!(is_coin_right(&mut trader, &world), Some(false));
         }
-        assert!(unsearched_total(&mut trader, &world).is_some());
+        assert_eq!(is_coin_right(&mut trader, &world), Some(true));
     }
 }
 
@@ -351,9 +348,9 @@ fn pruned_blocks_that_the_node_has_replayed_hold_no_token_total() {
     trader.observe(&world, &world.shown());
     line.providers[0] = Provider::pruned(30);
     listen(&mut line, &world, &mut trader, 10);
-    trader.wallet.record_reading();
+    trader.wallet.keep_place();
     trader.save();
     trader.restart(&world);
     assert_eq!(trader.balance(&world).coin.total, None);
-    assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
+    assert_eq!(token_total(&mut trader, &world), TOKENS.into());
 }
