@@ -73,6 +73,8 @@ pub(crate) const LEAST_HISTORY_PERCENT: u64 = 10;
 pub(crate) const REFUSAL_BYTES: u64 = 200;
 pub(crate) const REFUSAL_UPLINK_PERCENT: u64 = 20;
 pub(crate) const REFUSAL_BURST: u32 = 1_000;
+/// A server's burst takes at most this long of that part, so it shrinks with a line below 100 Mbit/s.
+pub(crate) const SERVERS_REFUSAL_BURST: Duration = ms(85);
 /// How long a host then ignores callers. Those in its waiting room keep it busy meanwhile.
 pub const SWAMPED_FOR: Duration = ms(200);
 /// Handshakes that a host begins before it has caught up with its other work.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use crate::limits::{
     ANSWERS_AT_ONCE, ASSUMED_UPLOAD_RATE, COUNTED_CALL_BYTES, LEAST_DOWNLOAD_RATE,
     LONGEST_WAIT_AT_DOOR, PROVIDER_VISITORS, QUIC_PADDING_BYTES, REFUSAL_BURST, REFUSAL_BYTES,
-    REFUSAL_UPLINK_PERCENT, RELAY_VISITORS, SWAMPED_FOR, VISIT_BURST, VISIT_BYTES,
-    VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT,
+    REFUSAL_UPLINK_PERCENT, RELAY_VISITORS, SERVERS_REFUSAL_BURST, SWAMPED_FOR, VISIT_BURST,
+    VISIT_BYTES, VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT,
 };
 use crate::share::{Origin, Shares};
 use crate::{Config, PeerId, Role};
@@ -84,7 +84,7 @@ impl Door {
             places,
             uplink,
             downlink,
-            refusals: Refusals::new(rate / 100 * REFUSAL_UPLINK_PERCENT),
+            refusals: Refusals::new(rate / 100 * REFUSAL_UPLINK_PERCENT, is_symmetric),
         }
     }
 
@@ -217,25 +217,27 @@ impl Door {
 /// What shedding takes of the uplink.
 struct Refusals {
     each_takes: Duration,
+    burst: Duration,
     free_at: Duration,
     swamped_until: Duration,
 }
 
 impl Refusals {
-    fn new(rate: u64) -> Self {
+    fn new(rate: u64, is_capped_server: bool) -> Self {
         let each_takes = Duration::from_nanos(REFUSAL_BYTES * 1_000_000_000 / rate.max(1));
-        Self { each_takes, free_at: Duration::ZERO, swamped_until: Duration::ZERO }
+        let longest = if is_capped_server { SERVERS_REFUSAL_BURST } else { Duration::MAX };
+        let burst = (each_takes * REFUSAL_BURST).min(longest).max(each_takes);
+        Self { each_takes, burst, free_at: Duration::ZERO, swamped_until: Duration::ZERO }
     }
 
     /// Callers slip in before the driver can ignore them. They count too, but not for long.
     fn count(&mut self, now: Duration) {
-        let latest = now + self.each_takes * REFUSAL_BURST + LONGEST_WAIT_AT_DOOR;
+        let latest = now + self.burst + LONGEST_WAIT_AT_DOOR;
         self.free_at = (self.free_at.max(now) + self.each_takes).min(latest);
     }
 
     fn take_swamped(&mut self, now: Duration) -> bool {
-        let is_swamped =
-            now >= self.swamped_until && self.free_at > now + self.each_takes * REFUSAL_BURST;
+        let is_swamped = now >= self.swamped_until && self.free_at > now + self.burst;
         if is_swamped {
             self.swamped_until = now + SWAMPED_FOR;
         }
