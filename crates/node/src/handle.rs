@@ -10,8 +10,8 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Extent};
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
-    Annex, Callee, CatchUp, ClockRefusal, Command, Done, Event, Frontier, Observations, PeerId,
-    ProviderReport, ProviderSet, Reach, Reason, Service, Stats, Target,
+    Annex, CallCounts, Callee, CatchUp, ClockRefusal, Command, Done, Event, Frontier, Observations,
+    PeerId, ProviderReport, ProviderSet, Reach, Reason, Service, Stats, Target,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -95,6 +95,7 @@ pub struct Report {
     pub roster: Arc<Roster>,
     pub providers: Vec<ProviderReport>,
     pub stats: Stats,
+    pub calls: CallCounts,
     pub frontier: Frontier,
     /// `None` unless this is a monitor.
     pub observations: Option<Observations>,

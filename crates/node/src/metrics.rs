@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 
-use kestrel_protocol::{Standing, State, Symptom};
+use kestrel_protocol::{CallCounts, Standing, State, Symptom};
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -74,6 +74,7 @@ impl Metrics {
         self.register(&mut registry);
         register_progress(&mut registry, view, report);
         register_providers(&mut registry, view, report);
+        register_calls(&mut registry, &report.calls);
         register_traffic(&mut registry, traffic);
         register_observations(&mut registry, report);
         register_release(&mut registry, has_update);
@@ -119,6 +120,16 @@ fn register_release(registry: &mut Registry, has_update: bool) {
     registry.register("build", "The program's version", version);
     let help = "1 while the maintainer has announced a later release";
     registry.register("update_available", help, ConstGauge::new(i64::from(has_update)));
+}
+
+fn register_calls(registry: &mut Registry, calls: &CallCounts) {
+    let made = Family::<Label, Counter>::default();
+    for (reason, count) in calls.by_reason() {
+        made.get_or_create(&[("reason", reason)]).inc_by(count);
+    }
+    registry.register("provider_calls", "Calls to providers", made);
+    let help = "Time for which the budget of dials held back a question or a call";
+    registry.register("gate_held_seconds", help, ConstCounter::new(calls.held.as_secs_f64()));
 }
 
 fn register_traffic(registry: &mut Registry, traffic: Traffic) {

@@ -42,6 +42,7 @@ pub use monitor::{
 };
 pub use net::address::is_public;
 pub use net::annexes::Frontier;
+pub use net::call_counts::CallCounts;
 pub use past::*;
 pub use release::SignedRelease;
 pub use run::*;

@@ -34,10 +34,10 @@ impl Engine {
     pub fn new(handle: Handle, machine: Machine, tap: Box<dyn Tap>, now: Now, stir: Waker) -> Self {
         let machine = RefCell::new((machine, tap));
         Self {
+            awake: Cell::new(handle.clock().awake()),
             handle,
             machine,
             now: Cell::new(now),
-            awake: Cell::new(Instant::now()),
             deadline: Cell::new(None),
             woke: Cell::new(false),
             stir,
@@ -67,13 +67,13 @@ impl Engine {
     fn read_clock(&self) {
         let before = self.now.replace(now(self.handle.clock()));
         let gap = self.now.get().gap_since(before);
-        let awake_before = self.awake.replace(Instant::now());
+        let awake_before = self.awake.replace(self.handle.clock().awake());
         if gap >= LEASE {
-            tracing::info!(seconds = gap.as_secs(), "woke from sleep or a pause");
             self.woke.set(true);
             let elapsed = self.elapsed().saturating_sub(before.elapsed);
             let counted = elapsed.min(self.awake.get() - awake_before);
             let is_stall = gap <= counted + CLOCKS_AGREE_WITHIN;
+            tracing::info!(seconds = gap.as_secs(), is_stall, "woke from sleep or a pause");
             self.give(if is_stall { Input::Stalled } else { Input::Woke });
         }
     }
@@ -124,6 +124,7 @@ impl Engine {
             roster,
             providers: machine.providers(),
             stats: machine.stats(),
+            calls: machine.call_counts(),
             frontier: machine.frontier(),
             observations: machine.observations(),
         }

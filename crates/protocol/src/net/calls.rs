@@ -86,6 +86,11 @@ impl Calls {
         lost.for_each(|call| call.deadline = Duration::ZERO);
     }
 
+    /// Whether a call waits for the gate.
+    pub fn has_held(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     /// When to call [`Calls::run`].
     pub fn deadline(&self) -> Duration {
         self.open

@@ -77,7 +77,11 @@ impl Machine {
                 needs,
             };
             match self.dialler.poll(&view, &mut self.out.rng) {
-                None => return,
+                None => {
+                    let is_held =
+                        self.calls.has_held() || !self.dialler.held_questions().is_empty();
+                    return self.dialler.counter.note_held(now, is_held);
+                }
                 Some(dialler::Action::Dial(Target::Source, errand)) => {
                     let source = self.dial(Target::Source, errand, None);
                     self.signer.iter_mut().for_each(|signer| signer.source = Some(source));
@@ -137,6 +141,7 @@ impl Machine {
 
     pub(crate) fn visit_provider(&mut self, ticket: Ticket, errand: Errand) -> PeerId {
         let (provider, target) = (ticket.provider, Target::Provider(ticket.provider));
+        self.dialler.counter.on_dial(errand, ticket.priority);
         let hello = (errand != Errand::LineTest).then(|| self.hello(target, errand));
         if errand.joins() && self.dialler.held_roll_call().is_empty() {
             self.check.on_visit_began(self.out.now);

@@ -4,6 +4,7 @@ pub(crate) mod address;
 pub(crate) mod admission;
 pub(crate) mod annexes;
 pub(crate) mod balance;
+pub(crate) mod call_counts;
 pub(crate) mod calls;
 pub(crate) mod connections;
 pub(crate) mod dialler;

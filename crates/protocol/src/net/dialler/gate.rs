@@ -31,6 +31,7 @@ pub(crate) enum Priority {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Ticket {
     pub provider: ProviderId,
+    pub priority: Priority,
     /// The dial is to begin with TCP alone.
     pub is_sparing: bool,
     issued_at: Duration,
@@ -99,7 +100,7 @@ impl Gate {
         account.clear_at = account.clear_at.max(now) + price;
         account.open_tickets += 1;
         let follows_stall = std::mem::take(&mut account.has_stalled);
-        Some(Ticket { provider, is_sparing, issued_at: now, follows_stall })
+        Some(Ticket { provider, priority, is_sparing, issued_at: now, follows_stall })
     }
 
     pub fn settle(&mut self, now: Duration, ticket: Ticket, outcome: Outcome) {

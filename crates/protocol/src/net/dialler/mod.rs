@@ -32,6 +32,7 @@ use self::providers::ProviderVisits;
 pub(crate) use self::providers::{is_heard, seems_down};
 use self::relays::RelaySearch;
 use self::rescue::Rescue;
+use super::call_counts::CallCounter;
 use super::download::Scheduler;
 use super::peer::{Errand, Kind, Peer};
 use super::peers::Peers;
@@ -129,6 +130,7 @@ impl Plan<'_> {
 pub(crate) struct Dialler {
     pub book: AddressBook,
     pub gate: Gate,
+    pub counter: CallCounter,
     providers: ProviderVisits,
     outage: OutageWatch,
     introductions: Introductions,
@@ -150,6 +152,7 @@ impl Dialler {
         Self {
             book: AddressBook::new(private_addresses),
             gate: Gate::new(providers, work),
+            counter: CallCounter::default(),
             providers: ProviderVisits::new(rng, providers),
             outage: OutageWatch::default(),
             introductions: Introductions::default(),
@@ -185,6 +188,7 @@ impl Dialler {
             source,
             actions,
             alarm,
+            counter: _,
         } = self;
         let plan = &mut Plan { actions, gate, alarm, rng };
         providers.plan(view, plan);
@@ -325,6 +329,7 @@ impl Dialler {
 
     /// After a long sleep, the addresses that the node had learned are stale too.
     pub fn on_wake(&mut self, now: Duration, was_long: bool) {
+        self.counter.on_wake();
         self.outage.on_wake(now);
         self.providers.on_wake();
         self.relays.on_wake();
