@@ -115,6 +115,43 @@ fn in_the_home_world_every_router_gets_blocks_and_every_wallet_finds_its_money()
     }
 }
 
+#[test]
+fn a_scaled_fleet_that_wakes_at_once_keeps_the_promises_and_recovers_and_its_load_is_recorded() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("test.toml"), include_str!("scenarios/scaled.toml")).unwrap();
+    let run = lab(folder.path(), "run test.toml --out out").output().unwrap();
+    let report = report(folder.path(), run);
+    let (wake, block) = (&report["waits"]["main"], &report["waits"]["block"]);
+    assert_eq!([&wake["count"], &wake["never"], &block["never"]], [16, 0, 0], "{report:#}");
+    assert!(wake["valid"].is_boolean(), "{report:#}");
+    assert!(report["load"]["calls"].as_object().is_some_and(|it| !it.is_empty()), "{report:#}");
+
+    let load = fs::read_to_string(folder.path().join("out/load.json")).unwrap();
+    let load: Value = load.parse().unwrap();
+    let sum = |list: &Value| list.as_array().unwrap().iter().filter_map(Value::as_u64).sum::<u64>();
+    assert_eq!(load["servers"].as_object().unwrap().len(), 5 + 3);
+    for provider in (0..5).map(|index| &load["servers"][format!("provider {index}")]) {
+        let bytes = ["offered", "served", "dropped"].map(|it| sum(&provider["received_bytes"][it]));
+        // Each node has sent it 100 bytes at the very least.
+        assert!(bytes[0] == bytes[1] + bytes[2] && bytes[1] > 16 * 909 * 100, "{provider}");
+        assert!(sum(&provider["members"]) > 0 && sum(&provider["unsigned_ms"]) > 0, "{provider}");
+    }
+}
+
+#[test]
+fn a_node_takes_a_sleep_for_a_sleep_and_a_pause_for_a_stall() {
+    let step =
+        |verb, node| format!("[[step]]\nat_s = 0\ndo = '{verb}'\nnodes = [{node}]\nfor_s = 6\n");
+    let folder = scenario(&(step("sleep", 0) + &step("pause", 1)));
+    let mut run = lab(folder.path(), "run test.toml --out out --nodes 2");
+    report(folder.path(), run.env("KESTREL_LOG", "info").output().unwrap());
+    let slept = |node| {
+        let log = fs::read_to_string(folder.path().join(format!("out/logs/node-{node}.log")));
+        log.unwrap().contains("is_stall=false")
+    };
+    assert_eq!([0, 1].map(slept), [true, false]);
+}
+
 /// How the node with this data folder says that it is reached, if it runs.
 fn reach(node: &Path) -> Option<String> {
     let mut api =

@@ -145,6 +145,11 @@ impl Client {
         self.call("lab_addpeer", json!([peer]))
     }
 
+    /// Makes the node take each of its peers' blocks this much later.
+    pub fn set_lag(&self, lag_ms: u64) -> Result<(), ClientError> {
+        self.call("lab_setlag", json!([lag_ms]))
+    }
+
     /// Puts a payment in the mempool. Its first outputs are `payments`, in order.
     pub fn faucet(&self, payments: &[Payment]) -> Result<Txid, ClientError> {
         self.call("lab_faucet", json!([payments]))

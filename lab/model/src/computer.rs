@@ -12,7 +12,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use crate::backup::Backup;
 use crate::engine::{self, NEVER, Nanos};
 use crate::full_node::Tips;
-use crate::load::Load;
+use crate::load::{Gauge, Load};
 use crate::market::{Carriers, FullNodeCall, Sent, Shopper};
 use crate::oracle::hash_of;
 use crate::phases::Marks;
@@ -65,6 +65,11 @@ pub enum Event {
     },
     /// Asks for counters.
     Count,
+    /// Has a server tell its load in this second of the run, which has just ended, and in each later one.
+    Gauge {
+        second: u64,
+        scale: u32,
+    },
 }
 
 pub enum Note {
@@ -106,6 +111,8 @@ pub struct Computer {
     lying: Option<Option<Box<Lying>>>,
     tips: Option<Tips>,
     backup: Backup,
+    /// A server's, from time zero on.
+    gauge: Option<Box<Gauge>>,
 }
 
 impl Computer {
@@ -133,6 +140,7 @@ impl Computer {
             lying,
             tips: None,
             backup: Backup::default(),
+            gauge: None,
         }
     }
 
@@ -235,6 +243,7 @@ impl Computer {
     fn start(&mut self, context: &mut Context) {
         let (world, host) = (context.world, &mut self.hardware);
         self.has_power = true;
+        self.gauge.iter_mut().for_each(|gauge| gauge.door = Default::default());
         let signer = match host.who {
             Host::Provider(id) => Some((id as u8, world.keys[id as usize].clone())),
             Host::Node(_) | Host::Monitor(_) => None,
@@ -458,7 +467,20 @@ impl engine::Host for Computer {
                 }
                 if let Host::Provider(_) | Host::Monitor(_) = self.hardware.who {
                     context.note(Note::Load(self.hardware.sockets.wire.take_load()));
+                    let mut gauge = Gauge::default();
+                    gauge.door =
+                        self.process().map(|it| it.door(self.hardware.who)).unwrap_or_default();
+                    self.gauge = Some(Box::new(gauge));
                 }
+            }
+            Event::Gauge { second, scale } => {
+                let (server, line) =
+                    (self.hardware.who, self.hardware.sockets.wire.read(context.now));
+                let door =
+                    self.process().filter(|_| self.frozen.is_none()).map(|it| it.door(server));
+                let load = self.gauge.get_or_insert_default().read(line, door, scale);
+                context.note(Note::Seen(Seen::ServerLoad { server, second, load }));
+                context.schedule(context.now + SECOND, Event::Gauge { second: second + 1, scale });
             }
         }
     }

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use kestrel_protocol::HistoryPolicy;
 use kestrel_protocol::limits::HISTORY_BYTES;
-use kestrel_scenario::{Action, Host, HostEvent, Report, Timeline};
+use kestrel_scenario::{Action, FullNodes, Host, HostEvent, Report, Timeline};
 use kestrel_store::Limits;
 
 pub use load::Load;
@@ -141,6 +141,10 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
     anyhow::ensure!(
         settings.stores == Stores::Own && settings.proofs.are_on() || !timeline.forges_proofs(),
         "the lie `forge-proof` needs run proofs to be on, and `--stores own`"
+    );
+    anyhow::ensure!(
+        timeline.world.full_nodes != FullNodes::BehindLine,
+        "only `lab run` plays full nodes that are `behind-line`"
     );
     if let Some(host) = settings.trace {
         let (index, count) = match host {

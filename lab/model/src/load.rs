@@ -1,4 +1,6 @@
-//! How much a host's line has carried.
+//! How much a host's line has carried, and a server's load in each second.
+
+use kestrel_scenario::{Passage, ServerLoad};
 
 use crate::engine::Nanos;
 use crate::world::SECOND;
@@ -27,5 +29,30 @@ impl Carried {
         self.current.1 += bytes;
         self.bytes += bytes;
         self.busiest_second = self.busiest_second.max(self.current.1);
+    }
+}
+
+/// Turns a server's totals into its load in each second.
+#[derive(Default)]
+pub struct Gauge {
+    /// The bytes that its line had received and sent at the last reading.
+    line: [u64; 2],
+    /// Its process's totals at the last reading.
+    pub door: ServerLoad,
+}
+
+impl Gauge {
+    pub fn read(&mut self, line: [u64; 3], door: Option<ServerLoad>, scale: u32) -> ServerLoad {
+        let ([received, sent, dropped], scale) = (line, u64::from(scale));
+        let [had_received, had_sent] = std::mem::replace(&mut self.line, [received, sent]);
+        let door = door.map(|door| door.since(std::mem::replace(&mut self.door, door)));
+        ServerLoad {
+            received: Passage {
+                served: (received - had_received) * scale,
+                dropped: dropped * scale,
+            },
+            sent: Passage { served: (sent - had_sent) * scale, dropped: 0 },
+            ..door.unwrap_or_default()
+        }
     }
 }

@@ -84,7 +84,12 @@ impl World {
         let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
         let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "monitor key", index, 0));
         let monitor_keys: Vec<_> = (0..timeline.monitors.len() as HostId).map(key).collect();
-        let server = |&line: &Line| Place { line, router: Router::Open, is_metered: false };
+        let scale = timeline.run.scale;
+        let server = |line: &Line| Place {
+            line: line.scaled(scale),
+            router: Router::Open,
+            is_metered: false,
+        };
         let [providers, monitors] =
             [&timeline.providers, &timeline.monitors].map(|lines| lines.iter().map(server));
         let nodes = timeline.nodes.iter().map(|it| Place {

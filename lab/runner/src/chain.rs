@@ -10,7 +10,7 @@ use kestrel_basechain::script::{self, Script};
 use kestrel_basechain::{Client, Credentials, Mining, Peer};
 use kestrel_chain::BlockId;
 use kestrel_reference::Validator;
-use kestrel_scenario::{Action, ChainEvent, HostEvent, Lie, Seen, Timeline};
+use kestrel_scenario::{Action, ChainEvent, FullNodes, HostEvent, Lie, Seen, Timeline};
 use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -26,15 +26,15 @@ const MINER_DELAY_MS: u64 = 100;
 const PORT_WAIT: Duration = Duration::from_secs(65);
 const PORT_POLL: Duration = Duration::from_millis(100);
 
-/// The full nodes that a timeline needs.
+/// The miners' full nodes that a timeline needs.
 #[derive(Clone, Copy)]
-pub struct FullNodes {
+pub struct Miners {
     /// One, unless miners compete: a scripted block is meant to reach all providers at once.
-    pub honest: u32,
+    honest: u32,
     invalid_blocks: bool,
 }
 
-impl FullNodes {
+impl Miners {
     pub fn of(timeline: &Timeline) -> Self {
         let mut found = Self { honest: 1, invalid_blocks: false };
         for step in &timeline.steps {
@@ -49,6 +49,11 @@ impl FullNodes {
             };
         }
         found
+    }
+
+    /// The index of the one from which a provider has its blocks.
+    pub fn followed_by(self, provider: u32) -> u32 {
+        provider % self.honest
     }
 
     /// The index of the one that accepts invalid blocks.
@@ -80,46 +85,24 @@ pub struct BaseChain {
 struct Director {
     stage: Arc<Stage>,
     timeline: Arc<Timeline>,
-    full_nodes: FullNodes,
+    miners: Miners,
     clients: Vec<Client>,
 }
 
 impl BaseChain {
     pub async fn start(stage: &Arc<Stage>, timeline: &Arc<Timeline>) -> Result<Self> {
-        let full_nodes = FullNodes::of(timeline);
-        ensure!(full_nodes.count() <= MAX_FULL_NODES, "a run has at most {MAX_FULL_NODES} miners");
-        let history = stage.work.join("history.json");
-        std::fs::write(&history, serde_json::to_vec(&stage.world.history)?)?;
-        let mut processes = Vec::new();
-        for index in 0..full_nodes.count() {
-            let listen = Layout::listen_address(stage.layout.full_node_address(index));
-            wait_for_port(listen, stage).await;
-            let mut args =
-                ["lab", "basechain", "--paused", "--watch-stdin"].map(String::from).to_vec();
-            args.extend([
-                format!("--history={}", history.display()),
-                format!("--listen={listen}"),
-                format!("--index={index}"),
-                format!("--clock-offset-s={}", stage.clock_offset_s),
-            ]);
-            args.extend((full_nodes.lying() == Some(index)).then(|| "--accept-invalid".into()));
-            let log = stage.logs.join(format!("full-node-{index}.log"));
-            processes.push(Process::spawn(&stage.binary, args, &log)?);
-        }
-        let mut tasks = JoinSet::new();
-        for (index, mut process) in processes.into_iter().enumerate() {
-            if process.receive::<IgnoredAny>().await.is_none() {
-                return Err(anyhow!("full node {index}: {}", process.cause_of_death().await));
-            }
-            let stage = stage.clone();
-            tasks.spawn(async move {
-                while process.receive::<IgnoredAny>().await.is_some() {}
-                stage.abort(format!("full node {index}: {}", process.cause_of_death().await));
-            });
-        }
+        let miners = Miners::of(timeline);
+        ensure!(miners.count() <= MAX_FULL_NODES, "a run has at most {MAX_FULL_NODES} miners");
+        let wanted = |index| Wanted {
+            name: format!("full node {index}"),
+            address: stage.layout.full_node_address(index),
+            index,
+            accepts_invalid: miners.lying() == Some(index),
+        };
+        let tasks = launch(stage, (0..miners.count()).map(wanted).collect()).await?;
 
         let address = |index| on_loopback(stage.layout.full_node_address(index));
-        let addresses: Vec<_> = (0..full_nodes.count()).map(address).collect();
+        let addresses: Vec<_> = (0..miners.count()).map(address).collect();
         let client = |&address: &_| Client::new(address, &Credentials::default());
         let clients: Vec<_> = addresses.iter().map(client).collect();
         for (client, own) in clients.iter().zip(&addresses) {
@@ -127,9 +110,16 @@ impl BaseChain {
                 client.add_peer(&Peer { address, delay_ms: MINER_DELAY_MS })?;
             }
         }
+        if timeline.world.full_nodes != FullNodes::Shared {
+            for provider in 0..timeline.providers.len() as u32 {
+                let address = stage.layout.own_full_node_address(provider);
+                let miner = &clients[miners.followed_by(provider) as usize];
+                miner.add_peer(&Peer { address, delay_ms: 0 })?;
+            }
+        }
         let witness = Witness::start(stage.clone(), clients.clone());
         let director =
-            Director { stage: stage.clone(), timeline: timeline.clone(), full_nodes, clients };
+            Director { stage: stage.clone(), timeline: timeline.clone(), miners, clients };
         let (jobs, inbox) = mpsc::unbounded_channel();
         let worker = director.clone();
         std::thread::spawn(move || worker.run(inbox));
@@ -191,6 +181,48 @@ impl BaseChain {
     }
 }
 
+/// A full node that is to be started.
+pub struct Wanted {
+    pub name: String,
+    pub address: SocketAddr,
+    /// It sets the blocks that one miner makes apart from another's.
+    pub index: u32,
+    pub accepts_invalid: bool,
+}
+
+/// Each of the tasks owns one of the processes, which ends with it.
+pub async fn launch(stage: &Arc<Stage>, wanted: Vec<Wanted>) -> Result<JoinSet<()>> {
+    let history = stage.work.join("history.json");
+    std::fs::write(&history, serde_json::to_vec(&stage.world.history)?)?;
+    let mut processes = Vec::new();
+    for Wanted { name, address, index, accepts_invalid } in wanted {
+        let listen = Layout::listen_address(address);
+        wait_for_port(listen, stage).await;
+        let mut args = ["lab", "basechain", "--paused", "--watch-stdin"].map(String::from).to_vec();
+        args.extend([
+            format!("--history={}", history.display()),
+            format!("--listen={listen}"),
+            format!("--index={index}"),
+            format!("--clock-offset-s={}", stage.clock_offset_s),
+        ]);
+        args.extend(accepts_invalid.then(|| "--accept-invalid".into()));
+        let log = stage.logs.join(name.replace(' ', "-") + ".log");
+        processes.push((name, Process::spawn(&stage.binary, args, &log)?));
+    }
+    let mut tasks = JoinSet::new();
+    for (name, mut process) in processes {
+        if process.receive::<IgnoredAny>().await.is_none() {
+            return Err(anyhow!("{name}: {}", process.cause_of_death().await));
+        }
+        let stage = stage.clone();
+        tasks.spawn(async move {
+            while process.receive::<IgnoredAny>().await.is_some() {}
+            stage.abort(format!("{name}: {}", process.cause_of_death().await));
+        });
+    }
+    Ok(tasks)
+}
+
 /// An earlier run on this machine may still be ending. If the port stays taken, the full node says so.
 async fn wait_for_port(address: SocketAddr, stage: &Stage) {
     let is_taken = || TcpListener::bind(address).is_err_and(|it| it.kind() == ErrorKind::AddrInUse);
@@ -226,7 +258,7 @@ impl Director {
             self.stage.observe(Seen::Did { step });
             return Ok(());
         };
-        let miner = self.full_nodes.lying().filter(|_| order.invalid).unwrap_or(0);
+        let miner = self.miners.lying().filter(|_| order.invalid).unwrap_or(0);
         let miner = &self.clients[miner as usize];
         // The liars' full node hears of the honest tip a moment late.
         while order.invalid && miner.raw_block(&before.hash).is_err() {
@@ -243,12 +275,12 @@ impl Director {
     fn set_miners(&self, event: &ChainEvent) -> Result<()> {
         let world = &self.timeline.world;
         for (index, client) in (0..).zip(&self.clients) {
-            let invalid = self.full_nodes.lying() == Some(index);
+            let invalid = self.miners.lying() == Some(index);
             let mining = match *event {
                 ChainEvent::StartMiners { size, invalid_share } => Mining {
                     share: match invalid {
                         true => invalid_share,
-                        false => (1.0 - invalid_share) / f64::from(self.full_nodes.honest),
+                        false => (1.0 - invalid_share) / f64::from(self.miners.honest),
                     },
                     interval_ms: u64::from(world.block_interval_s) * 1000,
                     load: script::load(world, size),

@@ -10,6 +10,11 @@ pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
+/// The second of the run that a reading at about its end is for.
+pub fn second_before(at: Millis) -> u64 {
+    at.saturating_sub(500) / 1000
+}
+
 /// Milliseconds since time zero. It reads 0 until then.
 #[derive(Clone, Default)]
 pub struct Stopwatch(Arc<OnceLock<Zero>>);
@@ -28,6 +33,13 @@ impl Stopwatch {
 
     pub fn now(&self) -> Millis {
         self.0.get().map_or(0, |zero| self.at_unix_ms(zero.now_unix_ms()))
+    }
+
+    /// Nothing, unless time zero is set and lies ahead.
+    pub fn until_zero(&self) -> Duration {
+        Duration::from_millis(
+            self.0.get().map_or(0, |it| it.unix_ms.saturating_sub(it.now_unix_ms())),
+        )
     }
 
     pub fn at_unix_ms(&self, unix_ms: u64) -> Millis {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_scenario::{Action, Host, HostEvent, Seen, Start, Timeline};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::chain::BaseChain;
 use crate::clock::Stopwatch;
@@ -17,6 +17,7 @@ use crate::fleet::Fleet;
 use crate::layout::Layout;
 use crate::market::purchases;
 use crate::member::Cue;
+use crate::own_full_nodes::OwnFullNodes;
 use crate::record::Recorder;
 use crate::role::Role;
 use crate::stage::Stage;
@@ -26,6 +27,10 @@ use crate::{holders, product, tunnel};
 
 /// How long a host may take to get synced before time zero.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// A scaled fleet starts as fast as the providers' doors let it in, which is 2,500 nodes of the full fleet a second.
+const SCALED_START_GAP: Duration = Duration::from_micros(400);
+/// The timed sample's relays start first, and so take the providers' places.
+const SAMPLE_HEAD_START: Duration = Duration::from_secs(30);
 /// The files and sockets that the runner holds open for each node, and for all else. Asking a
 /// node's wallet takes one more.
 const FILES_PER_NODE: u64 = 2;
@@ -55,6 +60,7 @@ pub struct Company {
     pub fleet: Fleet,
     /// On machine 0.
     pub chain: Option<BaseChain>,
+    pub own_full_nodes: OwnFullNodes,
     pub traders: Traders,
     purchases: JoinSet<()>,
     _tunnels: JoinSet<()>,
@@ -101,6 +107,7 @@ impl Venue {
             watch: Stopwatch::default(),
             recorder,
             failure: watch::Sender::new(None),
+            pulse: Default::default(),
         };
         product::write_network_file(&stage, timeline.providers.len() as u32)?;
         Ok(Arc::new(stage))
@@ -108,16 +115,17 @@ impl Venue {
 }
 
 impl Company {
-    /// Starts nothing but the base chain.
+    /// Starts nothing but the full nodes.
     pub async fn new(stage: Arc<Stage>, timeline: Arc<Timeline>, roles: Vec<Role>) -> Result<Self> {
         let chain = match stage.layout.has_base_chain() {
             true => Some(BaseChain::start(&stage, &timeline).await?),
             false => None,
         };
+        let own_full_nodes = OwnFullNodes::start(&stage, &timeline).await?;
         let fleet = Fleet::new(&stage, &timeline, roles);
         let _tunnels = tunnel::open_all(&stage).await?;
         let (traders, purchases) = Default::default();
-        Ok(Self { traders, purchases, stage, timeline, fleet, chain, _tunnels })
+        Ok(Self { traders, purchases, stage, timeline, fleet, chain, own_full_nodes, _tunnels })
     }
 
     /// Installs every host, and starts those that run at time zero.
@@ -153,7 +161,20 @@ impl Company {
         // Relays first, as in a network that has been up for a while.
         nodes.sort_by_key(|node| !spec(node).reachable);
         let nodes: Vec<_> = nodes.into_iter().map(Host::Node).collect();
-        self.fleet.start(nodes.clone()).await;
+        if self.stage.layout.follows_sample() {
+            sleep(SAMPLE_HEAD_START.min(self.stage.watch.until_zero() / 4)).await;
+        }
+        match self.timeline.run.scale {
+            1 => self.fleet.start(nodes.clone()).await,
+            scale => {
+                let share = self.timeline.nodes.len() as f64
+                    / self.stage.layout.my_nodes().len().max(1) as f64;
+                let gap = SCALED_START_GAP.mul_f64(f64::from(scale) * share);
+                for &node in &nodes {
+                    tokio::join!(self.fleet.start([node]), sleep(gap));
+                }
+            }
+        }
         self.await_synced(&nodes).await?;
 
         if let Some(chain) = &self.chain {
@@ -240,6 +261,12 @@ impl Company {
                     self.traders.handle_wallet(node, event, chain);
                 }
                 (.., None) => {}
+                (Host::Provider(provider), &HostEvent::Late { by_ms }, _) => {
+                    self.stage.observe(Seen::Did { step });
+                    if let Err(error) = self.own_full_nodes.set_lag(provider, by_ms) {
+                        self.stage.abort(format!("step {step}: {error:#}"));
+                    }
+                }
                 (Host::Node(node), HostEvent::Purchase {}, Some(member)) => {
                     self.stage.observe(Seen::Did { step });
                     self.purchases.spawn(purchases::buy(
@@ -293,6 +320,7 @@ impl Company {
     pub async fn leave(self) {
         drop(self.traders);
         self.fleet.cue_all(|| Cue::Leave).await;
+        self.own_full_nodes.leave().await;
         if let Some(chain) = self.chain {
             chain.leave().await;
         }

@@ -5,11 +5,12 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use kestrel_scenario::{Counters, Hash, Lying, RpcFault};
+use kestrel_scenario::{Calls, Counters, Hash, Lying, RpcFault, ServerLoad};
 use kestrel_wallet::Offer;
 use serde::{Deserialize, Serialize};
 
-use crate::line::{Home, Speed, Traffic};
+use crate::child::Circle;
+use crate::line::{Fronts, Home, Speed, Traffic};
 
 /// The first line that a node or provider reads. Every later line is an [`Order`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +45,11 @@ pub struct Launch {
     /// Whether it takes run proofs. No provider of a lab run makes any, since the world comes with them.
     #[serde(default)]
     pub run_proofs: bool,
+    #[serde(default)]
+    pub fronts: Fronts,
+    /// Set for a node of the timed sample.
+    #[serde(default)]
+    pub circle: Option<Circle>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +63,9 @@ pub struct ProviderLaunch {
     /// Whether it will be given [`Order::FailRpc`].
     #[serde(default)]
     pub fragile_rpc: bool,
+    /// If its own full node is behind its line, where that calls, and the miner's that it means.
+    #[serde(default)]
+    pub feeder: Option<(SocketAddr, SocketAddr)>,
 }
 
 /// The world as one process finds it.
@@ -70,6 +79,9 @@ pub struct Conditions {
     pub lying: Option<Lying>,
     #[serde(default)]
     pub is_asleep: bool,
+    /// Before time zero a front drops nothing, since the whole fleet starts at once.
+    #[serde(default)]
+    pub has_begun: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,6 +128,8 @@ pub enum Notice {
     Woke {
         after_ms: u64,
     },
+    /// A node's calls since the last such notice.
+    Calls(Calls),
 }
 
 /// Totals since the process started.
@@ -126,4 +140,5 @@ pub struct Tally {
     pub traffic: Traffic,
     /// The most copies of one new block that it has sent.
     pub most_copies: f64,
+    pub load: Option<ServerLoad>,
 }

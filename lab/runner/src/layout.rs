@@ -31,6 +31,8 @@ pub struct Layout {
     servers: usize,
     /// Each machine's first lite node, and last the number of nodes.
     first_nodes: Vec<u32>,
+    /// The machines of the timed sample.
+    sample: Range<usize>,
     pub me: usize,
     cast: Cast,
     _claims: Vec<TcpListener>,
@@ -63,10 +65,12 @@ impl Machines {
 }
 
 /// How many hosts there are to place.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Cast {
     pub providers: u32,
     pub monitors: u32,
+    /// Whether each provider has a full node of its own.
+    pub own_full_nodes: bool,
     pub nodes: u32,
     /// The first this many nodes have wallets, which machine 0 calls.
     pub traders: u32,
@@ -78,6 +82,11 @@ impl Cast {
     /// The hosts that the roster lists.
     fn listed(self) -> u32 {
         self.providers + self.monitors
+    }
+
+    /// The ports before those of the hosts: the miners' full nodes', and two for each provider's own.
+    fn chain_slots(self) -> u32 {
+        MAX_FULL_NODES + if self.own_full_nodes { 2 * self.providers } else { 0 }
     }
 }
 
@@ -93,7 +102,7 @@ impl Layout {
     pub fn local(cast: Cast) -> Result<Self> {
         let nodes = cast.nodes;
         let cast = Cast { at_home: nodes, ..cast };
-        let ports = offset(MAX_FULL_NODES + 2 * (cast.listed() + nodes));
+        let ports = offset(cast.chain_slots() + 2 * (cast.listed() + nodes));
         let blocks = ports.div_ceil(BLOCK_PORTS.into()) as usize;
         let _turn = wait_for_turn();
         let mut claims = Vec::new();
@@ -106,7 +115,15 @@ impl Layout {
             if claims.len() == blocks {
                 let machines = vec![claims[0].local_addr()?];
                 let (first_nodes, _claims) = (vec![0, nodes], claims);
-                return Ok(Self { machines, servers: 1, first_nodes, me: 0, cast, _claims });
+                return Ok(Self {
+                    machines,
+                    servers: 1,
+                    first_nodes,
+                    sample: 0..0,
+                    me: 0,
+                    cast,
+                    _claims,
+                });
             }
         }
         anyhow::bail!("{nodes} nodes need {ports} free ports in a row within {LOCAL_PORTS:?}")
@@ -135,12 +152,14 @@ impl Layout {
         }
         let first_nodes = all.first_nodes(cast);
         let most = first_nodes.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
-        let ports = offset(MAX_FULL_NODES + 2 * (cast.listed() + most) + cast.traders.min(most));
+        let ports =
+            offset(cast.chain_slots() + 2 * (cast.listed() + most) + cast.traders.min(most));
         for machine in &machines {
             let last = u32::from(machine.port()) + ports;
             ensure!(last <= u16::MAX.into(), "{machine} has no room for {ports} ports");
         }
-        Ok(Self { machines, servers, first_nodes, me, cast, _claims: Vec::new() })
+        let sample = servers..servers + sample;
+        Ok(Self { machines, servers, first_nodes, sample, me, cast, _claims: Vec::new() })
     }
 
     pub fn machines(&self) -> usize {
@@ -185,13 +204,39 @@ impl Layout {
         (self.cast.at_home..self.cast.traders).contains(&node).then(|| {
             let machine = self.machine_of(Host::Node(node));
             let nodes = self.nodes_of(machine);
-            let taken = MAX_FULL_NODES + 2 * (self.cast.listed() + nodes.len() as u32);
+            let taken = self.cast.chain_slots() + 2 * (self.cast.listed() + nodes.len() as u32);
             self.address(machine, taken + node - nodes.start)
         })
     }
 
     pub fn full_node_address(&self, index: u32) -> SocketAddr {
         self.address(0, index)
+    }
+
+    pub fn own_full_node_address(&self, provider: u32) -> SocketAddr {
+        self.address(self.machine_of(Host::Provider(provider)), MAX_FULL_NODES + 2 * provider)
+    }
+
+    /// Where a provider's own full node finds the way over the provider's line.
+    pub fn feeder_address(&self, provider: u32) -> SocketAddr {
+        let machine = self.machine_of(Host::Provider(provider));
+        on_loopback(self.address(machine, MAX_FULL_NODES + 2 * provider + 1))
+    }
+
+    /// Where a server's front hears of TCP dials. That is over UDP, so it shares its number with the API's port.
+    pub fn front_address(&self, server: Host) -> SocketAddr {
+        self.address(self.machine_of(server), self.slot(server) + 1)
+    }
+
+    /// The nodes of each machine of the timed sample, if this machine is one of those.
+    pub fn my_sample(&self) -> Option<impl Iterator<Item = Range<u32>>> {
+        let shares = self.sample.clone().map(|machine| self.nodes_of(machine));
+        self.sample.contains(&self.me).then_some(shares.filter(|nodes| !nodes.is_empty()))
+    }
+
+    /// Whether this machine comes after those of a timed sample.
+    pub fn follows_sample(&self) -> bool {
+        !self.sample.is_empty() && self.me >= self.sample.end
     }
 
     /// What to listen on to be reached at `address`. A run on one machine stays on loopback.
@@ -224,7 +269,7 @@ impl Layout {
     }
 
     fn slot(&self, host: Host) -> u32 {
-        MAX_FULL_NODES + 2 * self.rank(host)
+        self.cast.chain_slots() + 2 * self.rank(host)
     }
 
     fn address(&self, machine: usize, slot: u32) -> SocketAddr {
@@ -277,7 +322,14 @@ mod tests {
                 let layout = Layout::spread(
                     &Machines { hosts: hosts.clone(), servers: 2, sample: 2 },
                     me,
-                    Cast { providers: 14, monitors: 0, nodes, traders: 2, at_home },
+                    Cast {
+                        providers: 14,
+                        monitors: 0,
+                        nodes,
+                        traders: 2,
+                        at_home,
+                        ..Cast::default()
+                    },
                 )
                 .unwrap();
                 let mine = addresses(&layout);
@@ -293,7 +345,7 @@ mod tests {
     fn each_server_can_have_a_machine_and_the_sample_has_few_nodes() {
         let hosts = vec!["127.0.0.1".into(); 8];
         let machines = Machines { hosts, servers: 4, sample: 2 };
-        let cast = Cast { providers: 2, monitors: 1, nodes: 420, traders: 0, at_home: 0 };
+        let cast = Cast { providers: 2, monitors: 1, nodes: 420, ..Cast::default() };
         let share = |me| {
             let layout = Layout::spread(&machines, me, cast).unwrap();
             (layout.my_servers().count(), layout.my_nodes().len())
@@ -304,7 +356,7 @@ mod tests {
 
     #[test]
     fn a_host_on_loopback_is_refused_among_hosts_elsewhere() {
-        let cast = Cast { providers: 1, monitors: 0, nodes: 1, traders: 0, at_home: 0 };
+        let cast = Cast { providers: 1, monitors: 0, nodes: 1, ..Cast::default() };
         let spread = |hosts: [&str; 2]| {
             let hosts = hosts.map(String::from).into();
             Layout::spread(&Machines { hosts, servers: 1, sample: 0 }, 0, cast).err()
@@ -316,7 +368,7 @@ mod tests {
 
     #[test]
     fn runs_that_start_in_the_same_instant_all_get_ports() {
-        let cast = Cast { providers: 14, monitors: 0, nodes: 1_000, traders: 0, at_home: 0 };
+        let cast = Cast { providers: 14, monitors: 0, nodes: 1_000, ..Cast::default() };
         let start = std::sync::Barrier::new(2);
         let claim = || {
             start.wait();
@@ -331,7 +383,7 @@ mod tests {
     #[test]
     fn two_runs_on_one_machine_share_no_port() {
         let runs = [(); 2].map(|()| {
-            Layout::local(Cast { providers: 14, monitors: 0, nodes: 200, traders: 0, at_home: 0 })
+            Layout::local(Cast { providers: 14, monitors: 0, nodes: 200, ..Cast::default() })
                 .unwrap()
         });
         let all: BTreeSet<_> = runs.iter().flat_map(addresses).collect();

@@ -1,19 +1,19 @@
 //! One lite node or provider, through all its processes: started, watched, harmed and restarted.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_scenario::{Hash, Host, HostEvent, Millis, Reply, Seen};
+use kestrel_scenario::{Hash, Host, HostEvent, Millis, Reply, Seen, ServerLoad};
 use kestrel_wallet::Offer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::clock::second_before;
 use crate::control::{Conditions, Notice, Order, Tally};
 use crate::line::Traffic;
 use crate::process::Process;
@@ -65,12 +65,13 @@ impl Member {
             rng: SmallRng::from_seed(seed),
             process: None,
             paused: false,
-            last_pause: 0..0,
+            resumed: None,
             begun: stage.watch.now() > 0,
             client: None,
             latest,
             ready: readiness,
             absence: None,
+            load: Default::default(),
         };
         tokio::spawn(actor.run(inbox));
         Self { host, cues, latest: watched, ready }
@@ -99,8 +100,8 @@ struct Actor {
     rng: SmallRng,
     process: Option<Process>,
     paused: bool,
-    /// When a step last had it paused.
-    last_pause: Range<Millis>,
+    /// When a step last ended a pause.
+    resumed: Option<Millis>,
     /// Whether time zero has come.
     begun: bool,
     client: Option<JoinHandle<()>>,
@@ -108,6 +109,8 @@ struct Actor {
     ready: watch::Sender<Ready>,
     /// Set from when a node starts or is frozen until it is next ready.
     absence: Option<Absence>,
+    /// A server's totals when they were last read, and the next second to read them for.
+    load: (ServerLoad, u64),
 }
 
 /// Where a node's catch-up begins.
@@ -124,7 +127,15 @@ impl Actor {
         loop {
             let next_ready =
                 async { Some(ready.wait_for(Option::is_some).await.ok()?.as_ref()?.height) };
+            let is_read =
+                !matches!(self.role.host, Host::Node(_)) && self.begun && self.is_running();
+            let to_reading = ((self.load.1 + 1) * 1000).saturating_sub(self.stage.watch.now());
             tokio::select! {
+                () = sleep(Duration::from_millis(to_reading)), if is_read => {
+                    if let Err(error) = self.record_load().await {
+                        self.died(error).await;
+                    }
+                }
                 cue = inbox.recv() => {
                     let Some((cue, _done)) = cue else { break };
                     if let Err(error) = self.take(cue).await {
@@ -158,6 +169,10 @@ impl Actor {
                     folders::clone_tree(&self.role.launch.folder, &self.role.backup())?;
                 }
                 self.begun = true;
+                self.role.launch.conditions.has_begun = true;
+                if self.role.launch.fronts.own.is_some() {
+                    self.order(Order::Set(self.role.launch.conditions.clone())).await?;
+                }
                 if self.client.is_some() {
                     self.ask_afresh().await;
                 }
@@ -167,6 +182,7 @@ impl Actor {
             Cue::Finish => {
                 self.count(self.stage.watch.now()).await?;
                 self.stop_client().await;
+                self.begun = false;
             }
             Cue::List(offers) => self.order(Order::List(offers)).await?,
             Cue::Nothing => {}
@@ -231,6 +247,7 @@ impl Actor {
 
     async fn start(&mut self) -> Result<()> {
         self.absence = None;
+        self.load.0 = ServerLoad::default();
         let Role { host, launch, .. } = &self.role;
         let kind = match host {
             Host::Node(_) => "node",
@@ -244,7 +261,36 @@ impl Actor {
             ensure!(matches!(first, Notice::AtHome), "this build does not play `[homes]`");
         }
         self.wait_for(|notice| matches!(notice, Notice::Listening).then_some(())).await?;
+        if self.role.needs_front() {
+            let has_front = self.tally().await?.is_some_and(|tally| tally.load.is_some());
+            ensure!(has_front, "this build does not play `scale` or full nodes `behind-line`");
+        }
+        self.note_running();
         self.start_client();
+        Ok(())
+    }
+
+    fn is_running(&self) -> bool {
+        self.process.is_some() && !self.paused
+    }
+
+    fn note_running(&self) {
+        let running = &mut self.stage.pulse().running;
+        match self.process.as_ref().filter(|_| !self.paused) {
+            Some(process) => running.insert(self.role.host, process.id()),
+            None => running.remove(&self.role.host),
+        };
+    }
+
+    /// A build that tells no load gets no lines in the record.
+    async fn record_load(&mut self) -> Result<()> {
+        let totals = self.tally().await?.and_then(|tally| tally.load);
+        let second = second_before(self.stage.watch.now()).max(self.load.1);
+        let (earlier, _) =
+            std::mem::replace(&mut self.load, (totals.unwrap_or_default(), second + 1));
+        if let Some(load) = totals.map(|totals| totals.since(earlier)) {
+            self.stage.observe(Seen::ServerLoad { server: self.role.host, second, load });
+        }
         Ok(())
     }
 
@@ -270,18 +316,16 @@ impl Actor {
     fn set_paused(&mut self, paused: bool) -> Result<()> {
         if let Some(process) = &self.process {
             process.set_paused(paused)?;
-            let now = self.stage.watch.now();
-            match (std::mem::replace(&mut self.paused, paused), paused) {
-                (false, true) => self.last_pause = now..Millis::MAX,
-                (true, false) => self.last_pause.end = now,
-                _ => {}
+            if std::mem::replace(&mut self.paused, paused) && !paused {
+                self.resumed = Some(self.stage.watch.now());
             }
         }
+        self.note_running();
         Ok(())
     }
 
     async fn tally(&mut self) -> Result<Option<Tally>> {
-        if self.process.is_none() || self.paused {
+        if !self.is_running() {
             return Ok(None);
         }
         self.order(Order::Count).await?;
@@ -302,9 +346,12 @@ impl Actor {
 
     /// Records a running process's counters, and returns its traffic.
     async fn count(&mut self, at: Millis) -> Result<Option<Traffic>> {
-        let Some(Tally { mut counters, traffic, most_copies }) = self.tally().await? else {
+        let Some(Tally { mut counters, traffic, most_copies, load }) = self.tally().await? else {
             return Ok(None);
         };
+        if at == 0 {
+            self.load.0 = load.unwrap_or_default();
+        }
         match self.role.host {
             Host::Node(node) => {
                 let pid = self.process.as_ref().map(Process::id);
@@ -350,11 +397,11 @@ impl Actor {
                 self.absence = height.map(|height| Absence { height, received: 0 });
                 self.stage.observe(Seen::Resumed { node, block, ledger_hash });
             }
+            (_, Notice::Calls(calls)) => self.stage.pulse().calls.add(calls),
             (host, &Notice::Woke { after_ms }) => {
-                let (now, Range { start, end }) = (self.stage.watch.now(), self.last_pause.clone());
-                let was_paused = end > now.saturating_sub(after_ms);
-                let paused_ms = if was_paused { end.min(now) - start } else { 0 };
-                self.stage.stood_still(Some(host), after_ms.saturating_sub(paused_ms));
+                // The machine may have had nothing to do for seconds before a step paused it.
+                let since_pause = self.resumed.map(|at| self.stage.watch.now().saturating_sub(at));
+                self.stage.stood_still(Some(host), after_ms.min(since_pause.unwrap_or(after_ms)));
             }
             _ => {}
         }
@@ -368,6 +415,7 @@ impl Actor {
             Some(process) => format!("{error:#} ({})", process.cause_of_death().await),
             None => format!("{error:#}"),
         };
+        self.note_running();
         let host = self.role.host;
         // From time zero on, a death is the checker's business.
         match self.stage.watch.now() {
@@ -383,6 +431,7 @@ impl Actor {
         if let Some(process) = self.process.take() {
             process.kill().await;
         }
+        self.note_running();
     }
 
     fn start_client(&mut self) {

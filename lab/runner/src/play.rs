@@ -8,16 +8,18 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use kestrel_scenario::{
-    Action, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start, Step, Timeline,
-    millis,
+    Action, Calls, FullNodes, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start,
+    Step, Timeline, millis,
 };
+use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep};
 
-use crate::clock::unix_ms;
+use crate::clock::{second_before, unix_ms};
 use crate::company::{Company, Venue, fresh_folder, side_after};
 use crate::layout::{Cast, Layout, Machines};
 use crate::member::Cue;
 use crate::merge::merge;
+use crate::pressure::Reading;
 use crate::record::{self, Head, Record, Recorder, Rejoin, RunId};
 use crate::role::Role;
 use crate::stage::Stage;
@@ -71,6 +73,7 @@ pub fn cast(timeline: &Timeline) -> Cast {
     Cast {
         providers: timeline.providers.len() as u32,
         monitors: timeline.monitors.len() as u32,
+        own_full_nodes: timeline.world.full_nodes != FullNodes::Shared,
         nodes,
         traders,
         at_home: traders,
@@ -301,12 +304,18 @@ async fn recording<T>(stage: &Stage, work: impl Future<Output = Result<T>>) -> R
     }
 }
 
-/// Flushes the record and notes the machine's load and the runner's stalls, until that fails.
+/// Flushes the record and notes the machine's load, the nodes' calls and the runner's stalls, until that fails.
 pub async fn keep_record(stage: &Stage) -> anyhow::Error {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     ticks.tick().await;
     let (mut cpu, mut ticked) = (CpuTime::read(), stage.watch.now());
+    let read_pressure = || {
+        let running = stage.pulse().running.clone();
+        block_in_place(|| Reading::take(&running, &stage.layout))
+    };
+    let mut pressure = read_pressure();
+    stage.pulse().calls = Calls::default();
     loop {
         ticks.tick().await;
         let now = stage.watch.now();
@@ -314,6 +323,15 @@ pub async fn keep_record(stage: &Stage) -> anyhow::Error {
         if let (Some(before), Some(now)) = (cpu, CpuTime::read()) {
             stage.observe(Seen::HostCpu { busy: (now.busy_since(before) * 100.0).round() / 100.0 });
             cpu = Some(now);
+        }
+        let (second, earlier) =
+            (second_before(now), std::mem::replace(&mut pressure, read_pressure()));
+        if let Some((new, earlier)) = pressure.as_ref().zip(earlier) {
+            stage.observe(Seen::MachineLoad { second, load: new.since(&earlier) });
+        }
+        let calls = std::mem::take(&mut stage.pulse().calls);
+        if calls != Calls::default() {
+            stage.observe(Seen::Calls { second, calls });
         }
         if let Err(error) = stage.recorder.flush(stage.watch.now()) {
             return error;
@@ -364,6 +382,11 @@ async fn come_back(
         company.fleet.set_side(host, side);
     }
     company.fleet.enforce_sides();
+    for (host, event) in events() {
+        if let (Host::Provider(provider), &HostEvent::Late { by_ms }) = (host, event) {
+            company.own_full_nodes.set_lag(provider, by_ms)?;
+        }
+    }
     company.fleet.start(rejoin.hosts).await;
     Ok((company, past))
 }

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kestrel_scenario::{Action, Damage, Host, HostEvent, Line, Router, Start, Timeline};
+use kestrel_scenario::{Action, Damage, FullNodes, Host, HostEvent, Line, Router, Start, Timeline};
 
-use crate::chain::FullNodes;
+use crate::chain::Miners;
+use crate::child::Circle;
 use crate::control::{Conditions, Launch, ProviderLaunch};
 use crate::folders::clone_tree;
-use crate::layout::Layout;
-use crate::line::{Home, Listeners, Speed};
+use crate::layout::{Layout, on_loopback};
+use crate::line::{Fronts, Home, Listeners, Speed};
 use crate::product;
 use crate::stage::Stage;
 use crate::usage::cores;
@@ -33,18 +34,24 @@ impl Role {
     /// The roles of this machine's hosts: providers, then monitors, then nodes.
     pub fn all(stage: &Stage, timeline: &Timeline) -> Result<Vec<Self>> {
         let hosts = stage.layout.my_servers().chain(stage.layout.my_nodes().map(Host::Node));
-        let full_nodes = FullNodes::of(timeline);
+        let miners = Miners::of(timeline);
         let mut roles: Vec<_> =
-            hosts.map(|host| Self::new(stage, timeline, full_nodes, host)).collect();
+            hosts.map(|host| Self::new(stage, timeline, miners, host)).collect();
         if let Some(homes) = &timeline.homes {
-            let takes_tcp = |router| matches!(router, Router::Open | Router::Mapping);
             let entries = listeners(stage, timeline, takes_tcp)
                 .map(|(host, address)| (address, place(timeline, host).0));
             let listeners = match stage.layout.machines() {
                 1 => Listeners::Listed(entries.collect()),
                 _ => Listeners::file(stage.work.join("listeners"), entries)?,
             };
+            let providers = (0..timeline.providers.len() as u32).map(Host::Provider);
+            let addresses = |it| (stage.layout.peer_address(it), stage.layout.front_address(it));
+            let servers: Vec<_> = providers.chain(stage.layout.monitors()).map(addresses).collect();
             for role in &mut roles {
+                let own = (!matches!(role.host, Host::Node(_)))
+                    .then(|| Layout::listen_address(stage.layout.front_address(role.host)));
+                role.launch.fronts =
+                    Fronts { scale: timeline.run.scale, servers: servers.clone(), own };
                 let ((line, router), listeners) = (place(timeline, role.host), listeners.clone());
                 role.launch.home = Some(Home { line, router, tcp: homes.tcp, listeners });
             }
@@ -62,7 +69,7 @@ impl Role {
         Ok(roles)
     }
 
-    fn new(stage: &Stage, timeline: &Timeline, full_nodes: FullNodes, host: Host) -> Self {
+    fn new(stage: &Stage, timeline: &Timeline, miners: Miners, host: Host) -> Self {
         let (line, is_reachable, start, provider) = match host {
             Host::Node(index) => {
                 let spec = timeline.nodes[index as usize];
@@ -72,11 +79,17 @@ impl Role {
                 (timeline.monitors[index as usize], true, Start::Following, None)
             }
             Host::Provider(index) => {
+                let (layout, placing) = (&stage.layout, timeline.world.full_nodes);
+                let miner = layout.full_node_address(miners.followed_by(index));
                 let provider = ProviderLaunch {
                     index,
                     seed: stage.seed,
-                    full_node: stage.layout.full_node_address(index % full_nodes.honest),
-                    lying_full_node: full_nodes.lying().map(|i| stage.layout.full_node_address(i)),
+                    full_node: match placing {
+                        FullNodes::Shared => miner,
+                        _ => on_loopback(layout.own_full_node_address(index)),
+                    },
+                    feeder: (placing == FullNodes::BehindLine).then(|| (layout.feeder_address(index), miner)),
+                    lying_full_node: miners.lying().map(|i| stage.layout.full_node_address(i)),
                     fragile_rpc: timeline.steps.iter().any(|step| {
                         matches!(step.action, Action::Host(it, HostEvent::FailRpc(_)) if it == host)
                     }),
@@ -85,6 +98,7 @@ impl Role {
             }
         };
         let speed = speed(line, stage);
+        let scale = if let Host::Node(_) = host { 1 } else { timeline.run.scale };
         let launch = Launch {
             folder: stage.folder(host),
             network_file: stage.network_file(),
@@ -92,7 +106,7 @@ impl Role {
             api: stage.layout.api_address(host),
             listen: Layout::listen_address(stage.layout.peer_address(host)),
             is_reachable,
-            upload_bytes_per_s: line.upload_cap(host, timeline.homes.is_some()),
+            upload_bytes_per_s: line.scaled(scale).upload_cap(host, timeline.homes.is_some()),
             history_mb: timeline.run.history_mb,
             metered: match host {
                 Host::Node(index) => timeline.run.meters(timeline.nodes[index as usize].router()),
@@ -116,9 +130,12 @@ impl Role {
                 disk_full: false,
                 lying: None,
                 is_asleep: false,
+                has_begun: stage.watch.now() > 0,
             },
             home: None,
             run_proofs: stage.world.has_proofs,
+            fronts: Fronts::default(),
+            circle: circle(stage, timeline, host),
         };
         Self { host, launch, start, needs_backup: false, awaits_wallet: timeline.awaits_wallets() }
     }
@@ -138,6 +155,12 @@ impl Role {
             }
         };
         fill().with_context(|| format!("cannot fill {}", folder.display()))
+    }
+
+    /// Whether the run would mean something else with a build that has no fronts.
+    pub fn needs_front(&self) -> bool {
+        let Launch { fronts, provider, .. } = &self.launch;
+        fronts.own.is_some() && (fronts.scale > 1 || provider.iter().any(|it| it.feeder.is_some()))
     }
 
     pub fn backup(&self) -> PathBuf {
@@ -174,6 +197,24 @@ pub fn listeners(
         .chain((0..timeline.nodes.len() as u32).map(Host::Node));
     let wanted = hosts.filter(move |&host| is_wanted(place(timeline, host).1));
     wanted.map(|host| (host, stage.layout.peer_address(host)))
+}
+
+fn takes_tcp(router: Router) -> bool {
+    matches!(router, Router::Open | Router::Mapping)
+}
+
+/// `None` unless the host is a node of the timed sample.
+fn circle(stage: &Stage, timeline: &Timeline, host: Host) -> Option<Circle> {
+    let shares = Vec::from_iter(stage.layout.my_sample()?);
+    let address = |node| stage.layout.peer_address(Host::Node(node));
+    let is_relay = |&node: &u32| {
+        let spec = timeline.nodes[node as usize];
+        Host::Node(node) != host && takes_tcp(spec.router())
+    };
+    Some(Circle {
+        machines: shares.iter().map(|it| address(it.start)..=address(it.end - 1)).collect(),
+        relays: shares.into_iter().flatten().filter(is_relay).map(address).collect(),
+    })
 }
 
 /// A host's line at the start, and its router.

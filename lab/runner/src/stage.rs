@@ -1,8 +1,10 @@
 //! What all parts of one machine's run share.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use kestrel_scenario::{Host, Millis, Seen};
+use kestrel_scenario::{Calls, Host, Millis, Seen};
 use tokio::sync::watch;
 
 use crate::clock::Stopwatch;
@@ -30,9 +32,23 @@ pub struct Stage {
     pub recorder: Recorder,
     /// Why the run was aborted.
     pub failure: watch::Sender<Option<String>>,
+    pub pulse: Mutex<Pulse>,
+}
+
+/// What the hosts leave for the runner's reading in each second.
+#[derive(Default)]
+pub struct Pulse {
+    /// The process of each host that runs and is not paused.
+    pub running: BTreeMap<Host, u32>,
+    /// The nodes' calls since the last reading. One line for each would make a record large.
+    pub calls: Calls,
 }
 
 impl Stage {
+    pub fn pulse(&self) -> MutexGuard<'_, Pulse> {
+        self.pulse.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn observe(&self, seen: Seen) {
         self.recorder.observe(self.watch.now(), seen);
     }

@@ -1,9 +1,18 @@
 //! What the machine and its processes use. Only Linux tells; elsewhere nothing is measured.
 
+use std::collections::HashSet;
 use std::fs::read_to_string;
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The numbers of the cores that this process may use.
+pub fn allowed_cores() -> Option<HashSet<usize>> {
+    let status = read_to_string("/proc/self/status").ok()?;
+    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
+    let ranges = list.split(',').map(|range| crate::parse_machines(range).ok());
+    Some(ranges.collect::<Option<Vec<_>>>()?.into_iter().flatten().map(|it| it as usize).collect())
 }
 
 /// Resident and swapped memory that no file backs, which leaves out the mapped snapshot.
@@ -35,7 +44,7 @@ fn seconds_in(stat: &str) -> Option<f64> {
     Some(ticks.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_S)
 }
 
-/// A reading of the time that all cores have spent so far.
+/// A reading of the time that the allowed cores have spent so far.
 #[derive(Clone, Copy)]
 pub struct CpuTime {
     idle: u64,
@@ -44,16 +53,36 @@ pub struct CpuTime {
 
 impl CpuTime {
     pub fn read() -> Option<Self> {
-        let stat = read_to_string("/proc/stat").ok()?;
-        // user, nice, system, idle, iowait, irq, softirq, steal; the rest are counted twice.
-        let ticks: Vec<u64> =
-            stat.split_whitespace().skip(1).take(8).map_while(|n| n.parse().ok()).collect();
-        Some(Self { idle: ticks.get(3)? + ticks.get(4)?, total: ticks.iter().sum() })
+        Self::parse(&read_to_string("/proc/stat").ok()?, &allowed_cores()?)
+    }
+
+    fn parse(stat: &str, cores: &HashSet<usize>) -> Option<Self> {
+        let rows = stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' '));
+        let mut sum = Self { idle: 0, total: 0 };
+        for (_, row) in rows.filter(|(core, _)| core.parse().is_ok_and(|it| cores.contains(&it))) {
+            // user, nice, system, idle, iowait, irq, softirq, steal; the rest are counted twice.
+            let ticks: Vec<u64> = row.split(' ').take(8).map_while(|n| n.parse().ok()).collect();
+            sum.idle += ticks.get(3)? + ticks.get(4)?;
+            sum.total += ticks.iter().sum::<u64>();
+        }
+        Some(sum)
     }
 
     /// The share of the cores that was busy since `earlier`.
     pub fn busy_since(self, earlier: Self) -> f64 {
         let total = self.total.saturating_sub(earlier.total).max(1);
         1.0 - self.idle.saturating_sub(earlier.idle).min(total) as f64 / total as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_cores_that_the_run_may_not_use_do_not_count() {
+        let stat = "cpu  90 0 0 110 0 0 0 0\ncpu0 0 0 0 100 0 0 0 0\ncpu1 90 0 0 10 0 0 0 0\n";
+        let used = CpuTime::parse(stat, &[1].into()).unwrap();
+        assert_eq!(used.busy_since(CpuTime { idle: 0, total: 0 }), 0.9);
     }
 }

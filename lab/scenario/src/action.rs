@@ -204,6 +204,10 @@ pub enum HostEvent {
         #[serde(default)]
         only_wallet: bool,
     },
+    /// Makes a provider's own full node get each block this much later. The provider still counts as honest.
+    Late {
+        by_ms: u32,
+    },
 }
 
 impl HostEvent {

@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use toml::Spanned;
 
 use crate::{
-    Action, ChainEvent, Event, EventId, Host, HostEvent, Line, Millis, Options, Size, Start, Step,
-    Timeline, World,
+    Action, ChainEvent, Event, EventId, FullNodes, Host, HostEvent, Line, Millis, Options, Size,
+    Start, Step, Timeline, World,
     file::{Mistake, Planned, Scenario, What},
     fleet::Fleet,
     millis,
@@ -19,6 +19,8 @@ const MAX_NODES: u32 = 10_000_000;
 const MAX_STEPS: usize = 20_000_000;
 /// Leaves room in the book for the offers that a full block takes.
 const MAX_OFFERS: u32 = 12_000;
+/// Beyond this, a provider's line could not carry one handshake in a dial's time.
+const MAX_SCALE: u32 = 10_000;
 /// The longest roster.
 const MAX_PROVIDERS: u32 = 64;
 
@@ -33,6 +35,9 @@ pub(crate) fn expand(
     let (run, span) = or_default(&scenario.run);
     let sane = (1..=MAX_NODES).contains(&nodes);
     Mistake::unless(sane, &span, "the number of nodes must be from 1 to 10,000,000")?;
+    let sane =
+        run.scale == 1 || run.scale <= MAX_SCALE && run.scale > 0 && scenario.homes.is_some();
+    Mistake::unless(sane, &span, "`scale` must be from 1 to 10,000, and needs a `[homes]` table")?;
 
     let (providers, span) = or_default(&scenario.providers);
     let sane = (1..=MAX_PROVIDERS).contains(&providers.count);
@@ -55,6 +60,8 @@ pub(crate) fn expand(
     Mistake::unless(sane, &span, "the chain needs an interval, a retarget period and a miner")?;
     let sane = world.offers <= MAX_OFFERS && (world.offers == 0 || world.traders == 0);
     Mistake::unless(sane, &span, "a world has up to 12,000 `offers`, and then no `traders`")?;
+    let sane = world.full_nodes != FullNodes::BehindLine || homes.is_some();
+    Mistake::unless(sane, &span, "full nodes can be `behind-line` only with a `[homes]` table")?;
     world.traders = world.traders.min(nodes);
     for group in &scenario.fleet {
         if let Start::Away { blocks } = group.get_ref().start {
@@ -189,6 +196,10 @@ fn check(step: &Planned, world: &World, has_homes: bool) -> Result<(), Mistake> 
         What::Host(HostEvent::FailRpc(_)) => {
             require(schedule.providers.is_some(), "`fail-rpc` needs `providers`")
         }
+        What::Host(HostEvent::Late { .. }) => require(
+            schedule.providers.is_some() && world.full_nodes != FullNodes::Shared,
+            "`late` needs `providers`, and `full_nodes` of their own in `[world]`",
+        ),
         What::Host(event) if event.handles_wallet() => require(
             schedule.nodes.is_some() && world.traders > 0,
             "this step needs `nodes` and `traders`",
@@ -305,6 +316,7 @@ fn opposite(action: &Action) -> Option<Action> {
         Clock { .. } => Clock { offset_s: 0 },
         SlowCpu { .. } => SlowCpu { times: NonZeroU16::MIN },
         FillDisk {} => FreeDisk {},
+        Late { .. } => Late { by_ms: 0 },
         Lie(_) | Cheat { .. } => Honest {},
         _ => return None,
     };

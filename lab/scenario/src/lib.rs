@@ -13,12 +13,14 @@ mod fleet;
 pub mod flow;
 mod homes;
 mod lie;
+mod load;
 mod record;
 mod replies;
 mod report;
 mod summary;
 mod timeline;
 mod trading;
+mod validity;
 mod waits;
 mod wallet;
 
@@ -30,12 +32,14 @@ pub use check::{Checker, Truth};
 pub use file::ScenarioError;
 pub use homes::{Home, Homes, Router, Tcp, Wallets};
 pub use lie::{Lie, Lying};
+pub use load::{Calls, LoadFigures, MachineLoad, Passage, ServerLoad};
 pub use record::{Block, Counters, Figures, Hash, Observation, Reply, Seen, State, SwapEntry};
 pub use report::{Checks, PurchaseFigures, Report, Resources, WaitFigures};
 pub use summary::{Promise, Summary};
 pub use timeline::{
-    Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,
-    Timeline, Traffic, WaitLimits, World, millis,
+    Event, EventId, FullNodes, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start,
+    Step, Timeline, Traffic, WaitLimits, World, millis,
 };
 pub use trading::{Books, Cheat, Delivery, Holdings, Item, Move, Placed, Purchase, Receipt};
+pub use validity::Validity;
 pub use wallet::{MinedItem, Movement, WalletBalance, WalletHistory, is_wallet_file};

@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Books, Delivery, Host, Millis, Movement, Placed, Purchase, Receipt, WalletBalance,
-    WalletHistory,
+    Books, Calls, Delivery, Host, MachineLoad, Millis, Movement, Placed, Purchase, Receipt,
+    ServerLoad, WalletBalance, WalletHistory,
 };
 
 /// A block hash or txid, in hash order. Its text is reversed, as the base chain prints it.
@@ -127,7 +127,7 @@ pub enum Seen {
         block: Hash,
         copies: f64,
     },
-    /// The share of one machine's cores, from 0 to 1, that was busy since the last such line.
+    /// Of one machine's cores that the run may use, the share from 0 to 1 that was busy since the last such line.
     HostCpu {
         busy: f64,
     },
@@ -214,6 +214,21 @@ pub enum Seen {
         node: u32,
         shown: Hash,
         certified: (Hash, u32),
+    },
+    /// A provider's or a monitor's load in one second of the run.
+    ServerLoad {
+        server: Host,
+        second: u64,
+        load: ServerLoad,
+    },
+    /// The calls that some nodes made in one second. Several such lines add up.
+    Calls {
+        second: u64,
+        calls: Calls,
+    },
+    MachineLoad {
+        second: u64,
+        load: MachineLoad,
     },
 }
 

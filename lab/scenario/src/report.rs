@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt, fs, io, path::Path};
 use serde::{Serialize, Serializer};
 
 use crate::{
-    Limits, Mode, Promise, Router, Size, Summary, Timeline, WaitLimits, summary::Usage,
-    waits::Waits,
+    Limits, LoadFigures, Mode, Promise, Router, Size, Summary, Timeline, Validity, WaitLimits,
+    load::Seconds, summary::Usage, waits::Waits,
 };
 
 /// JSON has no infinity. A number above every limit fails comparisons that `null` could pass.
@@ -20,6 +20,8 @@ pub struct Report {
     pub modelled: bool,
     pub size: Size,
     pub seed: u64,
+    /// How many nodes each one stands for.
+    pub scale: u32,
     pub duration_s: f64,
     pub replies_checked: u64,
     pub wrong_balances: u64,
@@ -50,6 +52,10 @@ pub struct Report {
     /// The resources of each event, from its first step until another event's.
     pub events: BTreeMap<String, Resources>,
     pub promises: BTreeMap<Promise, Checks>,
+    pub load: Option<LoadFigures>,
+    /// It has a file of its own.
+    #[serde(skip)]
+    seconds: Seconds,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -85,6 +91,12 @@ pub struct WaitFigures {
     pub count: u64,
     pub never: u64,
     pub interrupted: u64,
+    /// Only a real run's events have it, where the machines tell their load.
+    #[serde(flatten)]
+    pub validity: Option<Validity>,
+    /// The load in the seconds in which an event's waits were open.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load: Option<LoadFigures>,
     /// The wait for the tokens alone. An event that times swaps has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens: Option<Box<WaitFigures>>,
@@ -113,6 +125,7 @@ impl Report {
             modelled: timeline.mode == Mode::Model,
             size: timeline.size,
             seed: timeline.seed,
+            scale: timeline.run.scale,
             duration_s: summary.ended as f64 / 1000.0,
             replies_checked: summary.replies,
             wrong_balances: summary.violations(Promise::Balance),
@@ -133,6 +146,8 @@ impl Report {
             waits: BTreeMap::new(),
             events: BTreeMap::new(),
             promises: BTreeMap::new(),
+            load: summary.seconds.figures(|_| true, timeline.run.scale),
+            seconds: summary.seconds.clone(),
         };
         for (&promise, tally) in &summary.promises {
             let checks = Checks { checks: tally.checks, violations: tally.violations };
@@ -160,10 +175,16 @@ impl Report {
         }
 
         let lines = timeline.homes.as_ref().map_or(&[][..], |homes| &homes.lines);
-        let waits = WaitFigures::of(&summary.whole, lines);
+        let waits =
+            WaitFigures { load: report.load.clone(), ..WaitFigures::of(&summary.whole, lines) };
         report.hold_to("run", &timeline.limits, &summary.whole, &waits);
         for (event, usage) in timeline.events.iter().zip(&summary.events) {
-            let waits = WaitFigures::of(usage, lines);
+            let open = usage.spans.seconds();
+            let waits = WaitFigures {
+                validity: Validity::of(&usage.spans, &summary.seconds),
+                load: summary.seconds.figures(|second| open.contains(&second), report.scale),
+                ..WaitFigures::of(usage, lines)
+            };
             report.events.insert(event.name.clone(), Resources::of(usage));
             report.hold_to(&event.name, &event.limits, usage, &waits);
             report.waits.insert(event.name.clone(), waits);
@@ -179,9 +200,10 @@ impl Report {
         self.violations.is_empty()
     }
 
-    /// Writes `report.json` into `dir`.
+    /// Writes `report.json` and `load.json` into `dir`.
     pub fn write(&self, dir: &Path) -> io::Result<()> {
         fs::create_dir_all(dir)?;
+        fs::write(dir.join("load.json"), format!("{}\n", self.seconds.table(self.scale)))?;
         fs::write(dir.join("report.json"), serde_json::to_string_pretty(self)? + "\n")
     }
 
@@ -194,6 +216,8 @@ impl Report {
         }
         let figure = self.purchases.price_over_queue;
         self.hold(scope, "price_over_queue", limits.price_over_queue, figure);
+        let figure = waits.load.as_ref().map(|it| it.offered_in_mbit.max(it.offered_out_mbit));
+        self.hold(scope, "offered_mbit", limits.offered_mbit, figure);
         self.hold(scope, "copies", limits.copies, resources.copies);
         self.hold(scope, "bytes_ratio", limits.bytes_ratio, resources.bytes_ratio);
         self.hold(scope, "memory_mb", limits.memory_mb, resources.memory_mb);
@@ -262,6 +286,8 @@ impl WaitFigures {
             count: waits.count(),
             never: waits.never,
             interrupted: waits.interrupted,
+            validity: None,
+            load: None,
             tokens: None,
             by_line: BTreeMap::new(),
             by_router: BTreeMap::new(),
@@ -273,7 +299,12 @@ impl fmt::Display for WaitFigures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let WaitFigures { p50_s, p99_s, max_s, count, never, .. } = self;
         write!(f, "p50 {p50_s:.2} s, p99 {p99_s:.2} s, max {max_s:.2} s")?;
-        write!(f, " ({count} waits, {never} never ended)")
+        write!(f, " ({count} waits, {never} never ended)")?;
+        match self.validity.as_ref().map(|validity| &validity.void_because) {
+            Some(Some(cause)) => write!(f, ", VOID: {cause}"),
+            Some(None) => write!(f, ", valid"),
+            None => Ok(()),
+        }
     }
 }
 
@@ -283,6 +314,13 @@ impl fmt::Display for Report {
             self;
         let kind = if self.modelled { "modelled" } else { "real" };
         writeln!(f, "{scenario}: {nodes} {kind} nodes, seed {seed}, {duration_s:.0} s")?;
+        if self.scale > 1 {
+            writeln!(
+                f,
+                "loads are for the {} nodes that these stand for",
+                nodes * u64::from(self.scale)
+            )?;
+        }
         writeln!(f, "{replies_checked} replies checked, {wrong_balances} wrong balances")?;
         if let (traders @ 1.., sides) = (self.traders_audited, self.swap_sides_audited) {
             writeln!(
@@ -300,7 +338,9 @@ impl fmt::Display for Report {
             if let Some(waits) = waits.by_router.get(&Router::NoUdp) {
                 writeln!(f, "  without UDP: {waits}")?;
             }
+            waits.load.iter().try_for_each(|load| writeln!(f, "  meanwhile {load}"))?;
         }
+        self.load.iter().try_for_each(|load| writeln!(f, "over the run, {load}"))?;
         let PurchaseFigures { swaps_replaced, price_over_queue, failed_purchases, .. } =
             &self.purchases;
         if let Some(percent) = price_over_queue.map(|share| share * 100.0) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use crate::{Home, Millis, Router, waits::Waits};
+use crate::{Home, Millis, Router, load::Seconds, validity::Spans, waits::Waits};
 
 /// Violations of one promise that are kept in words. The rest are only counted.
 const EXAMPLES: usize = 5;
@@ -55,6 +55,7 @@ pub struct Summary {
     pub(crate) worst_bytes_ratio: Option<f64>,
     pub(crate) busiest_host_cpu: Option<f64>,
     pub(crate) longest_stall_s: Option<f64>,
+    pub(crate) seconds: Seconds,
     pub(crate) promises: BTreeMap<Promise, Tally>,
     pub(crate) whole: Usage,
     /// By [`EventId`](crate::EventId).
@@ -75,6 +76,7 @@ pub(crate) struct Usage {
     pub waits: BTreeMap<Option<Home>, Waits>,
     /// The same waits, each until the node had its tokens alone.
     pub token_waits: Waits,
+    pub spans: Spans,
     /// Summed over nodes: time awake and past catch-up, and the part of it spent synced.
     pub following_ms: u64,
     pub available_ms: u64,

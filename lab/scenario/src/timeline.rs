@@ -169,6 +169,8 @@ pub struct Limits {
     /// Private memory of any one node.
     pub memory_mb: Option<f64>,
     pub rollbacks: Option<u64>,
+    /// What either direction of any provider's line is offered, as a mean over ten seconds.
+    pub offered_mbit: Option<f64>,
     /// The share by which all purchases of the run may pay more than one queue would.
     pub price_over_queue: Option<f64>,
     /// Bytes that nodes receive while they catch up, over the blocks that they catch up.
@@ -205,6 +207,8 @@ pub struct Run {
     pub history_mb: Option<u64>,
     /// Whether the nodes that nobody could call anyway have `--metered`.
     pub metered: bool,
+    /// How many nodes each one stands for. The servers' lines carry that many times less.
+    pub scale: u32,
 }
 
 impl Run {
@@ -222,6 +226,7 @@ impl Default for Run {
             give_up_s: 300.0,
             history_mb: None,
             metered: false,
+            scale: 1,
         }
     }
 }
@@ -234,6 +239,18 @@ pub enum Traffic {
     Uniform,
     /// As Kestrel's own wallets make them.
     Wallets,
+}
+
+/// Where the providers' full nodes run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FullNodes {
+    /// Providers call the miners' own.
+    Shared,
+    /// Each provider has one on its machine, with a line of its own.
+    Own,
+    /// The same, but its blocks come over the provider's line.
+    BehindLine,
 }
 
 /// The base chain and the token. The defaults are the standard world.
@@ -262,6 +279,7 @@ pub struct World {
     pub traders: u32,
     /// Standing offers in the book at time zero, whose sellers are away.
     pub offers: u32,
+    pub full_nodes: FullNodes,
 }
 
 impl World {
@@ -296,6 +314,7 @@ impl Default for World {
             traffic: Traffic::Uniform,
             traders: 0,
             offers: 0,
+            full_nodes: FullNodes::Shared,
         }
     }
 }
@@ -321,6 +340,12 @@ impl Line {
     pub fn upload_cap(&self, host: Host, has_homes: bool) -> Option<u64> {
         let is_set = !has_homes || !matches!(host, Host::Node(_));
         is_set.then_some((self.up_mbit * 1e6 / 8.0 * 0.95) as u64)
+    }
+
+    /// The part of a server's line that is left to a fleet whose nodes each stand for `scale`.
+    pub fn scaled(self, scale: u32) -> Line {
+        let scale = f64::from(scale);
+        Line { down_mbit: self.down_mbit / scale, up_mbit: self.up_mbit / scale, ..self }
     }
 
     /// The share of packets lost between two hosts, in either direction. A packet crosses both lines.

@@ -99,7 +99,10 @@ fn read_page(
     let received_ms = shared.now_ms();
     for News { item, at_ms } in page.news {
         let age_ms = (page.now_ms + shared.now_ms()).saturating_sub(at_ms + received_ms);
-        if !shared.sleep(Duration::from_millis(delay_ms.saturating_sub(age_ms))) {
+        let lag_ms = if let Item::Block(_) = item { shared.lock().lag_ms } else { 0 };
+        if !shared
+            .sleep(Duration::from_millis(delay_ms.saturating_add(lag_ms).saturating_sub(age_ms)))
+        {
             break;
         }
         match fetch(shared, client, item) {

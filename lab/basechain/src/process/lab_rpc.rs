@@ -48,6 +48,10 @@ pub(super) fn call(
             gossip::follow(shared.clone(), params.required(0)?);
             Ok(Value::Null)
         }
+        "setlag" => {
+            shared.lock().lag_ms = params.required(0)?;
+            Ok(Value::Null)
+        }
         "faucet" => {
             let payments: Vec<Payment> = params.required(0)?;
             shared.change(|state| {

@@ -24,6 +24,8 @@ pub(super) struct State {
     /// When the current change began.
     pub now_ms: u64,
     pub stopped: bool,
+    /// How much later than their line's delay its peers' blocks come.
+    pub lag_ms: u64,
 }
 
 impl State {
@@ -61,6 +63,7 @@ impl Shared {
             announced_blocks,
             now_ms: 0,
             stopped: false,
+            lag_ms: 0,
         };
         let run = u32::from_le_bytes(super::random());
         Self {

@@ -53,6 +53,8 @@ pub struct Director<'a> {
     provider_loads: Vec<Load>,
     monitor_loads: Vec<Load>,
     monitor_reports: u64,
+    /// How late each provider's full node gets blocks, and when it gets the last one that it was sent.
+    lags: Vec<(Nanos, Nanos)>,
     /// The longest that the hosts run before the director takes their notes.
     stride: Nanos,
     /// The offers of traders that have finished preparing.
@@ -106,6 +108,7 @@ impl<'a> Director<'a> {
             provider_loads: Vec::new(),
             monitor_loads: Vec::new(),
             monitor_reports: 0,
+            lags: vec![(0, 0); timeline.providers.len()],
             stride: if has_market { look_ahead.max(MARKET_STRIDE) } else { SECOND },
             offers: Vec::new(),
             zero: None,
@@ -194,6 +197,7 @@ impl<'a> Director<'a> {
                     HostEvent::Partition { side } => self.world.move_to_side(id, side),
                     HostEvent::Heal {} => self.world.move_to_side(id, 0),
                     HostEvent::Line(line) => self.world.places[id as usize].line = line,
+                    HostEvent::Late { by_ms } => self.lags[id as usize].0 = Nanos::from(by_ms) * MS,
                     _ => {}
                 }
                 let strike = match *event {
@@ -258,6 +262,8 @@ impl<'a> Director<'a> {
                     Seen::Copies { block, copies, .. } if *block != Hash::default() => {
                         self.early_copies = self.early_copies.max(*copies);
                     }
+                    Seen::Calls { .. } if self.zero.is_none() => return Ok(()),
+                    Seen::Calls { second, .. } => *second = self.millis(at) / 1000,
                     Seen::Purchased { .. } => self.list(1),
                     Seen::Did { step } => {
                         let step = &self.timeline.steps[*step];
@@ -305,7 +311,9 @@ impl<'a> Director<'a> {
     fn tell_providers(&mut self) {
         for provider in 0..self.world.keys.len() {
             let tips = Event::Tips(self.miners.tips(provider));
-            self.engine.inject(provider as HostId, self.engine.now(), tips);
+            let (lag, due) = &mut self.lags[provider];
+            *due = (self.engine.now() + *lag).max(*due);
+            self.engine.inject(provider as HostId, *due, tips);
         }
     }
 

@@ -64,6 +64,12 @@ impl Director<'_> {
         let zero = self.engine.now();
         self.zero = Some(zero);
         self.count()?;
+        let (providers, hosts) =
+            (self.world.keys.len() as HostId, self.world.places.len() as HostId);
+        for id in (0..providers).chain(self.world.first_monitor()..hosts) {
+            let scale = self.timeline.run.scale;
+            self.engine.inject(id, zero + SECOND, Event::Gauge { second: 0, scale });
+        }
         Ok(zero)
     }
 

@@ -52,6 +52,11 @@ impl Pipe {
         std::mem::take(&mut self.carried)
     }
 
+    /// The same in bytes, without starting a new count.
+    pub fn carried(&self) -> u64 {
+        self.carried.bytes
+    }
+
     pub fn speed(&self) -> u64 {
         self.bits_per_s
     }

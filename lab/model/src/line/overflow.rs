@@ -81,6 +81,15 @@ impl Overflow {
         offered.saturating_sub(carried) as f64 / offered.max(1) as f64
     }
 
+    /// The bytes that it has lately dropped in a second.
+    pub fn dropped_per_s(&self, now: Nanos, bits_per_s: u64) -> u64 {
+        // The window's last slot is not over yet.
+        let first = (now / SLOT + 1).saturating_sub(WINDOW_SLOTS);
+        let slots = (self.first_slot..now / SLOT).zip(&self.offered);
+        let offered: u64 = slots.filter(|(slot, _)| *slot >= first).map(|(_, bytes)| bytes).sum();
+        (offered * (SECOND / SLOT) / (WINDOW_SLOTS - 1)).saturating_sub(bits_per_s / 8)
+    }
+
     fn book(&mut self, now: Nanos, sends: Sends, until: Nanos) {
         for (at, bytes) in sends.into_iter().filter(|(at, _)| *at <= until) {
             let slot = ((now + at) / SLOT - self.first_slot) as usize;

@@ -12,10 +12,10 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
-    Command, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records, Standing, State,
-    Stats, Status, Tap,
+    CallCounts, Command, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records, Standing,
+    State, Stats, Status, Tap,
 };
-use kestrel_scenario::{Counters, Host, RpcFault, Seen};
+use kestrel_scenario::{Calls, Counters, Host, RpcFault, Seen, ServerLoad};
 use rand::rngs::SmallRng;
 
 use crate::computer::{Context, Note};
@@ -110,6 +110,9 @@ pub struct Process {
     replied: Option<(State, Option<BlockId>)>,
     marks: Marks,
     counters: Counters,
+    callers_served: u64,
+    /// What the director knows of a node's calls.
+    told: CallCounts,
     /// Its height and the bytes that it had received as it started or woke, until it is ready.
     returned: Option<(u32, u64)>,
     /// A provider's bytes sent of each new block.
@@ -147,6 +150,8 @@ impl Process {
             replied: None,
             marks: Marks::default(),
             counters: Counters::default(),
+            callers_served: 0,
+            told: CallCounts::default(),
             returned: Some((height, 0)),
             sent: BTreeMap::new(),
         }
@@ -158,6 +163,33 @@ impl Process {
 
     pub fn stats(&self) -> Stats {
         self.machine.stats()
+    }
+
+    /// A server's totals, apart from its line's.
+    pub fn door(&self, who: Host) -> ServerLoad {
+        let stats = self.stats();
+        ServerLoad {
+            callers_served: self.callers_served,
+            callers_shed: stats.callers_shed,
+            members: Some(stats.inbound_peers as u64),
+            unsigned_ms: match who {
+                Host::Provider(id) => self.machine.providers()[id as usize].heard_ms_ago,
+                Host::Monitor(_) | Host::Node(_) => None,
+            },
+            ..ServerLoad::default()
+        }
+    }
+
+    /// The director fills in the second.
+    fn tell_calls(&mut self, context: &mut Context) {
+        let counts = self.machine.call_counts();
+        if counts != self.told {
+            let new = counts.since(&self.told);
+            let held_ms = counts.held.as_millis() - self.told.held.as_millis();
+            let calls = Calls::new(new.by_reason(), held_ms as u64);
+            context.note(Note::Seen(Seen::Calls { second: 0, calls }));
+            self.told = counts;
+        }
     }
 
     pub fn most_disputed_bundles(&self) -> u64 {
@@ -299,6 +331,9 @@ impl Process {
         }
         if self.run_wallet(now, host, context) {
             return self.settle(host, context);
+        }
+        if let Host::Node(_) = host.who {
+            self.tell_calls(context);
         }
         let deadline = match &self.liar {
             Some(liar) => liar.deadline(&self.machine),

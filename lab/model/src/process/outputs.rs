@@ -43,6 +43,7 @@ impl Process {
                 host.sockets.dial(peer, target, sparing, context)
             }
             Output::Answer { peer } => {
+                self.callers_served += 1;
                 host.sockets.answer(peer, context);
                 let done = self.cpu.answer(context.now, host.slowdown);
                 host.sockets.later(done, Work::Input(Input::CaughtUp { peer }), context);

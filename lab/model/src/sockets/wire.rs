@@ -66,6 +66,16 @@ impl Wire {
         Load { sent: self.uplink.take_carried(), received: self.downlink.take_carried() }
     }
 
+    /// The bytes received and sent since [`Wire::take_load`], and those dropped in the last second.
+    pub fn read(&self, now: Nanos) -> [u64; 3] {
+        let dropped = |it: &Overflow| it.dropped_per_s(now, self.downlink.speed());
+        [
+            self.downlink.carried(),
+            self.uplink.carried(),
+            self.overflow.as_deref().map_or(0, dropped),
+        ]
+    }
+
     /// What decides the fate of a home's packets.
     pub(super) fn luck(&mut self) -> Option<&mut SmallRng> {
         Some(&mut self.shares.as_mut()?.up.rng)

@@ -1,7 +1,9 @@
 //! `kestrel lab node` and `kestrel lab provider`: the product's node and provider, on a shaped
 //! line, with a clock, a disk and a tongue that the runner controls.
 
+mod circle;
 mod disk;
+mod feeder;
 mod hooks;
 mod prepare;
 mod proofs;
@@ -19,18 +21,19 @@ use kestrel_network::{Network, SigningKey};
 use kestrel_node::{Config, Handle, Hooks, Market, Node};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_provider::{Login, Rpc};
-use kestrel_scenario::{Lie, Router};
+use kestrel_scenario::{Lie, Router, ServerLoad};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Builder;
 
+pub use circle::Circle;
 pub use prepare::prepare;
 
 use crate::control::{Conditions, Launch, Notice, Order, Tally};
-use crate::line::Line;
+use crate::line::{Line, Way};
 use crate::{process, product};
 use disk::FaultyDisk;
-use hooks::{Meter, MeteredTap, ShiftedClock};
+use hooks::{Meter, MeteredTap, Part, ShiftedClock};
 use switchboard::Switchboard;
 
 /// Stack for the thread that reads orders.
@@ -102,13 +105,25 @@ pub fn run() -> Result<()> {
         meter: Arc::default(),
         current: None,
     };
+    controls.line.meet(launch.fronts).context("cannot open the front of the line")?;
     controls.set(launch.conditions);
+    let front = controls.line.front().cloned();
+    if let Some(((entrance, miner), front)) =
+        launch.provider.as_ref().and_then(|it| it.feeder).zip(front.clone())
+    {
+        feeder::open(entrance, miner, front)?;
+    }
+    let part = match &signer {
+        Some((id, _)) => Part::Server { provider: Some(*id), front },
+        None if monitor_key.is_some() => Part::Server { provider: None, front },
+        None => Part::Node { circle: launch.circle, told: Default::default() },
+    };
 
     let hooks = Hooks {
         transport: Arc::new(controls.line.clone()),
         clock: controls.clock.clone(),
         disk: Some(controls.disk.clone()),
-        tap: Box::new(MeteredTap::new(liar, controls.meter.clone())),
+        tap: Box::new(MeteredTap::new(liar, controls.meter.clone(), part)),
     };
     let defaults = Config::new(&launch.folder, network);
     let history_bytes = launch
@@ -194,7 +209,9 @@ impl Controls {
         self.line.set_speed(new.speed);
         self.line.set_unreachable(new.unreachable.iter().copied().collect());
         self.line.set_asleep(new.is_asleep);
+        self.line.front().inspect(|front| front.set_speed(new.has_begun.then_some(new.speed)));
         self.clock.set_offset_s(new.clock_offset_s);
+        self.clock.set_asleep(new.is_asleep);
         self.disk.set_full(new.disk_full);
         if self.current.as_ref().and_then(|old| old.lying.as_ref()) != new.lying.as_ref() {
             self.lies.set(new.lying.clone());
@@ -205,6 +222,8 @@ impl Controls {
     }
 
     fn tally(&self) -> Tally {
-        self.meter.tally(self.line.traffic())
+        let [received, sent] = [Way::In, Way::Out].map(|way| self.line.passage(way));
+        let load = self.meter.door().map(|door| ServerLoad { received, sent, ..door });
+        Tally { load, ..self.meter.tally(self.line.traffic()) }
     }
 }

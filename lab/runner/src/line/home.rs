@@ -11,8 +11,8 @@ use tokio::time::Instant;
 
 use super::Listeners;
 
-/// A caller's first bytes are its card, which describes its line. The callee's window needs that,
-/// and a socket does not say who is calling.
+/// A caller's first bytes are its card, which describes its line and says whether it is a server. The
+/// callee's window and front need that, and a socket does not say who is calling.
 pub const CARD_BYTES: usize = 40;
 /// A card begins with this. A stray caller from another run on the machine sends none.
 const CARD_MARK: &[u8] = b"kst line";
@@ -26,8 +26,8 @@ pub struct Home {
 }
 
 impl Home {
-    pub fn card(&self) -> Vec<u8> {
-        let line = postcard::to_stdvec(&self.line).expect("a line is plain data");
+    pub fn card(&self, is_server: bool) -> Vec<u8> {
+        let line = postcard::to_stdvec(&(self.line, is_server)).expect("a line is plain data");
         let mut card = [CARD_MARK, &line].concat();
         card.resize(CARD_BYTES, 0);
         card
@@ -52,8 +52,9 @@ impl Home {
     }
 }
 
-pub fn read_card(card: &[u8]) -> Option<Line> {
-    let is_sound = |line: &Line| line.down_mbit >= 1e-6 && (0.0..1.0).contains(&line.loss);
+pub fn read_card(card: &[u8]) -> Option<(Line, bool)> {
+    let is_sound =
+        |(line, _): &(Line, bool)| line.down_mbit >= 1e-6 && (0.0..1.0).contains(&line.loss);
     postcard::from_bytes(card.strip_prefix(CARD_MARK)?).ok().filter(is_sound)
 }
 

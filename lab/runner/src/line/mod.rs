@@ -7,6 +7,7 @@
 
 mod datagrams;
 mod downlink;
+mod front;
 mod home;
 mod listeners;
 mod router;
@@ -21,18 +22,20 @@ use std::collections::HashSet;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
 use kestrel_node::{Datagrams, Deadline};
-use kestrel_scenario::Router;
+use kestrel_scenario::{Passage, Router};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub use datagrams::ShapedDatagrams;
+pub use front::{Crossing, Front, Fronts, Way};
 pub use home::Home;
 pub use listeners::Listeners;
 use router::Gateway;
@@ -66,12 +69,28 @@ struct Shared {
     pump: Once,
     /// Where others look for the host.
     outside: SocketAddr,
+    fronts: OnceLock<(Arc<Fronts>, Option<Front>)>,
 }
 
 impl Line {
     pub fn new(speed: Speed, router: Router, outside: SocketAddr, home: Option<Home>) -> Self {
         let wire = Mutex::new(Wire::new(speed, Gateway::new(router), home));
-        Self(Arc::new(Shared { wire, pump: Once::new(), outside }))
+        Self(Arc::new(Shared { wire, pump: Once::new(), outside, fronts: OnceLock::new() }))
+    }
+
+    /// Tells the line of the servers' fronts, and opens the host's own if it has one. Call it before any other use.
+    pub fn meet(&self, fronts: Fronts) -> io::Result<()> {
+        let (fronts, seed) = (Arc::new(fronts), self.wire().rng.random());
+        let own = fronts.own.map(|address| {
+            let front = Front::new(fronts.clone(), seed);
+            front.listen(address).map(|_| front)
+        });
+        let _ = self.0.fronts.set((fronts, own.transpose()?));
+        Ok(())
+    }
+
+    pub fn front(&self) -> Option<&Front> {
+        self.0.fronts.get()?.1.as_ref()
     }
 
     /// Connects after a round trip. During a partition or at a closed router it hangs, as a real
@@ -89,12 +108,23 @@ impl Line {
             }
             (Some(_), None) => return std::future::pending().await,
         };
-        if !wait.is_zero() {
-            sleep(wait).await;
+        let route = || poll_fn(|cx| self.wire().poll_route(id, address, cx));
+        let due = Instant::now() + wait;
+        if let Some((fronts, _)) = self.0.fronts.get()
+            && let Some(front) = fronts.of(address)
+        {
+            // Even a refusal takes a round trip.
+            sleep(wait.min(2 * delay)).await;
+            route().await;
+            fronts.knock(front).await?;
         }
-        poll_fn(|cx| self.wire().poll_route(id, address, cx)).await;
+        if !wait.is_zero() {
+            sleep_until(due).await;
+        }
+        route().await;
         let stream = self.shape(kestrel_node::Tcp::connect(address).await?, Some(address))?;
-        home.zip(callee).inspect(|(home, callee)| stream.introduce(home.card(), callee));
+        home.zip(callee)
+            .inspect(|(home, callee)| stream.introduce(home.card(self.front().is_some()), callee));
         Ok(stream)
     }
 
@@ -109,6 +139,10 @@ impl Line {
     /// Puts the node's UDP socket on the line.
     pub fn datagrams(&self, socket: Box<dyn Datagrams>) -> ShapedDatagrams {
         self.start_pump();
+        let socket = match self.front() {
+            Some(front) => front.datagrams(socket),
+            None => socket,
+        };
         self.wire().gateway.attach(socket, self.0.outside.ip());
         ShapedDatagrams::new(self.clone())
     }
@@ -140,6 +174,23 @@ impl Line {
 
     pub fn traffic(&self) -> Traffic {
         self.wire().traffic
+    }
+
+    /// What the line has been offered, its front included.
+    pub fn passage(&self, way: Way) -> Passage {
+        let Traffic { sent, received } = self.traffic();
+        let overflow = self.wire().overflow[way as usize];
+        let Passage { served, dropped } = match (self.front(), way) {
+            // What overflows the downlink has passed the front.
+            (Some(front), Way::In) => {
+                let passage = front.passage(way);
+                Passage { served: passage.served.saturating_sub(overflow), ..passage }
+            }
+            (Some(front), Way::Out) => front.passage(way),
+            (None, Way::In) => Passage { served: received, dropped: 0 },
+            (None, Way::Out) => Passage { served: sent, dropped: 0 },
+        };
+        Passage { served, dropped: dropped + overflow }
     }
 
     fn shape(&self, tcp: TcpStream, dialed: Option<SocketAddr>) -> io::Result<ShapedStream> {

@@ -13,8 +13,10 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Line;
+use super::front::{Crossing, HELLO_BYTES, Way};
 use super::home::{CARD_BYTES, read_card};
 use super::uplink::FlowId;
+use super::wire::CHUNK_BYTES;
 
 /// The most that one socket reads in its turn on the downlink.
 const TURN_BYTES: usize = 16 * 1024;
@@ -29,6 +31,8 @@ pub struct ShapedStream {
     /// Bytes that were read before their turn on the downlink.
     held: Bytes,
     turn: Option<Pin<Box<Sleep>>>,
+    /// Each [`Way`] through the host's front, if it has one.
+    crossings: Option<Box<[Crossing; 2]>>,
 }
 
 impl ShapedStream {
@@ -38,7 +42,14 @@ impl ShapedStream {
         let id = wire.attach(sender, dialed);
         let card = (wire.home.is_some() && dialed.is_none()).then(Vec::new);
         drop(wire);
-        Self { line, id, tcp, dialed, card, held: Bytes::new(), turn: None }
+        let crossings = line.front().map(|front| {
+            let is_server = dialed.is_some_and(|address| front.is_server(address));
+            // A caller's hello has got through before it connects.
+            let hello = if dialed.is_none() { HELLO_BYTES } else { 0 };
+            let crossing = |(way, cleared)| Crossing::new(front.clone(), way, is_server, cleared);
+            Box::new([(Way::In, hello), (Way::Out, 0)].map(crossing))
+        });
+        Self { line, id, tcp, dialed, card, held: Bytes::new(), turn: None, crossings }
     }
 
     /// Opens the window of a dial in the home world. The card leaves with the first bytes.
@@ -58,7 +69,11 @@ impl ShapedStream {
             }
             card.extend(rest.filled());
             if let Some(card) = self.card.take_if(|card| card.len() == CARD_BYTES) {
-                let caller = read_card(&card).ok_or(io::ErrorKind::InvalidData)?;
+                let (caller, is_server) = read_card(&card).ok_or(io::ErrorKind::InvalidData)?;
+                self.crossings
+                    .iter_mut()
+                    .flat_map(|it| &mut **it)
+                    .for_each(|it| it.is_server = is_server);
                 self.line.wire().open_window(self.id, &caller);
             }
         }
@@ -87,7 +102,7 @@ impl AsyncRead for ShapedStream {
                 wire.traffic.received += len as u64;
                 wire.downlink.book(len, Instant::now())
             };
-            if len == 0 || until.is_none() && len <= buf.remaining() {
+            if len == 0 || until.is_none() && len <= buf.remaining() && self.crossings.is_none() {
                 buf.put_slice(turn);
                 return Poll::Ready(Ok(()));
             }
@@ -98,7 +113,11 @@ impl AsyncRead for ShapedStream {
             ready!(turn.as_mut().poll(cx));
             self.turn = None;
         }
-        let len = self.held.len().min(buf.remaining());
+        let (held, len) = (self.held.len(), self.held.len().min(buf.remaining()));
+        if let Some([crossing, _]) = self.crossings.as_deref_mut() {
+            ready!(crossing.poll_clear(cx, held));
+            crossing.take(len);
+        }
         buf.put_slice(&self.held[..len]);
         self.held.advance(len);
         if self.held.is_empty() {
@@ -118,7 +137,16 @@ impl AsyncWrite for ShapedStream {
         cx: &mut Context,
         parts: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.line.wire().poll_write(self.id, cx, parts)
+        let Self { line, id, crossings, .. } = self.get_mut();
+        let Some([_, crossing]) = crossings.as_deref_mut() else {
+            return line.wire().poll_write(*id, cx, parts);
+        };
+        let len = parts.iter().map(|part| part.len()).sum::<usize>();
+        ready!(crossing.poll_clear(cx, len.min(CHUNK_BYTES)));
+        line.wire().poll_write(*id, cx, parts).map_ok(|len| {
+            crossing.take(len);
+            len
+        })
     }
 
     fn is_write_vectored(&self) -> bool {

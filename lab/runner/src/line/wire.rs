@@ -21,10 +21,10 @@ use super::home::{Burst, Home};
 use super::router::Gateway;
 use super::socket::Socket;
 use super::uplink::{Departure, FlowId, Uplink};
-use super::{Speed, Traffic};
+use super::{Speed, Traffic, Way};
 
 /// The largest chunk: one full TLS record. A chunk arrives whole, since a part is of no use.
-const CHUNK_BYTES: usize = 16 * 1024 + 256;
+pub const CHUNK_BYTES: usize = 16 * 1024 + 256;
 /// A writer waits while its socket has this much unsent, as with a low `TCP_NOTSENT_LOWAT`.
 const QUEUE_BYTES: usize = 32 * 1024;
 /// A fast line queues this much time instead, so that a late timer doesn't leave it idle.
@@ -39,7 +39,7 @@ const LEAST_SHARE_BYTES: usize = 8 * 1024;
 const BATCH_MS: u64 = 2;
 const MTU: u64 = 1_500;
 /// The IP and UDP headers, which count in the home world.
-const DATAGRAM_OVERHEAD_BYTES: usize = 28;
+pub const DATAGRAM_OVERHEAD_BYTES: usize = 28;
 
 /// What crosses the uplink as one.
 enum Chunk {
@@ -53,6 +53,8 @@ enum Chunk {
 pub struct Wire {
     pub speed: Speed,
     pub traffic: Traffic,
+    /// The bytes of the datagrams for which each [`Way`]'s buffer had no room.
+    pub overflow: [u64; 2],
     pub downlink: Downlink,
     pub home: Option<Home>,
     pub gateway: Gateway,
@@ -86,6 +88,7 @@ impl Wire {
         Self {
             speed,
             traffic: Traffic::default(),
+            overflow: [0; 2],
             downlink: Downlink::new(speed.down_bytes_per_s, now),
             uplink: Uplink::new(speed.up_bytes_per_s, now),
             home,
@@ -258,6 +261,7 @@ impl Wire {
         let kept = Packets::sift(batch, |len| {
             let fits = cost < room;
             cost += if fits { len + overhead } else { 0 };
+            self.overflow[Way::Out as usize] += if fits { 0 } else { (len + overhead) as u64 };
             fits && !self.rng.random_bool(loss)
         });
         if cost > 0 {
@@ -279,11 +283,15 @@ impl Wire {
         let hears = self.awake_since.is_some_and(|since| now >= since + self.speed.delay);
         let (buffer, (loss, overhead)) =
             (buffer_bytes(self.speed.down_bytes_per_s), self.datagram_toll());
-        let Self { gateway, downlink, rng, unreachable, traffic, .. } = self;
+        let Self { gateway, downlink, rng, unreachable, traffic, overflow, .. } = self;
         gateway.receive(cx, now, |batch| {
             let (is_cut, mut due) = (!hears || unreachable.contains(&batch.remote), now);
             let kept = Packets::sift(batch, |len| {
-                let passes = !is_cut && !rng.random_bool(loss) && downlink.backlog(now) < buffer;
+                let arrives = !is_cut && !rng.random_bool(loss);
+                let passes = arrives && downlink.backlog(now) < buffer;
+                if arrives && !passes {
+                    overflow[Way::In as usize] += (len + overhead) as u64;
+                }
                 if passes {
                     due = downlink.book(len + overhead, now).unwrap_or(now);
                     traffic.received += len as u64;

@@ -76,11 +76,21 @@ impl Meter {
         }
         let has_ended = |wait: &mut Wait| Some(wait.work) <= tokens.min(coin);
         for Wait { event, since, .. } in node.waits.extract_if(.., has_ended) {
+            self.summary.events[event].spans.note(since, now);
             self.waits(event, home, |waits| waits.record(now - since));
         }
     }
 
-    pub fn delivered(&mut self, event: EventId, home: Option<Home>, delivery: Delivery) {
+    /// `since` is when the order was due.
+    pub fn delivered(
+        &mut self,
+        event: EventId,
+        home: Option<Home>,
+        since: Millis,
+        delivery: Delivery,
+    ) {
+        let until = if let Delivery::After(wait) = delivery { since + wait } else { self.now };
+        self.summary.events[event].spans.note(since, until.max(since));
         self.waits(event, home, |waits| match delivery {
             Delivery::After(wait) => waits.record(wait),
             Delivery::Interrupted => waits.interrupted += 1,
@@ -91,6 +101,7 @@ impl Meter {
     /// Ends all of the node's waits without its having got ready.
     pub fn abandon(&mut self, node: &mut Node, count: fn(&mut Waits)) {
         for wait in node.waits.drain(..) {
+            self.summary.events[wait.event].spans.note(wait.since, self.now);
             self.waits(wait.event, node.metered.home, count);
             if wait.times_tokens {
                 self.usage(Some(wait.event), |usage| count(&mut usage.token_waits));
@@ -123,6 +134,15 @@ impl Meter {
             usage.catch_up_bytes += bytes;
             usage.catch_up_blocks += u64::from(blocks);
         });
+    }
+
+    /// A process has just stood still for this long.
+    pub fn stalled(&mut self, for_ms: Millis) {
+        raise(&mut self.summary.longest_stall_s, Some(for_ms as f64 / 1000.0));
+        if self.now > 0 {
+            let began = self.now.saturating_sub(for_ms);
+            self.summary.seconds.stalled.extend(began / 1000..=self.now / 1000);
+        }
     }
 
     pub fn copies(&mut self, copies: f64) {

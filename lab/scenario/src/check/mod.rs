@@ -189,8 +189,16 @@ impl<'a> Checker<'a> {
                 self.on(*node, |judge, _, node| judge.meter.counters(node, *counters));
             }
             Seen::Copies { copies, .. } => self.judge.meter.copies(*copies),
-            Seen::Stalled { for_ms, .. } => {
-                raise(&mut self.judge.meter.summary.longest_stall_s, Some(*for_ms as f64 / 1000.0));
+            Seen::Stalled { for_ms, .. } => self.judge.meter.stalled(*for_ms),
+            Seen::ServerLoad { server, second, load } => {
+                let servers = &mut self.judge.meter.summary.seconds.servers;
+                servers.entry(*server).or_default().insert(*second, *load);
+            }
+            Seen::Calls { second, calls } => {
+                self.judge.meter.summary.seconds.calls.entry(*second).or_default().add(calls);
+            }
+            Seen::MachineLoad { second, load } => {
+                self.judge.meter.summary.seconds.note_machine(*second, *load);
             }
             Seen::HostCpu { busy } => {
                 raise(&mut self.judge.meter.summary.busiest_host_cpu, Some(*busy));
@@ -259,7 +267,7 @@ impl<'a> Checker<'a> {
             && self.nodes[*node as usize].is_some()
         {
             let home = timeline.nodes[*node as usize].home;
-            self.judge.meter.delivered(event, home, delivery);
+            self.judge.meter.delivered(event, home, step.at, delivery);
         }
     }
 
