@@ -272,3 +272,23 @@ impl Pace {
         self.free_at = self.free_at.max(now) + takes;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_servers_burst_of_refusals_shrinks_with_its_line() {
+        let shed_before_swamped = |cap: u64, is_server| {
+            let mut refusals = Refusals::new(cap / 100 * REFUSAL_UPLINK_PERCENT, is_server);
+            let mut shed_one = || {
+                refusals.count(Duration::ZERO);
+                !refusals.take_swamped(Duration::ZERO)
+            };
+            (0..10_000).take_while(|_| shed_one()).count()
+        };
+        let caps = [11_875_000, 1_187_500, 13_000];
+        assert_eq!(caps.map(|cap| shed_before_swamped(cap, true)), [1_000, 100, 1]);
+        assert_eq!(caps.map(|cap| shed_before_swamped(cap, false)), [1_000; 3]);
+    }
+}

@@ -198,6 +198,22 @@ fn a_call_to_a_provider_that_is_heard_waits_for_the_gate_and_is_then_sent() {
 }
 
 #[test]
+fn a_node_counts_its_dials_by_reason_and_the_time_that_the_gate_holds_a_call() {
+    let mut bench = Bench::synced(ROSTER);
+    let before = bench.machine.call_counts();
+    assert_eq!(before.held, Duration::ZERO);
+    bench.providers[0].refuses = true;
+    bench.hang_up(0);
+    (0..100).for_each(|number| call(&mut bench, number, 0));
+    bench.providers[0].refuses = false;
+    bench.wait(HIGHEST_DIAL_PRICE.as_secs() / 2);
+    let new = bench.machine.call_counts().since(&before);
+    let made = Vec::from_iter(new.by_reason().filter(|(_, count)| *count > 0));
+    assert!(matches!(made[..], [("service", 2..100)]), "{made:?}");
+    assert!(!new.held.is_zero() && new.held < HIGHEST_DIAL_PRICE / 2, "{new:?}");
+}
+
+#[test]
 fn relayed_heartbeats_end_a_stall_but_no_sleep() {
     for (input, shown) in [(Input::Stalled, Ok("a1")), (Input::Woke, Err(Reason::NoProvider))] {
         let mut bench = Bench::synced(5);
