@@ -1,5 +1,7 @@
 # Time takes no vote
 
+[Certificates, notes and one poll](certificates-and-polls.md) have replaced the rules of this page. It records how release 0.6.0 came by them.
+
 **Problem.** A provider that lacked a block for 45 s, or three blocks for 15 s, lost its vote. That let a node follow one honest provider among 13 that lag. It also turned an honest
 provider's silence into consent, whenever it had not seen the block, could not take it yet, had no room to dissent, or had lost its say earlier. One backer then got an invalid block confirmed.
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, bail, ensure};
 use kestrel_network::{Monitor, Network, Provider, Roster, Signed};
 use kestrel_node::api::{ProvidersReply, PublishedRoster};
-use kestrel_protocol::limits::MONITORS_NEEDED;
+use kestrel_protocol::limits::{MAX_POLL_WINDOW_S, MONITORS_NEEDED};
 
 use crate::cli::{ApiError, Context};
 use crate::maintainer::{Files, signing_key};
@@ -24,6 +24,14 @@ pub enum Command {
         /// With the key that `monitor init` printed, and up to 4 addresses
         #[arg(value_name = "NAME,KEY,HOST:PORT", value_parser = |text: &str| listed_host(text).map(Box::new))]
         monitor: Box<Monitor>,
+        #[command(flatten)]
+        files: Files,
+    },
+    /// Spread the nodes' polls in an outage over this time, and sign and publish the new roster
+    PollWindow {
+        /// One second for each 14,500 nodes. While half of the providers are down, a block waits up to this much longer
+        #[arg(value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_POLL_WINDOW_S)))]
+        seconds: u8,
         #[command(flatten)]
         files: Files,
     },
@@ -66,6 +74,10 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }),
         Command::AddMonitor { monitor, files } => change(files, context, |roster| {
             roster.monitors.push(*monitor);
+            Ok(())
+        }),
+        Command::PollWindow { seconds, files } => change(files, context, |roster| {
+            roster.poll_window = seconds;
             Ok(())
         }),
         Command::Sign { network, key, out } => {

@@ -10,7 +10,7 @@ What remains is a provider that signs nothing within the round, because its full
 In the other, two liars say nothing while the one honest provider signs a valid block. The node gets the same bytes, and the brief requires it to show the block in the second. Neither silent provider has judged the block, so there is no dissent to lose.
 A provider whose headers are merely slow is no different, since a liar can claim that for ever.
 
-The second test named above is the expected failure.
+The second test named above is the expected failure. Since [certificates and polls](../certificates-and-polls.md), such a block is uncertified and replies say so. A shop that credits only certified deposits is safe from it, unless most of the roster lie.
 
 ## Why evidence does not help
 

@@ -18,6 +18,9 @@ It needs as many standing noes as there are backers in reach, so half of the ros
 | A monitor's full node judges the block | Monitors would then have a vote, and two false ones could get an invalid block shown. A network without them would keep the stall |
 | A no ends once the branch has grown at the full rate for some blocks | A minority of the hash power does that by luck, so it only lowers the 102 |
 
+Under [certificates and polls](../certificates-and-polls.md) a note covers only the blocks that its provider did without, so the stall needs as many notes on one uncertified block as that block has backers in reach.
+A dissenter that falls silent before it has proved its tip never expires, since its side may be alive (`dissenters_that_withhold_their_headers_are_barred_and_silent_ones_are_not`).
+
 The wait ends sooner if the silent provider is heard, if most of the roster are known to have signed the block, or if the maintainer drops the provider.
 
 It stays open although no fix is known, since it breaks a promise.

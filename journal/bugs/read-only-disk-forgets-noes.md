@@ -10,7 +10,10 @@ The data folder went read-only, and the node then heard four of five providers r
 
 **Fixed.** The noes pass to a new roster in memory. A node that can't rename the file leaves a marker in the system's temporary folder, and its next start takes the record for incomplete.
 
-**What remains** is a reboot that empties that folder, a temporary folder that takes no writes either, or a crash between a no and its write. The last test is its expected failure.
+A start also tries to make a file in the data folder, and takes the record for incomplete if it can't (`a_record_in_a_folder_that_still_takes_no_writes_is_not_loaded_as_whole`). So a node whose disk is still broken confirms no uncertified block against the providers that it misses, with or without a marker.
+To refuse while it runs would add nothing, since its notes are then in memory.
+
+**What remains** is a disk that is mended and has lost its marker, or a crash between a note and its write. The block that the node then shows is uncertified, and its replies say so. The last test is its expected failure.
 
 ## Why no fix is possible
 

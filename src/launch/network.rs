@@ -46,7 +46,7 @@ struct Made {
 }
 
 pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()> {
-    let roster = Roster { number: 1, providers: args.provider, monitors: args.monitor };
+    let roster = Roster { monitors: args.monitor, ..Roster::new(1, args.provider) };
     roster.validate()?;
     let (folder, base) = args.common.open()?;
     let terms = folder.terms()?.with_context(|| {

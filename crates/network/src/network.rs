@@ -79,6 +79,7 @@ impl Network {
             roster: roster.providers.iter().map(|provider| provider.key.0).collect(),
             monitors: roster.monitors.iter().map(|monitor| monitor.key.0).collect(),
             roster_number: roster.number,
+            poll_window: std::time::Duration::from_secs(roster.poll_window.into()),
             private_addresses: self.private_addresses,
             release: self.release_for_disputes(),
             revoked: self.revoked.iter().map(|revoked| revoked.0).collect(),

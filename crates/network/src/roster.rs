@@ -1,7 +1,7 @@
 //! Who the providers and the monitors are, and where.
 
 use kestrel_protocol::ProviderId;
-use kestrel_protocol::limits::{MAX_MONITORS, MAX_PROVIDERS};
+use kestrel_protocol::limits::{MAX_MONITORS, MAX_POLL_WINDOW_S, MAX_PROVIDERS};
 use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, Notice, PublicKey};
@@ -19,6 +19,14 @@ pub struct Roster {
     /// An empty list adds nothing to the signed bytes, so rosters from before there were monitors verify.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub monitors: Vec<Monitor>,
+    /// The seconds over which nodes spread their polls about a block that most of the roster have not signed.
+    /// Zero adds nothing to the signed bytes either.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub poll_window: u8,
+}
+
+fn is_zero(seconds: &u8) -> bool {
+    *seconds == 0
 }
 
 /// A monitor is listed just as a provider is.
@@ -56,6 +64,8 @@ pub enum RosterError {
     Repeated(String),
     #[error("a provider or a monitor has 1 to {MAX_ADDRESSES} addresses, not {0}")]
     Addresses(usize),
+    #[error("a roster's poll window is up to {MAX_POLL_WINDOW_S} seconds, not {0}")]
+    PollWindow(u8),
 }
 
 /// Whether one provider may have this many.
@@ -79,9 +89,9 @@ impl Provider {
 }
 
 impl Roster {
-    /// A roster with no monitors.
+    /// A roster with no monitors, for a small network.
     pub fn new(number: u32, providers: Vec<Provider>) -> Self {
-        Self { number, providers, monitors: Vec::new() }
+        Self { number, providers, monitors: Vec::new(), poll_window: 0 }
     }
 
     /// The providers, and then the monitors.
@@ -114,6 +124,9 @@ impl Notice for Roster {
         }
         if self.monitors.len() > MAX_MONITORS {
             return Err(RosterError::Monitors(self.monitors.len()));
+        }
+        if self.poll_window > MAX_POLL_WINDOW_S {
+            return Err(RosterError::PollWindow(self.poll_window));
         }
         for (place, provider) in self.hosts().enumerate() {
             provider.validate()?;

@@ -29,6 +29,8 @@ pub struct Rules {
     pub monitors: Vec<VerifyingKey>,
     /// Counts the roster's changes. Provider ids mean nothing between peers that differ in it.
     pub roster_number: u32,
+    /// A node opens a block's poll at a random instant within this time.
+    pub poll_window: std::time::Duration,
     /// Whether referrals to loopback and private addresses may be dialled.
     pub private_addresses: bool,
     /// What a provider shows in a dispute over blocks from before its own ledger began.

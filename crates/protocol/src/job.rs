@@ -29,6 +29,8 @@ pub enum Job {
     ReadHeaders { to: PeerId, locator: Vec<BlockId>, limit: usize },
     /// Reads the applied chain's checkpoints at the genesis and at each later multiple of `every`.
     ReadLandmarks { every: u32 },
+    /// Finds the height of the last block of `tip` that the applied chain has too.
+    FindFork { tip: Chain },
 
     /// Reads what the replay gave, at the samples of those of the heights that it has a record of.
     ReadPast { peer: PeerId, heights: Heights },
@@ -148,6 +150,11 @@ pub enum Done {
     },
     /// Lowest first. There are none if the headers are damaged.
     Landmarks(Vec<Checkpoint>),
+    /// There is no height if the two share no block, or the headers are damaged.
+    ForkFound {
+        tip: Chain,
+        height: Option<u32>,
+    },
     /// Lowest first. There are none if a record is damaged.
     Past {
         peer: PeerId,

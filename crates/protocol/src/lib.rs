@@ -28,7 +28,14 @@ mod status;
 mod sync;
 mod timing;
 
-pub use check::{ClockOffset, ClockRefusal, ConflictRecord, Noes, VoteRecord};
+/// The rule of the vote, apart from the machine, so that a search can drive it.
+pub mod vote {
+    pub use crate::check::notes::Notes;
+    pub use crate::check::side::{Side, narrow};
+    pub use crate::check::verdict::*;
+}
+
+pub use check::{ClockOffset, ClockRefusal, ConflictRecord, FirstVoteRecord, VoteRecord};
 pub use config::*;
 pub use history::HistoryPolicy;
 pub use io::*;

@@ -112,7 +112,7 @@ pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 pub(crate) const SAME_INSTANT: Duration = ms(100);
 /// Even a node's quickest dial may have met a split, so it vouches only for dials at most this much slower.
 pub(crate) const DIAL_SPREAD: Duration = ms(500);
-/// A provider that has not answered a round in this time has no vote until it is heard again.
+/// A poll closes after this time, and a provider that has not answered it is silent until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);
 /// How long a round stands still while the node's own network refuses new connections.
@@ -163,13 +163,23 @@ pub(crate) const MAX_VERSION_CHARS: usize = 40;
 
 /// Blocks that the shown state may trail the best chain by, and that one dissent can hold back.
 pub const MAX_LAG: u32 = 2;
-/// The blocks that a node remembers one provider to have said no to.
-pub(crate) const KEPT_NOES: usize = MAX_PROVIDERS;
+/// The dissents that a node keeps notes of, for each provider.
+pub(crate) const NOTED_DISSENTS: usize = 64;
+/// A node notes this many of the lowest blocks that a provider lacks of a branch...
+pub(crate) const NOTED_LACKS: usize = 128;
+/// ...and keeps this many of all branches together...
+pub(crate) const KEPT_LACKS: usize = 4 * NOTED_LACKS;
+/// ...and the provider's side of this many branches.
+pub(crate) const KEPT_SIDES: usize = 8;
+/// The most seconds that a roster may spread a fleet's polls over. That serves 870,000 nodes.
+pub const MAX_POLL_WINDOW_S: u8 = 60;
+/// A poll that has failed is repeated after a pause, which doubles up to this.
+pub(crate) const LONGEST_POLL_PAUSE: Duration = secs(60);
 /// A minority that dissents from a branch with this lead is no longer current.
 pub const DECISIVE_LEAD: u32 = 6;
-/// Work overrules a majority's dissent after this many blocks in conflict...
+/// A provider is barred once its noes have kept a node unsynced for this many blocks...
 pub const DEAD_BRANCH_BLOCKS: u32 = 100;
-/// ...if the disputed branch gained over this many times the work that the dissenters' did.
+/// ...if the disputed branch gained over this many times the work that its own side did.
 pub(crate) const DEAD_BRANCH_RATIO: u128 = 20;
 /// How long a provider may be more than `MAX_LAG` from the best chain without dissenting.
 pub const FAR_GRACE: Duration = secs(15);
@@ -181,8 +191,7 @@ pub(crate) const LATE_AFTER: Duration = secs(3);
 pub(crate) const REPLAY_TAKES: Duration = secs(2);
 /// A provider's statement of a new block waits this long for its annex, and is then signed without.
 pub const ANNEX_TAKES: Duration = ms(150);
-/// Blocks after which an overruled dissenter has its say again. For a provider that was
-/// overruled with a majority, it doubles each time.
+/// Blocks for which a false dissent is remembered, and for which a first bar lasts. Each further bar doubles it.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;
 /// A provider's further rejections are discounted after this many false ones in that many blocks. A
 /// single one may be an operator's slip.

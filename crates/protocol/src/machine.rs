@@ -147,6 +147,7 @@ impl Machine {
         let (host, door) = (Members::of_provider(&config), Door::new(&config));
         let reach = Reachability::new(&config.role, now.elapsed);
         let monitor = Monitor::new(&config);
+        let salt = u16::from_le_bytes([config.seed[0], config.seed[1]]);
         let Config { rules, role, records, max_inbound, takes_proofs, proves, history, .. } =
             config;
         let turns = match role {
@@ -169,7 +170,7 @@ impl Machine {
             target: tip.clone(),
             told_unfollowed: None,
             progress: ProgressMeter::default(),
-            check: CrossCheck::new(now, &rules, records, resume, takes_proofs),
+            check: CrossCheck::new(now, &rules, records, resume, takes_proofs, salt),
             published: None,
             replay: Replay::new(tip, held_from),
             signer: match role {
@@ -448,6 +449,7 @@ impl Machine {
                 self.follow(|it, cx| it.on_headers_read(cx, to, found))
             }
             Done::Landmarks(landmarks) => self.follow(|it, cx| it.on_landmarks(cx, landmarks)),
+            Done::ForkFound { tip, height } => self.check.on_fork_found(&tip, height),
             Done::Past { peer, heights, blocks } => self.on_past_read(peer, heights, &blocks),
             Done::Rechecked { provider, block, finding } => {
                 self.on_rechecked(provider, block, finding)

@@ -236,8 +236,6 @@ pub struct Hello {
     pub needy: Option<u8>,
     /// Who the sender says it is, with no proof. With `join`, a relay takes it as an invitation.
     pub provider: Option<ProviderId>,
-    /// With a nonce: asks the provider whether it dissents from this block, which it has not signed.
-    pub inquiry: Option<BlockId>,
 }
 
 /// What a dialler says of itself. The host gives it a place to match.
@@ -309,8 +307,6 @@ pub struct Welcome {
     pub seen: SocketAddr,
     /// The runs that a relay has, if the dialler is a provider.
     pub runs: Option<Arc<HeldRuns>>,
-    /// The block of `fresh` does not build on that of the `Hello`'s inquiry, and the provider stands by that.
-    pub dissents: bool,
     /// How long the provider held the nonce before it signed `fresh`.
     pub held_ms: u32,
     /// Where a relay can be dialled over the other IP version.

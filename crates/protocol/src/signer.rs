@@ -292,7 +292,8 @@ impl Signer {
         self.last_time_ms = clock.max(self.last_time_ms + u64::from(nonce.is_none()));
         let (provider, time_ms, dissents) = (self.id, self.last_time_ms, self.dissents.clone());
         let (boot, annex) = (self.boot, self.annex.of(block));
-        let claim = Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex };
+        let claim =
+            Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives: false };
         Some(claim.sign(&cx.network, &self.key))
     }
 

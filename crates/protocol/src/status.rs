@@ -160,7 +160,7 @@ pub struct ProviderReport {
     /// What its wall clock reads now, if it has answered a nonce.
     pub clock: Option<Duration>,
     pub dissents: Vec<BlockId>,
-    /// Work has overruled one of its dissents, so new ones don't count for now.
+    /// It is barred: its noes count for nothing while its side is dead and trails by 3.
     pub overruled: bool,
     /// The latest blame, kept after it lapses.
     pub blame: Option<Blame>,

@@ -26,6 +26,7 @@ fn claim(provider: u8) -> Claim {
         ledger,
         time_ms,
         boot: 5,
+        waives: false,
         dissents: Vec::new(),
         nonce: None,
         annex: None,

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use kestrel_chain::{BlockId, Bundle, Checkpoint, Header, Params, Verifier};
+use kestrel_chain::{BlockId, Bundle, Chain, Checkpoint, Header, Params, Verifier};
 use kestrel_protocol::{Done, Job, Piece};
 use kestrel_store::{BundleLog, LedgerView, ProofNotes, Store};
 
@@ -79,6 +79,7 @@ impl Reader {
                 let (params, genesis) = &*self.origin;
                 Done::Landmarks(self.view().landmarks(params, *genesis, every).unwrap_or_default())
             }
+            Job::FindFork { tip } => Done::ForkFound { height: self.fork_height(&tip), tip },
             Job::ReadPast { peer, heights } => {
                 Done::Past { peer, heights, blocks: self.past(heights).unwrap_or_default() }
             }
@@ -154,5 +155,11 @@ impl Reader {
         let view = self.view();
         let parent = *locator.iter().find(|&&block| view.contains(block).unwrap_or(false))?;
         Some((parent, view.headers(parent.height + 1, limit).ok()?))
+    }
+
+    fn fork_height(&self, tip: &Chain) -> Option<u32> {
+        let (view, blocks) = (self.view(), Vec::from_iter(tip.iter().map(Chain::id)));
+        let apart = blocks.partition_point(|&block| !view.contains(block).unwrap_or(false));
+        blocks.get(apart).map(|block| block.height)
     }
 }

@@ -77,7 +77,9 @@ pub const VOTES_FILE: Target = Target {
         let [votes, clock] = [votes, clock].map(|file| file.to_string().into_bytes());
         assert_eq!(votes_in(&votes).votes.verified, [below]);
         assert!(votes_in(&clock).clock.is_some());
-        vec![votes, clock]
+        let record = serde_json::to_value(votes_in(&votes).votes).unwrap();
+        let migrated = json!({ "version": 2, "keys": [PublicKey::from(&key())], "record": record });
+        vec![votes, migrated.to_string().into_bytes(), clock]
     },
 };
 

@@ -127,6 +127,7 @@ impl Node {
             roster,
             monitors: Vec::new(),
             roster_number: 0,
+            poll_window: Duration::ZERO,
             private_addresses: true,
             release: None,
             revoked: Vec::new(),

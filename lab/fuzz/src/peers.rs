@@ -21,8 +21,17 @@ impl Honest {
             (self.tip.chain.id(), Some(self.tip.hash), self.now.unix.as_millis() as u64);
         let annex =
             Some(Annex { digest: [1; 16], fee_rate: Some(2_000), index: Some((1, 7, [2; 16])) });
-        let claim =
-            Claim { provider, block, ledger, time_ms, boot: 1, dissents: Vec::new(), nonce, annex };
+        let claim = Claim {
+            provider,
+            block,
+            ledger,
+            time_ms,
+            boot: 1,
+            dissents: Vec::new(),
+            nonce,
+            annex,
+            waives: false,
+        };
         Statement { claim, signature: Default::default() }
     }
 
@@ -53,7 +62,6 @@ impl Honest {
                 let referrals = vec![SocketAddr::from(([10, 0, 1, 1], 1))];
                 let welcome = Message::Welcome(Box::new(Welcome {
                     runs: None,
-                    dissents: false,
                     held_ms: 0,
                     also_at: None,
                     roster_number: 0,
@@ -109,7 +117,6 @@ impl Honest {
         let hello = Hello {
             version: VERSION,
             nonce: Some([1; 16]),
-            inquiry: Some(block),
             join: true,
             profile,
             ..Hello::default()

@@ -179,6 +179,7 @@ impl Claims {
             if plot.lies().any(Lie::is_dissent) && block != honest.block {
                 claim.dissents = vec![self.false_dissent(plot, block, honest.block)];
             }
+            claim.waives = plot.lies().any(|lie| matches!(lie, Lie::Stale { .. } | Lie::Frozen));
         }
         let forged = self.forger.as_mut().and_then(|forger| forger.hash_at(plot, claim.block));
         claim.ledger = forged.or(self.books.hash_at(claim.block)).or(claim.ledger);
@@ -227,6 +228,7 @@ mod tests {
                 ledger,
                 time_ms,
                 boot: 1,
+                waives: false,
                 dissents,
                 nonce: None,
                 annex: None,

@@ -37,6 +37,7 @@ pub fn message(plot: &Plot, tip: BlockId, count: u64, unix_ms: u64) -> Message {
                 ledger: Some(LedgerHash(noise)),
                 time_ms: unix_ms,
                 boot: 1,
+                waives: false,
                 dissents: Vec::new(),
                 nonce: None,
                 annex: None,

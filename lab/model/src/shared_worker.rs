@@ -242,6 +242,7 @@ impl SharedWorker {
             }
             // A shared worker's chain is all in memory, so no fork lies below it.
             Job::ReadLandmarks { .. } => return Some(Done::Landmarks(Vec::new())),
+            Job::FindFork { tip } => return Some(Done::ForkFound { tip, height: None }),
             Job::ReadPast { peer, heights } => {
                 return Some(Done::Past {
                     peer,

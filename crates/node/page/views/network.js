@@ -119,7 +119,7 @@ function reasons(provider, target) {
   else if ((checking || standing !== "current") && tip && tip.height < target.height)
     clauses.push(`${count(target.height - tip.height, "block")} behind`);
   clauses.push(...dissents.map(({ height }) => `says that block ${height} is invalid`));
-  if (overruled) clauses.push("work has overruled one of its dissents");
+  if (overruled) clauses.push("work has overruled it after 100 blocks");
   if (blame && blame.reason !== reason) clauses.push(`earlier it ${blame.reason}`);
   return clauses.map(sentence);
 }

@@ -256,7 +256,7 @@ pub struct ProviderEntry {
     pub heard_ms_ago: Option<u64>,
     /// Blocks that it says are invalid.
     pub dissents: Vec<Block>,
-    /// Work has overruled one of its dissents, so new ones don't count for now.
+    /// It is barred: its noes count for nothing while its side is dead and trails by 3.
     pub overruled: bool,
     /// The latest blame, kept after it lapses.
     pub blame: Option<BlameEntry>,

@@ -1,4 +1,4 @@
-//! Keeps what the votes have settled across restarts: the last verified block, and the noes that stand.
+//! Keeps what the votes have settled across restarts: the last verified block, and the notes that stand.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -7,21 +7,23 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_network::{PublicKey, Roster};
 use kestrel_os::marker::Marker;
-use kestrel_protocol::VoteRecord;
+use kestrel_protocol::{FirstVoteRecord, VoteRecord};
 use kestrel_store::{Disk, map_with_retries, replace_file};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "votes.json";
 /// The name that the file gets when a newer record can't be written. A full disk has room for a new name.
 const OUTDATED: &str = "votes.outdated.json";
-const VERSION: u32 = 1;
+const PROBE: &str = "votes.probe";
+const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
-struct Contents {
+struct Contents<Record> {
     version: u32,
     /// The roster's keys at the time, because a later roster may put the providers in other places.
     keys: Vec<PublicKey>,
-    record: VoteRecord,
+    record: Record,
 }
 
 /// The file's bytes: a JSON array of the hash of `contents`, and `contents`.
@@ -41,10 +43,12 @@ fn marker(folder: &Path) -> Marker {
     Marker::new(&folder, format!("kestrel-outdated-votes-{name}"))
 }
 
-/// As [`load`], for the disk of this folder, which may have left a marker.
+/// As [`load`], for the disk of this folder, which may have left a marker. A folder that takes no writes now may
+/// have taken none in the last run either, and a reboot can have removed that marker.
 pub fn recall(disk: &dyn Disk, roster: &Roster, folder: &Path) -> VoteRecord {
     let mut record = load(disk, roster);
-    if marker(folder).is_set() {
+    let is_writable = || disk.create(PROBE).map(drop).and_then(|()| disk.remove(PROBE)).is_ok();
+    if marker(folder).is_set() || !is_writable() {
         record.mark_incomplete(roster.providers.len());
     }
     record
@@ -71,8 +75,11 @@ pub fn load(disk: &dyn Disk, roster: &Roster) -> VoteRecord {
 fn read(disk: &dyn Disk, name: &str, roster: &Roster) -> io::Result<VoteRecord> {
     let file = map_with_retries(disk, name)?;
     let contents = unseal(&file).ok_or_else(|| io::Error::other("its checksum is wrong"))?;
-    let Contents { version: VERSION, keys, mut record } = serde_json::from_slice(contents)? else {
-        return Err(io::Error::other("its version is unknown"));
+    let Contents { version, keys, record: IgnoredAny } = serde_json::from_slice(contents)?;
+    let mut record = match version {
+        1 => serde_json::from_slice::<Contents<FirstVoteRecord>>(contents)?.record.into(),
+        VERSION => serde_json::from_slice::<Contents<VoteRecord>>(contents)?.record,
+        _ => return Err(io::Error::other("its version is unknown")),
     };
     record.renumber(|provider| roster.id_of(keys.get(usize::from(provider))?));
     Ok(record)
@@ -146,6 +153,7 @@ impl VoteFile {
 mod tests {
     use kestrel_network::{Provider, SigningKey};
     use kestrel_store::MemoryDisk;
+    use serde_json::json;
 
     use super::*;
 
@@ -199,7 +207,41 @@ mod tests {
         assert_eq!(wholes, [[true, false, true]; 2]);
     }
 
-    /// A reboot has emptied the temporary folder.
+    /// The disk takes reads and no writes, and a reboot has emptied the temporary folder.
+    #[test]
+    fn a_record_in_a_folder_that_still_takes_no_writes_is_not_loaded_as_whole() {
+        let (disk, roster, file, folder) = folder();
+        *lock(&file.waiting) = Some(VoteRecord::default());
+        file.flush();
+        let before = disk.calls();
+        assert_eq!(load(&*disk, &roster), VoteRecord::default());
+        let reads = disk.calls() - before;
+        disk.fail_calls(reads..u64::MAX, 30);
+        assert_ne!(recall(&*disk, &roster, folder.path()), VoteRecord::default());
+    }
+
+    #[test]
+    fn the_record_of_release_0_6_0_is_read_and_saved_in_the_new_form() {
+        let (disk, roster, file, _folder) = folder();
+        let block = json!({ "height": 7, "hash": "22".repeat(32) });
+        let no = json!({ "block": block, "ground": "rejected", "is_outvoted": false, "majority": [], "is_spent": false, "boot": 4 });
+        let noes = json!([[0, { "time_ms": 5, "list": [no], "lost_by": null }]]);
+        let record = json!({ "verified": [block], "majority_work": 16, "least_time_s": 9, "noes": noes, "conflicts": [] });
+        let old = json!({ "version": 1, "keys": [roster.providers[0].key], "record": record });
+        replace_file(&*disk, FILE, &seal(old.to_string().as_bytes())).unwrap();
+        let loaded = load(&*disk, &roster);
+        assert_eq!((loaded.verified_height(|_| true), loaded.majority_work), (7, 16));
+        let notes = &serde_json::to_value(&loaded).unwrap()["objections"][0][1]["notes"];
+        assert_eq!(
+            notes["dissents"],
+            json!([{ "height": 7, "hash": block["hash"], "ground": "rejected" }])
+        );
+        *lock(&file.waiting) = Some(loaded.clone());
+        file.flush();
+        assert_eq!(load(&*disk, &roster), loaded);
+    }
+
+    /// The disk has been mended, and a reboot has emptied the temporary folder.
     #[test]
     #[should_panic(expected = "open bug read-only-disk-forgets-noes")]
     fn a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole() {

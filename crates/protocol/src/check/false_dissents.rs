@@ -1,6 +1,6 @@
 //! One provider's recent dissents, and which of them have turned out to be false.
 //!
-//! A dissent from each new block never meets a lead of 3, so work alone would never overrule it. The
+//! A dissent from each new block never meets a lead of 3, so it would always have the brake. The
 //! evidence here is the provider's own statements, which any peer may therefore supply.
 
 use std::cmp::Reverse;
@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use kestrel_chain::Chain;
 
-use super::dissent::narrow;
-use super::rival::lead_from;
+use super::side::lead_from;
+use super::side::narrow;
 use crate::limits::{CLEAN_RECORD_BLOCKS, FALSE_LACKS, FALSE_REJECTIONS, KEPT_DISSENTS, MAX_LAG};
 use crate::{Dissent, Ground, Statement};
 
@@ -34,7 +34,7 @@ struct Entry {
 pub(crate) struct FalseDissents(Vec<Entry>);
 
 impl FalseDissents {
-    /// Whether a further dissent on this ground cuts nothing by itself. The grounds are counted apart,
+    /// Whether a further dissent on this ground has no brake. The grounds are counted apart,
     /// since an honest provider's full node may often be late, and its rejections must still count.
     pub fn discount(&self, ground: Ground) -> bool {
         let enough = match ground {
@@ -83,7 +83,7 @@ impl FalseDissents {
         &mut self,
         latest: &Arc<Statement>,
         clock: Duration,
-        tip: &Chain,
+        tip: Option<&Chain>,
         heaviest: &Chain,
     ) {
         self.note(latest, heaviest);
@@ -91,14 +91,14 @@ impl FalseDissents {
             let block = dissent.block();
             let time_ms = statement.claim.time_ms;
             let is_older = time_ms < latest.claim.time_ms || Duration::from_millis(time_ms) > clock;
-            let has_signed = tip.contains(block);
-            if has_signed && is_older && tip.id() == latest.claim.block {
+            let has_signed = tip.is_some_and(|tip| tip.contains(block));
+            if has_signed && is_older && tip.map(Chain::id) == Some(latest.claim.block) {
                 *fate = Fate::Retracted;
             } else if *fate != Fate::Retracted {
                 if !heaviest.contains(block) {
                     return false;
                 }
-                let work = if has_signed { 0 } else { narrow(tip.work()) };
+                let work = tip.filter(|_| !has_signed).map_or(0, |tip| narrow(tip.work()));
                 let is_outweighed = lead_from(block, heaviest, work, MAX_LAG + 1) > MAX_LAG;
                 *fate = if is_outweighed { Fate::Outweighed } else { Fate::Open };
             }

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use kestrel_chain::Chain;
 
-use super::dissent::narrow;
 use super::reports::Reports;
 use super::roster::Roster;
+use super::side::narrow;
 use super::watch::Watch;
 use crate::limits::ROUND_DEADLINE;
 use crate::sync::tree::Tree;

@@ -7,33 +7,37 @@
 
 mod age;
 mod audit;
+mod bar;
 mod blockage;
 mod bundle_search;
 mod choice;
 mod clock;
 mod contact;
+mod deep_fork;
 mod dispute;
-mod dissent;
+mod dossier;
 mod downtime;
 mod false_dissents;
+mod first_record;
 mod growth;
 mod hold;
-mod inquiry;
 mod last_test;
 mod minority;
 mod mismatch;
-mod noes;
+pub(crate) mod notes;
+mod objections;
+mod polls;
 mod proofs;
 mod record;
 mod reports;
-mod rival;
 mod roll_call;
 pub(crate) mod roster;
 mod round;
-mod rounds;
+mod schedule;
 mod showing;
+pub(crate) mod side;
 pub(crate) mod table;
-mod vote;
+pub(crate) mod verdict;
 pub(crate) mod watch;
 
 use std::collections::VecDeque;
@@ -47,25 +51,27 @@ use kestrel_poll::ProviderSet;
 
 use self::age::TipAge;
 use self::audit::Audit;
-use self::choice::{Choice, choose, count_conflict};
+pub use self::bar::ConflictRecord;
+use self::choice::Choice;
 use self::clock::OwnClock;
 pub use self::clock::{ClockOffset, ClockRefusal};
 use self::contact::Contact;
 pub(crate) use self::dispute::Question;
-pub use self::dissent::ConflictRecord;
+use self::dossier::Dossier;
 use self::downtime::OnlineClock;
+pub use self::first_record::FirstVoteRecord;
 use self::minority::Minority;
 use self::mismatch::Mismatch;
-pub use self::noes::Noes;
+use self::polls::{Closed, Polls, Situation};
 use self::proofs::ProofGuard;
 pub use self::record::VoteRecord;
 use self::reports::Reports;
 use self::roster::Roster;
 pub(crate) use self::round::LineTest;
 use self::round::Round;
-use self::rounds::Rounds;
+use self::schedule::Schedule;
 use self::showing::{Showing, Shown};
-use self::vote::{Outcome, Vote};
+use self::verdict::{Fate, Verdict};
 use crate::limits::{CLOCK_SLACK, MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
@@ -83,7 +89,7 @@ pub(crate) struct View<'a> {
 }
 
 /// What a lite node's review decides.
-pub(crate) struct Verdict {
+pub(crate) struct Decision {
     /// The header that the ledger should move towards. Outside a dispute it is the best one.
     pub target: Chain,
     pub reason: Reason,
@@ -98,6 +104,8 @@ pub(crate) enum CheckEvent {
     Ask(ProviderId),
     /// The same, on a dial of this instant, since any earlier one may have met a split.
     AskAnew(ProviderId),
+    /// The node should read from its disk where this tip leaves the ledger's chain.
+    FindFork(Chain),
     /// The monitors should be sent a nonce.
     AskMonitors,
     /// The node should dial a host that is known to be up.
@@ -132,7 +140,10 @@ pub(crate) struct CrossCheck {
     /// Other parts only read this.
     pub roster: Roster,
     audit: Audit,
-    rounds: Rounds,
+    polls: Polls,
+    /// As [`Verdict::passed`]. A tip round voids it.
+    passed: Option<Chain>,
+    certified: Option<BlockId>,
     contact: Contact,
     reports: Reports,
     mismatch: Mismatch,
@@ -156,6 +167,7 @@ impl CrossCheck {
         records: Records,
         resume: Resume,
         takes_proofs: bool,
+        salt: u16,
     ) -> Self {
         let Resume { tip, ledger, proven, verified, false_proof, .. } = resume;
         let is_confirmed = verified == tip;
@@ -164,7 +176,9 @@ impl CrossCheck {
         let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
-            rounds: Rounds::starting(now.elapsed, &roster),
+            polls: Polls::starting(now.elapsed, &roster, Schedule::new(rules.poll_window, salt)),
+            passed: None,
+            certified: None,
             contact: Contact::default(),
             reports: Reports::default(),
             mismatch: Mismatch::default(),
@@ -193,12 +207,7 @@ impl CrossCheck {
 
     /// The highest ancestor of the shown block that most of the roster back.
     pub fn certified(&self) -> Option<BlockId> {
-        let unblamed = self.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
-        let mut heights =
-            Vec::from_iter(unblamed.filter_map(|(_, it)| it.fork_height(self.shown())));
-        heights.sort_unstable();
-        let height = heights.into_iter().nth_back(self.roster.ids().len() / 2)?;
-        self.shown().ancestor(height).map(Chain::id)
+        self.certified
     }
 
     /// How far the system clock is taken to be ahead.
@@ -208,7 +217,7 @@ impl CrossCheck {
 
     /// The owner accepts the providers' time. In a tip round the one with the right time may be yet to answer.
     pub fn accept_clock(&mut self, now: Now) -> Result<Duration, ClockRefusal> {
-        if !self.rounds.knows_tip() {
+        if !self.polls.knows_tip() {
             return Err(ClockRefusal::Asking);
         }
         self.alarm.ring();
@@ -236,12 +245,12 @@ impl CrossCheck {
 
     /// Whether a round is open, so that a heartbeat may decide something.
     pub fn awaits_statements(&self) -> bool {
-        self.rounds.is_waiting()
+        self.polls.is_waiting()
     }
 
     /// When the node last started, woke, or came back from an outage of its own.
     pub fn online_since(&self) -> Duration {
-        self.rounds.online_since()
+        self.polls.online_since()
     }
 
     /// Whether the monitors call the providers in reach stale, and so must prove it.
@@ -260,14 +269,9 @@ impl CrossCheck {
 
     /// Takes a statement that is news, and whose signature has been checked.
     pub fn on_statement(&mut self, now: Duration, statement: Arc<Statement>) {
-        // What the others have signed by this instant is older.
-        self.accept(now, now + Duration::from_nanos(1), statement);
-    }
-
-    fn accept(&mut self, now: Duration, named_at: Duration, statement: Arc<Statement>) {
         let provider = statement.claim.provider;
         self.audit.compare(&statement);
-        self.roster.accept(now, named_at, statement);
+        self.roster[provider].accept(now, statement);
         if self.roster[provider].unresolved_since.is_none() {
             self.events.push_back(CheckEvent::Resolved(provider));
         }
@@ -283,7 +287,7 @@ impl CrossCheck {
     /// Whether the providers' clocks show a pause that the node's own have missed. A tip round is exempt,
     /// or the first provider to answer could begin it again for ever.
     pub fn was_paused(&self, now: Duration, alarm: &mut Alarm) -> bool {
-        self.rounds.knows_tip() && self.roster.have_all_leapt(now, alarm)
+        self.polls.knows_tip() && self.roster.have_all_leapt(now, alarm)
     }
 
     /// Takes a checked statement that a peer gives as evidence of a false dissent.
@@ -294,12 +298,12 @@ impl CrossCheck {
 
     /// The node has dialled some provider, to send it a nonce.
     pub fn on_visit_began(&mut self, now: Duration) {
-        self.rounds.open_mut().filter_map(Round::roll_call).for_each(|call| call.on_dial(now));
+        self.polls.open_mut().filter_map(Round::roll_call).for_each(|call| call.on_dial(now));
     }
 
     /// The gate has yet to let out the nonces that were asked for these providers.
     pub fn on_questions_held(&mut self, now: Duration, held: ProviderSet) {
-        for round in self.rounds.open_mut() {
+        for round in self.polls.open_mut() {
             if round.on_questions_held(now, held) {
                 self.alarm.ring();
             }
@@ -315,7 +319,7 @@ impl CrossCheck {
     ) {
         self.quickest_dial = self.quickest_dial.min(now - dialled_at);
         if self.roster[provider].dial_time.measure(now - dialled_at, self.quickest_dial) {
-            let calls = self.rounds.open_mut().filter_map(Round::roll_call);
+            let calls = self.polls.open_mut().filter_map(Round::roll_call);
             calls.for_each(|call| call.on_prompt_connection(provider, dialled_at));
         }
     }
@@ -328,10 +332,12 @@ impl CrossCheck {
         asked_at: Duration,
         answer: Statement,
     ) {
-        let provider = answer.claim.provider;
-        self.rounds.open_mut().for_each(|round| round.on_answer(provider, dialled_at, asked_at));
+        let (provider, block) = (answer.claim.provider, answer.claim.block);
+        self.polls
+            .open_mut()
+            .for_each(|round| round.on_answer(provider, dialled_at, asked_at, block));
         // A provider that returns with no anchor can show a pause only against the others' clocks.
-        if self.rounds.knows_tip()
+        if self.polls.knows_tip()
             && self.roster[provider].clock(now).is_none()
             && Duration::from_millis(answer.claim.time_ms)
                 > self.roster.median_clock(now).saturating_add(CLOCK_SLACK)
@@ -339,26 +345,17 @@ impl CrossCheck {
             self.roster[provider].on_leap(now);
         }
         if self.roster[provider].anchor(now, asked_at, &answer.claim) {
-            // The answers to visits that began together are of one instant, in whatever order they come.
-            self.accept(now, dialled_at, Arc::new(answer));
+            self.on_statement(now, Arc::new(answer));
         }
         self.alarm.ring();
     }
 
-    /// A provider that was asked about the block `lacked` has answered by signing `signed`.
-    pub fn on_inquiry_answered(
-        &mut self,
-        provider: ProviderId,
-        lacked: BlockId,
-        signed: BlockId,
-        dissents: bool,
-    ) {
-        let watch = &mut self.roster[provider];
-        // It may have caught up meanwhile, and then has no reason to dissent.
-        let is_without = |tip: &Chain| tip.id() == signed && !tip.contains(lacked);
-        if signed.height < lacked.height || watch.tip.as_ref().is_some_and(is_without) {
-            watch.inquiry.on_answer(dissents);
+    /// Takes the answer to a [`CheckEvent::FindFork`].
+    pub fn on_fork_found(&mut self, tip: &Chain, height: Option<u32>) {
+        for provider in self.roster.ids() {
+            self.roster[provider].deep_fork.iter_mut().for_each(|fork| fork.on_found(tip, height));
         }
+        self.alarm.ring();
     }
 
     /// Takes a monitor's checked answer to a nonce that was sent at `asked_at`.
@@ -375,7 +372,8 @@ impl CrossCheck {
 
     /// A provider lists its own word beside the others'.
     pub fn on_own_statement(&mut self, now: Duration, statement: Arc<Statement>) {
-        self.roster.accept(now, now, statement);
+        let provider = statement.claim.provider;
+        self.roster[provider].accept(now, statement);
     }
 
     /// A connection to this provider ended before it had answered the nonce of `asked_at`.
@@ -386,7 +384,7 @@ impl CrossCheck {
         asked_at: Duration,
         reason: CloseReason,
     ) {
-        for round in self.rounds.open_mut() {
+        for round in self.polls.open_mut() {
             round.on_visit_failed(now, provider, asked_at, reason);
         }
         self.alarm.ring();
@@ -394,26 +392,26 @@ impl CrossCheck {
 
     /// The dial for a [`CheckEvent::TestLine`], which began at `began`, has made its connection.
     pub fn on_line_worked(&mut self, began: Duration) {
-        self.rounds.open_mut().for_each(|round| round.on_line_worked(began));
+        self.polls.open_mut().for_each(|round| round.on_line_worked(began));
         self.alarm.ring();
     }
 
     /// That dial has failed before its time was up.
     pub fn on_line_refused(&mut self, now: Duration, began: Duration) {
-        self.rounds.open_mut().for_each(|round| round.on_line_refused(now, began));
+        self.polls.open_mut().for_each(|round| round.on_line_refused(now, began));
         self.alarm.ring();
     }
 
     /// The node's own line has failed.
     pub fn on_cut_off(&mut self, now: Duration) {
-        self.rounds.open_mut().for_each(|round| round.on_cut_off(now));
+        self.polls.open_mut().for_each(|round| round.on_cut_off(now));
         self.proofs.on_cut_off(now);
         self.alarm.ring();
     }
 
     /// A connection or a dial has ended for a local reason. `was_in_reach` says that its host could be reached before.
     pub fn on_dropped(&mut self, now: Duration, provider: Option<ProviderId>, was_in_reach: bool) {
-        self.rounds.open_mut().for_each(|round| round.on_dropped(now, provider, was_in_reach));
+        self.polls.open_mut().for_each(|round| round.on_dropped(now, provider, was_in_reach));
         if was_in_reach {
             self.on_cut_off(now);
         }
@@ -422,12 +420,12 @@ impl CrossCheck {
 
     /// As [`Round::keeps_visits`].
     pub fn keeps_visits(&self) -> bool {
-        self.rounds.keeps_visits()
+        self.polls.keeps_visits()
     }
 
     /// The computer has joined another network, or the same one again.
     pub fn on_moved(&mut self, now: Duration) {
-        self.rounds.open_mut().for_each(|round| round.on_certain_outage(now));
+        self.polls.open_mut().for_each(|round| round.on_certain_outage(now));
         self.quickest_dial = Duration::MAX;
         self.alarm.ring();
     }
@@ -550,7 +548,7 @@ impl CrossCheck {
     /// The headers in memory were dropped, so every signed block must be looked up again.
     pub fn on_headers_dropped(&mut self, now: Duration) {
         self.roster.unresolve(now);
-        self.rounds.forget_tip();
+        self.polls.forget_tip();
         self.alarm.ring();
     }
 
@@ -559,27 +557,30 @@ impl CrossCheck {
         self.roster.on_wake(now, keeps_anchors);
         self.quickest_dial = Duration::MAX;
         self.proofs.on_absence();
-        self.rounds = Rounds::starting(now.elapsed, &self.roster);
+        self.polls = Polls::starting(now.elapsed, &self.roster, self.polls.schedule().afresh());
         self.alarm.ring();
     }
 
-    /// Begins again as after a restart, but with the anchors and the noes. `former` has each provider's last place.
+    /// Begins again as after a restart, but with the anchors and the notes. `former` has each provider's last place.
     pub fn change_roster(
         &mut self,
         now: Now,
         former: &[Option<ProviderId>],
         records: Records,
+        poll_window: Duration,
         applied: &Chain,
     ) {
         // The disk may have refused the newest record.
-        let mut votes = std::mem::take(&mut self.record);
+        let mut votes = VoteRecord::of(self.showing.block(), &self.roster);
+        self.record = VoteRecord::default();
         votes.renumber(|last| Some(former.iter().position(|it| *it == Some(last))? as ProviderId));
         let roster = Roster::new(now, former.len(), Records { votes, ..records }, applied.clone());
         let last = std::mem::replace(&mut self.roster, roster);
         for (provider, place) in (0..).zip(former) {
             place.iter().for_each(|it| self.roster[provider].take_anchor_of(&last[*it]));
         }
-        self.rounds = Rounds::listening(now.elapsed, &self.roster);
+        let schedule = self.polls.schedule().with_window(poll_window);
+        self.polls = Polls::listening(now.elapsed, &self.roster, schedule);
         self.audit.forget_providers();
         self.proofs.forget_providers();
         self.showing.unconfirm();
@@ -598,90 +599,67 @@ impl CrossCheck {
         self.begin_review(view);
         let (now, choice) = (view.now.elapsed, Choice::undisputed(target.clone()));
         self.roster.assess(now, &mut self.alarm, &choice, &view.replay.tip);
-        self.rounds.advance_without_asking(now, &mut self.alarm, &self.roster, target);
+        self.polls.advance_without_asking(now, &mut self.alarm, &self.roster, target);
+        self.review_shown(view, false);
         self.review_mismatch(view);
         // Its own full node shows it the chain, so it is never out of touch.
-        self.review_downtime(now, Some(self.rounds.online_since()), None);
+        self.review_downtime(now, Some(self.polls.online_since()), None);
     }
 
     /// A lite node's review.
-    pub fn review(&mut self, view: &View) -> Verdict {
+    pub fn review(&mut self, view: &View) -> Decision {
         self.begin_review(view);
         let (now, applied) = (view.now.elapsed, &view.replay.tip);
         if self.is_out_of_touch(view) {
-            self.rounds.forget_tip();
+            self.polls.forget_tip();
         }
         self.roster.review_majority_work(now);
-        let is_confirmed = self.showing.confirmed().is_some();
-        self.roster.review_noes(view, self.showing.block(), is_confirmed);
-        // The end of a round changes who has a vote, and may let work overrule a dissent.
-        let (choice, wanted) = loop {
-            // In a tip round, the dissenters' headers may still be on their way.
-            if self.rounds.knows_tip() {
-                count_conflict(view.tree, &mut self.roster, now);
-            }
-            let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
-            self.roster.assess(now, &mut self.alarm, &choice, applied);
-            let (vote, asked) = (self.vote(now, &choice), self.rounds.asked());
-            let Outcome { winner: wanted, lacks_answers } =
-                vote.count(asked, self.rounds.roll_call());
-            let alarm = &mut self.alarm;
-            if lacks_answers {
-                self.rounds.ask_again_above(now, alarm, wanted.as_ref());
-            }
-            let progress =
-                self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
-            self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
-            self.events.extend(progress.calls.ask_anew.iter().map(CheckEvent::AskAnew));
-            self.events.extend(progress.calls.line_test.map(CheckEvent::TestLine));
-            if !progress.has_ended {
-                break (choice, wanted);
-            }
-        };
-        self.minority_dissents.clone_from(&choice.minority);
+        let (verdict, choice) = self.vote(view);
+        let brakes = verdict.holds.iter().filter(|hold| hold.is_brake);
+        self.minority_dissents = brakes.map(|hold| (hold.provider, hold.block)).collect();
         self.events.extend(self.contact.review(now, &mut self.alarm, &self.roster));
-        for provider in self.vote(now, &choice).laggards_in_the_way().iter() {
-            let is_due = self.roster[provider].inquiry.ask(now, &mut self.alarm);
-            self.events.extend(is_due.then_some(CheckEvent::Ask(provider)));
-        }
         self.events.extend(self.roster.take_unsaved().map(CheckEvent::ConflictCounted));
-        // A block stays once it is shown, so the first to answer must not get to choose it.
-        let wanted = wanted.as_ref().filter(|_| self.rounds.knows_tip());
-        if !self.rounds.knows_tip() {
+        // The first to answer must not get to choose the block.
+        let wanted = verdict.chosen.as_ref().filter(|_| self.polls.knows_tip());
+        if !self.polls.knows_tip() {
             self.showing.fall_behind();
+        } else if verdict.shown == Fate::Withdrawn {
+            self.showing.unconfirm();
         }
         let is_held = self.review_proofs(view, &choice, wanted);
         // While the ledger is held, the providers' hashes say nothing for or against it.
         if !is_held && self.review_mismatch(view) && view.replay.may_revalidate() {
             self.events.push_back(CheckEvent::Revalidate);
-        } else if let Some(wanted) = wanted.filter(|_| !is_held) {
-            self.events.extend(self.showing.advance(view, &self.audit, &choice, wanted));
+        } else if wanted.is_some() && !is_held {
+            self.events.extend(self.showing.advance(view, &self.audit, &verdict));
         }
-        self.reports.follow(self.rounds.online_since(), &mut self.roster);
-        let vouched = wanted.filter(|_| !self.may_be_stale(view, &choice));
+        self.reports.follow(self.polls.online_since(), &mut self.roster);
+        let is_believed = wanted.is_some() && !self.may_be_stale(view, &choice);
         let offset = self.showing.age.clock.review(view.now, &self.roster);
         self.events.extend(offset.map(CheckEvent::ClockOffset));
-        let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
-        let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);
-        self.roster.settle_noes(view.tree, &choice, is_agreed);
+        let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &verdict, is_believed);
+        let is_agreed = self.polls.knows_tip() && self.roster.most_are_near(now, &choice.target);
+        let is_chosen = wanted.is_some_and(|wanted| wanted.contains(self.showing.block().id()));
+        self.review_shown(view, is_chosen && verdict.is_near && self.showing.confirmed().is_some());
         if self.record.update(self.showing.block(), &self.roster) {
             self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
         }
         let shown = if is_held { Shown::Trailing } else { shown };
         let agreed = is_agreed.then_some(&choice.target);
-        self.review_downtime(now, self.rounds.proven_online_since(), agreed);
+        self.review_downtime(now, self.polls.proven_online_since(), agreed);
         let is_due = self.reports.ask(now, &mut self.alarm, &self.roster, is_agreed);
         self.events.extend(is_due.then_some(CheckEvent::AskMonitors));
-        let (reason, valid_until) = self.state(view, &choice, shown);
+        let (reason, valid_until) = self.state(view, &choice, verdict.is_conflict, shown);
         if reason == Reason::Current {
             let confirmed = self.proofs.on_shown(self.showing.block().height());
             self.events.extend(confirmed.map(CheckEvent::Confirmed));
         }
-        if choice.is_unsettled() && choice.target.work() < applied.work() {
-            return Verdict { target: applied.clone(), reason, valid_until };
+        // A liar's dissent may be of any depth, and must not cost a rollback of that depth.
+        if !verdict.is_near && choice.target.work() < applied.work() {
+            return Decision { target: applied.clone(), reason, valid_until };
         }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
-        Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
+        Decision { target: witness.unwrap_or(choice.target), reason, valid_until }
     }
 
     fn review_downtime(
@@ -699,15 +677,61 @@ impl CrossCheck {
         self.events.extend(has_changed.then_some(CheckEvent::ProvidersChanged));
     }
 
-    fn vote<'a>(&'a self, now: Duration, choice: &'a Choice) -> Vote<'a> {
-        Vote { now, roster: &self.roster, target: &choice.target, shown: self.showing.confirmed() }
+    /// Takes notes, and runs the polls until the verdict is settled for this instant.
+    fn vote(&mut self, view: &View) -> (Verdict, Choice) {
+        let (now, tree, applied) = (view.now.elapsed, view.tree, &view.replay.tip);
+        let mut ballots = None;
+        loop {
+            let knows_tip = self.polls.knows_tip();
+            let (shown, passed) = (self.showing.block(), self.passed.take().filter(|_| knows_tip));
+            let heard = self.roster.voting(now, &mut self.alarm);
+            let dossier = Dossier { tree, shown, passed: passed.as_ref(), heard };
+            let roster = &mut self.roster;
+            dossier.note_lacks(now, roster, self.polls.answered());
+            if knows_tip {
+                dossier.presume_lacks(roster, roster.most_are_near(now, tree.heaviest()));
+            }
+            self.events
+                .extend(deep_fork::to_find(roster, view).into_iter().map(CheckEvent::FindFork));
+            let mut verdict = dossier.verdict(roster, ballots.as_ref());
+            // In a tip round, the dissenters' headers may still be on their way.
+            if knows_tip && dossier.count(roster, &verdict.obstructions) {
+                verdict = dossier.verdict(roster, ballots.as_ref());
+            }
+            let confirmed = self.showing.confirmed();
+            let choice = Choice::new(now, tree, roster, &verdict, applied, confirmed);
+            roster.assess(now, &mut self.alarm, &choice, applied);
+            self.passed = verdict.passed.clone().filter(|_| knows_tip);
+            let dossier = Dossier { passed: self.passed.as_ref(), ..dossier };
+            let at = Situation { now, roster, dossier, verdict: &verdict, target: &choice.target };
+            let progress = self.polls.advance(&at, &mut self.alarm);
+            self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
+            self.events.extend(progress.calls.ask_anew.iter().map(CheckEvent::AskAnew));
+            self.events.extend(progress.calls.line_test.map(CheckEvent::TestLine));
+            let Some(Closed { ballots: closed, absent, since }) = progress.closed else {
+                return (verdict, choice);
+            };
+            dossier.note_lacks(now, roster, closed.spoke);
+            absent.iter().for_each(|provider| roster[provider].miss_deadline(since));
+            ballots = Some(closed);
+        }
+    }
+
+    /// Works out how much of the shown block is certified, and erases the notes that it has settled if it `stands`.
+    fn review_shown(&mut self, view: &View, stands: bool) {
+        let (tree, shown) = (view.tree, self.showing.block());
+        let heard = self.roster.voting(view.now.elapsed, &mut self.alarm);
+        let dossier = Dossier { tree, shown, passed: None, heard };
+        let certified = dossier.read(&self.roster, |facts| facts.certified(shown));
+        self.certified = certified.and_then(|height| shown.ancestor(height)).map(Chain::id);
+        dossier.tend_notes(&mut self.roster, stands);
     }
 
     /// Whether the node has reason to doubt the providers' word that no newer block exists.
     fn may_be_stale(&mut self, view: &View, choice: &Choice) -> bool {
         let minority = Minority {
             now: view.now.elapsed,
-            online_since: self.rounds.online_since(),
+            online_since: self.polls.online_since(),
             roster: &self.roster,
             target: &choice.target,
             tree: view.tree,
@@ -719,7 +743,7 @@ impl CrossCheck {
 
     /// Returns whether the ledger rests on proofs that are false, or may yet be shown to be.
     fn review_proofs(&mut self, view: &View, choice: &Choice, wanted: Option<&Chain>) -> bool {
-        if !self.rounds.knows_tip() {
+        if !self.polls.knows_tip() {
             self.proofs.on_absence();
         }
         // A dispute is about all the proofs at once, so it waits until no more can come.
@@ -761,9 +785,11 @@ impl CrossCheck {
     fn begin_review(&mut self, view: &View) {
         self.alarm = Alarm::silent();
         self.events.extend(self.roster.resolve(view.tree).into_iter().map(CheckEvent::Resolved));
-        self.roster.notice_returns(view.now.elapsed);
         for provider in self.roster.ids() {
-            self.roster[provider].review_dissents(view.now.elapsed, view.tree.heaviest());
+            let watch = &mut self.roster[provider];
+            watch.notice_return();
+            watch.bar.review(view.tree.heaviest());
+            watch.review_dissents(view.now.elapsed, view.tree.heaviest());
         }
         for (provider, blamed_at) in self.roster.lapse(view.now.elapsed) {
             // A provider that has signed the same lie since is blamed again at once.
@@ -787,7 +813,7 @@ impl CrossCheck {
     fn review_mismatch(&mut self, view: &View) -> bool {
         let (now, alarm, applied) = (view.now.elapsed, &mut self.alarm, &view.replay.tip);
         let refuted = self.mismatch.review(now, alarm, &self.roster, &self.audit, applied);
-        let Some(block) = refuted.filter(|_| self.rounds.knows_tip()) else { return false };
+        let Some(block) = refuted.filter(|_| self.polls.knows_tip()) else { return false };
         if self.mismatch.enter(applied.ancestor(block.height).unwrap_or(applied)) {
             self.events.push_back(CheckEvent::Mismatch(block));
         }
@@ -795,7 +821,13 @@ impl CrossCheck {
     }
 
     /// The first reason that applies, and until when `Current` holds without further news.
-    fn state(&mut self, view: &View, choice: &Choice, shown: Shown) -> (Reason, Duration) {
+    fn state(
+        &mut self,
+        view: &View,
+        choice: &Choice,
+        is_conflict: bool,
+        shown: Shown,
+    ) -> (Reason, Duration) {
         let (now, replay) = (view.now.elapsed, view.replay);
         let waiting = match replay.tip.contains(choice.target.id()) {
             _ if replay.is_faulty() => Reason::LocalFault,
@@ -803,14 +835,14 @@ impl CrossCheck {
             false => Reason::CatchingUp,
         };
         let is_deserted =
-            self.is_out_of_touch(view) && !self.rounds.has_just_asked(now, &mut self.alarm);
+            self.is_out_of_touch(view) && !self.polls.has_just_asked(now, &mut self.alarm);
         let reason = match (self.roster.last_heard(), shown) {
             _ if self.mismatch.holds() => Reason::LedgerMismatch,
-            _ if choice.conflict => Reason::DisputedBranch,
+            _ if is_conflict && self.polls.knows_tip() => Reason::DisputedBranch,
             _ if is_deserted && self.met_newer_version => Reason::Upgrade,
             _ if is_deserted => Reason::NoProvider,
-            _ if !self.rounds.knows_tip() && waiting != Reason::CatchingUp => Reason::Starting,
-            _ if !self.rounds.knows_tip() => waiting,
+            _ if !self.polls.knows_tip() && waiting != Reason::CatchingUp => Reason::Starting,
+            _ if !self.polls.knows_tip() => waiting,
             (None, _) if !self.roster.awaits_headers(now) => Reason::NoCurrentProvider,
             (None, _) | (_, Shown::Trailing) => waiting,
             (_, Shown::Old(reason)) => reason,

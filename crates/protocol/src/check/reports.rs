@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
-use super::dissent::narrow;
 use super::downtime::Credit;
 use super::roster::Roster;
+use super::side::narrow;
 use super::watch::Watch;
 use crate::limits::{
     ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, LATE_AFTER, MAX_LAG, MONITORS_NEEDED, ROUND_DEADLINE,

@@ -1,25 +1,28 @@
-//! The one call of a round whose answers can count for a block against the providers that miss it.
+//! The first sending of a poll, whose answers alone can count for a block against the providers that miss it.
 //!
-//! It dials those and the backers at one instant, so all of its dials meet the same splits. Whoever answers
-//! was in reach when the silent ones were not. No other statement shows that, however recent it is, so a heartbeat
-//! or the answer to a repeat can bring only a [no](super::noes).
+//! It asks every provider at one instant, so all of its questions meet the same splits. Whoever answers was in
+//! reach when the silent ones were not. No other statement shows that, however recent it is, so a heartbeat or the
+//! answer to a repeat can bring only a no or a certificate.
 
 use std::time::Duration;
 
+use kestrel_chain::BlockId;
 use kestrel_poll::ProviderSet;
 
+use super::verdict::Answer;
 use crate::ProviderId;
 use crate::limits::{DIAL_SPREAD, ROUND_DEADLINE, SAME_INSTANT};
+use crate::sync::tree::Tree;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Default)]
 pub(super) struct RollCall {
-    /// When its dials left.
+    /// When its questions left.
     left_at: Option<Duration>,
-    /// Their visits are under way.
+    /// They may yet answer.
     open: ProviderSet,
-    /// Their dials connected at the first try.
+    /// Their questions arrived at the first try.
     prompt: ProviderSet,
-    answered: ProviderSet,
+    answers: Vec<(ProviderId, BlockId)>,
 }
 
 impl RollCall {
@@ -27,12 +30,8 @@ impl RollCall {
         Self { open: providers, ..Self::default() }
     }
 
-    pub fn left_at(&self) -> Option<Duration> {
-        self.left_at
-    }
-
     pub fn answered(&self) -> ProviderSet {
-        self.answered
+        self.answers.iter().map(|(provider, _)| *provider).collect()
     }
 
     pub fn on_dial(&mut self, now: Duration) {
@@ -49,10 +48,10 @@ impl RollCall {
         }
     }
 
-    pub fn on_answer(&mut self, provider: ProviderId, dialled_at: Duration) {
-        if self.includes(dialled_at) {
+    pub fn on_answer(&mut self, provider: ProviderId, dialled_at: Duration, block: BlockId) {
+        if self.includes(dialled_at) && !self.answered().contains(provider) {
             self.open.remove(provider);
-            self.answered.insert(provider);
+            self.answers.push((provider, block));
         }
     }
 
@@ -66,21 +65,14 @@ impl RollCall {
         (now < until && providers.without(self.open) != providers).then_some(until)
     }
 
-    /// Each set of providers that are known to have been in reach together. A dial that meets a split is
-    /// tried again, so one that connected late shows nothing of the others, and its provider stands alone.
-    pub fn groups(&self) -> impl Iterator<Item = ProviderSet> {
-        let late = self.answered.without(self.prompt);
-        let alone = late.iter().map(|provider| ProviderSet::from_iter([provider]));
-        alone.chain([self.answered.without(late)])
+    /// The answers whose headers are known. A dial that meets a split is tried again, so one that connected late
+    /// shows nothing of the others.
+    pub fn answers(&self, tree: &Tree) -> impl Iterator<Item = Answer> {
+        self.answers.iter().filter_map(|&(provider, block)| {
+            let is_late = !self.prompt.contains(provider);
+            Some(Answer { provider, tip: tree.find(block)?.clone(), is_late })
+        })
     }
-}
-
-/// The backers that a first call can leave out, since a whole fleet makes it at each block. It keeps one more
-/// than would outnumber the opponents. The time picks them, so that each node has its own.
-pub(super) fn spare(backers: ProviderSet, opponents: ProviderSet, time: Duration) -> ProviderSet {
-    let first = time.subsec_micros() as usize % backers.len().max(1);
-    let in_turn = backers.iter().chain(backers.iter()).skip(first).take(backers.len());
-    in_turn.skip(opponents.len() + 2).collect()
 }
 
 /// How long a dial to one provider takes when no packet is lost.

@@ -1,25 +1,22 @@
 //! The providers together: who is current, who is blamed, and which block most have reached.
 
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;
 
-use super::View;
 use super::choice::Choice;
-use super::dissent::narrow;
 use super::growth::Growth;
-use super::noes::Noes;
+use super::record::SignedTip;
+use super::side::narrow;
 use super::watch::Watch;
 use crate::limits::{
-    FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_HEADERS, MAX_LAG, OUT_OF_TOUCH, PAROLE,
-    SILENCE,
+    FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, OUT_OF_TOUCH, PAROLE, SILENCE,
 };
 use crate::sync::tree::{Tree, distance, lead};
 use crate::timing::Alarm;
-use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing, Statement};
+use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing};
 
 pub(crate) struct Roster {
     watches: Vec<Watch>,
@@ -50,7 +47,7 @@ impl Roster {
         let mut watches: Vec<Watch> = (0..size).map(|_| Watch::new()).collect();
         for record in kept.conflicts.into_iter().chain(kept.votes.conflicts) {
             let Some(watch) = watches.get_mut(usize::from(record.provider)) else { continue };
-            watch.record.conflicts = Some(Box::new(record));
+            watch.bar.record = Some(Box::new(record));
         }
         for mut blame in kept.blame {
             let Some(watch) = watches.get_mut(usize::from(blame.provider)) else { continue };
@@ -59,11 +56,16 @@ impl Roster {
             watch.blamed = (!left.is_zero()).then(|| (now.elapsed, now.elapsed + left));
             watch.blame = Some(Box::new(blame));
         }
-        for (provider, mut noes) in kept.votes.noes {
-            noes.renumber(|signer| usize::from(*signer) < size);
-            noes.lost_by = noes.lost_by.min(Some(now.unix.as_secs()));
+        for (provider, mut objections) in kept.votes.objections {
+            objections.lost_by = objections.lost_by.min(Some(now.unix.as_secs()));
             let Some(watch) = watches.get_mut(usize::from(provider)) else { continue };
-            watch.noes = Some(Box::new(noes));
+            watch.objections = Some(Box::new(objections));
+        }
+        for SignedTip { block, work, signers } in kept.votes.tips {
+            for provider in signers {
+                let Some(watch) = watches.get_mut(usize::from(provider)) else { continue };
+                watch.kept_tip = Some(Box::new((block, work)));
+            }
         }
         Self {
             watches,
@@ -151,25 +153,19 @@ impl Roster {
         self.current().filter_map(|watch| watch.heard).max()
     }
 
-    pub(super) fn accept(&mut self, now: Duration, named_at: Duration, statement: Arc<Statement>) {
-        let (provider, time_ms) = (statement.claim.provider, statement.claim.time_ms);
-        // The others' clocks keep a relay from passing old statements off as a return.
-        let seems_back = self[provider].is_absent()
-            && !self[provider].can_date(&statement.claim)
-            && Duration::from_millis(time_ms).abs_diff(self.median_clock(now)) < SILENCE;
-        if seems_back {
-            self[provider].await_again();
-        }
-        self[provider].accept(now, named_at, statement);
+    /// The providers that the vote counts as heard. One that has missed a poll since it signed is silent, and so is
+    /// one whose tip stays unproven.
+    pub(super) fn voting(&self, now: Duration, alarm: &mut Alarm) -> ProviderSet {
+        self.those(|watch| {
+            watch.heard.is_some_and(|heard| !alarm.reached(now, heard + OUT_OF_TOUCH))
+                && !watch.is_absent()
+                && !alarm.reached(now, self.unproven_at(watch))
+        })
     }
 
     /// Those that have signed this block or one that builds on it, and are not blamed.
     pub(super) fn signers(&self, block: BlockId) -> ProviderSet {
         self.those(|it| it.blamed.is_none() && it.has_signed(block))
-    }
-
-    pub(super) fn most_have_signed(&self, block: BlockId) -> bool {
-        self.is_majority(self.signers(block).len())
     }
 
     pub(super) fn review_majority_work(&mut self, now: Duration) {
@@ -188,91 +184,6 @@ impl Roster {
     pub fn least_current_work(&self, heaviest: &Chain) -> u128 {
         let lowest = heaviest.iter().take(MAX_LAG as usize + 1).last().unwrap_or(heaviest);
         narrow(lowest.work()).max(self.majority_work)
-    }
-
-    /// Notes what each provider has said no to, and what has become of that. `is_confirmed` says that
-    /// the `shown` block has won a vote.
-    pub(super) fn review_noes(&mut self, view: &View, shown: &Chain, is_confirmed: bool) {
-        let (now, tree) = (view.now.elapsed, view.tree);
-        let most_work = self.tips().map(Chain::work).max();
-        for provider in self.ids() {
-            let watch = &self[provider];
-            let has_objected =
-                watch.noes.is_some() || watch.latest.iter().any(|it| !it.claim.dissents.is_empty());
-            if !has_objected && watch.tip.as_ref().map(Chain::work) == most_work {
-                continue;
-            }
-            let kept = self[provider].noes.take();
-            let (watch, mut noes) = (&self[provider], kept.map(|it| *it).unwrap_or_default());
-            noes.lost_by.take_if(|_| watch.is_placed(now) && !watch.owes_header(now));
-            let lost_by = noes.lost_by;
-            let lost = |branch| lost_by.and_then(|time| self.lost_noes(branch, shown, time));
-            tree.tips().iter().filter_map(lost).flatten().for_each(|it| noes.add(it, None, None));
-            self.note_latest(watch, &mut noes, &view.replay.tip);
-            self[provider].noes = (!noes.is_empty()).then(|| Box::new(noes));
-        }
-        // One provider's no can keep another's standing, so all are noted first.
-        for provider in self.ids() {
-            let Some(mut noes) = self[provider].noes.take() else { continue };
-            noes.review(tree, self, shown, is_confirmed);
-            let lost = noes.lost_by.and_then(|time| self.lost_noes(tree.heaviest(), shown, time));
-            if lost.is_some_and(|[_, last]| noes.blocks().all(|it| it != last)) {
-                noes.lost_by = None;
-            }
-            self[provider].noes = (!noes.is_empty()).then_some(noes);
-        }
-    }
-
-    fn note_latest(&self, watch: &Watch, noes: &mut Noes, applied: &Chain) {
-        let Some(claim) = watch.latest.as_ref().map(|latest| &latest.claim) else { return };
-        let Some(tip) = &watch.tip else {
-            // A liar that proves no tip is not barred or discounted. So its dissents count only where the
-            // node is itself too far behind to have that header.
-            let reach = applied.height() + MAX_HEADERS as u32;
-            let far = claim.dissents.iter().filter(|it| it.block().height > reach);
-            return far.for_each(|it| noes.add(it.block(), Some(it.ground), Some(claim)));
-        };
-        noes.take_back(tip);
-        watch.named_dissents().for_each(|it| noes.add(it.block(), Some(it.ground), Some(claim)));
-        if watch.inquiry.has_waived() {
-            return noes.waive_lacks();
-        }
-        let is_older = |other: &&Watch| watch.heard >= Some(other.named_at);
-        let known = self.watches.iter().filter(is_older).filter_map(|other| other.tip.as_ref());
-        for branch in known.filter(|it| it.work() > tip.work() && watch.unresolved_since.is_none())
-        {
-            let first = branch.fork_point(tip).and_then(|fork| branch.ancestor(fork.height() + 1));
-            first.into_iter().for_each(|block| noes.add(block.id(), None, Some(claim)));
-        }
-    }
-
-    /// The blocks of `branch` that a provider is taken to have lacked, if its noes were lost by this Unix time.
-    /// One is the first that the node has not shown and that most of the roster have not signed. That may be
-    /// long spent, so the other keeps the node from being synced on the last block that it can have known.
-    fn lost_noes(&self, branch: &Chain, shown: &Chain, lost_by: u64) -> Option<[BlockId; 2]> {
-        let is_unsettled =
-            |block: &&Chain| !shown.contains(block.id()) && !self.most_have_signed(block.id());
-        let unsettled = Vec::from_iter(branch.iter().take_while(is_unsettled));
-        let first = unsettled.last()?;
-        let mut known = unsettled.iter().skip_while(|it| u64::from(it.header().time) > lost_by);
-        Some([first, known.nth(MAX_LAG as usize).unwrap_or(first)].map(|block| block.id()))
-    }
-
-    /// A block that a dissent has cut off must win the vote again, against every no to it. Lost noes
-    /// matter no more once the node has heard most of the roster agree.
-    pub(super) fn settle_noes(&mut self, tree: &Tree, choice: &Choice, is_agreed: bool) {
-        for noes in self.watches.iter_mut().filter_map(|watch| watch.noes.as_mut()) {
-            noes.reopen(|block| tree.find(block).is_some_and(|block| choice.disputes(block)));
-            noes.lost_by.take_if(|_| is_agreed);
-        }
-    }
-
-    /// If one provider is back from an absence, the others that are not heard may be back with it.
-    /// The first to be heard must not outvote them, so they all have a vote until the next deadline.
-    pub(super) fn notice_returns(&mut self, now: Duration) {
-        if self.watches.iter().any(Watch::has_returned) {
-            self.watches.iter_mut().filter(|it| it.is_away(now)).for_each(Watch::await_again);
-        }
     }
 
     pub(super) fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
@@ -324,10 +235,7 @@ impl Roster {
             else {
                 continue;
             };
-            let tip = tree.find(latest.claim.block);
-            if let Some(tip) = tip.filter(|tip| !watch.may_predate_a_no(&latest.claim, tip)) {
-                (watch.tip, watch.early_tip) = (Some(tip.clone()), None);
-                (watch.unresolved_since, watch.failed_to_prove) = (None, false);
+            if tree.find(latest.claim.block).is_some_and(|tip| watch.place(tip)) {
                 resolved.push(provider);
             }
         }
@@ -337,7 +245,8 @@ impl Roster {
     /// The headers in memory were dropped, so every signed block must be looked up again.
     pub(super) fn unresolve(&mut self, now: Duration) {
         for watch in self.watches.iter_mut().filter(|watch| watch.latest.is_some()) {
-            (watch.tip, watch.unresolved_since) = (None, Some(now));
+            watch.kept_tip = watch.last_tip().map(Box::new);
+            (watch.tip, watch.deep_fork, watch.unresolved_since) = (None, None, Some(now));
         }
     }
 
@@ -381,9 +290,7 @@ impl Roster {
 
     /// The conflict records that have changed since the last call.
     pub(super) fn take_unsaved(&mut self) -> impl Iterator<Item = Box<ConflictRecord>> {
-        self.watches.iter_mut().filter_map(|watch| {
-            std::mem::take(&mut watch.record.is_unsaved).then(|| watch.record.conflicts.clone())?
-        })
+        self.watches.iter_mut().filter_map(|watch| watch.bar.take_unsaved())
     }
 
     fn lapses_at(&self, watch: &Watch) -> Option<Duration> {
@@ -419,12 +326,10 @@ impl Roster {
             let is_silent = watch.heard.is_none_or(|heard| alarm.reached(now, heard + SILENCE))
                 || watch.is_away(now);
             if !is_silent {
-                let dissenting = choice.dissenting.contains(&provider);
+                let dissenting = choice.dissenting.contains(provider);
                 watch.pace =
                     watch.measure_pace(now, alarm, choice, &self.growth, reference, dissenting);
             }
-            let lacked = watch.lacks_unexplained(target).filter(|_| !is_silent);
-            watch.inquiry.follow(lacked);
             watch.standing = if watch.blamed.is_some() {
                 Standing::Blamed
             } else if is_silent {

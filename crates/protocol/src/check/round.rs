@@ -1,4 +1,4 @@
-//! One round: the node asks the providers that are missing, and then decides without the rest.
+//! The course of one poll: the node asks the providers, and then goes on without those that are missing.
 //!
 //! A round ends when all have answered, and otherwise at its deadline. Each provider answers once, so
 //! nothing that it sends later can hold the round open. The deadline doubles if most of the roster
@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use kestrel_chain::BlockId;
 use kestrel_poll::{Poll, ProviderSet, Rule, Timer};
 
 use super::blockage::{Blockage, Step};
@@ -83,22 +84,14 @@ pub(super) struct Calls {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Tally {
     pub answered: ProviderSet,
-    /// Those of them whose signatures could carry the block in question.
-    pub backers: ProviderSet,
-    /// The others of them, and the providers whose no to that block stands.
-    pub opponents: ProviderSet,
-    /// That block can win only by a roll call.
+    /// The round's next call must be a roll call, unless it has made one.
     pub needs_roll_call: bool,
-    /// The backers that such a call leaves out.
-    pub spared: ProviderSet,
-    /// A block has been signed since the last call.
-    pub has_news: bool,
+    /// Until when the round must stay open for a backer's answer, or for a header.
+    pub awaits_word: Option<Duration>,
     /// The providers that have had their time, whatever has become of their visits.
     pub overdue: ProviderSet,
-    /// The providers that missed an earlier deadline.
-    pub absent: ProviderSet,
-    /// Relays keep no connection to these.
-    pub blamed: ProviderSet,
+    /// The refusal of these providers is enough, since relays have not been bringing their word.
+    pub silent: ProviderSet,
     pub most_agree: bool,
     /// The node makes the calls that the round asks for.
     pub dials: bool,
@@ -163,6 +156,14 @@ impl Round {
         self.roll_call.as_mut()
     }
 
+    pub fn first_sending(&self) -> Option<&RollCall> {
+        self.roll_call.as_ref()
+    }
+
+    pub fn answered(&self) -> ProviderSet {
+        self.everyone.without(self.poll.awaited())
+    }
+
     pub fn timer(&self) -> &Timer {
         &self.poll.timer
     }
@@ -172,18 +173,8 @@ impl Round {
         self.timer().unanswered_since().filter(|_| !self.is_listening())
     }
 
-    pub fn is_listening(&self) -> bool {
+    fn is_listening(&self) -> bool {
         self.stage == Stage::Listening
-    }
-
-    /// Whether every missing provider is sent a nonce at this instant.
-    pub fn is_calling(&self, now: Duration) -> bool {
-        self.called_at == Some(now)
-    }
-
-    /// Whether a provider that came into reach now would still be asked, and could answer in time.
-    pub fn is_young(&self, now: Duration) -> bool {
-        now <= self.timer().began() + ROUND_DEADLINE / 2
     }
 
     /// A visit that began at `began` has ended with no answer.
@@ -219,9 +210,15 @@ impl Round {
     }
 
     /// A visit that was dialled at `dialled_at` has brought the answer to its nonce of `asked_at`.
-    pub fn on_answer(&mut self, provider: ProviderId, dialled_at: Duration, asked_at: Duration) {
+    pub fn on_answer(
+        &mut self,
+        provider: ProviderId,
+        dialled_at: Duration,
+        asked_at: Duration,
+        block: BlockId,
+    ) {
         self.on_connected(asked_at);
-        self.roll_call.iter_mut().for_each(|call| call.on_answer(provider, dialled_at));
+        self.roll_call.iter_mut().for_each(|call| call.on_answer(provider, dialled_at, block));
     }
 
     /// A test or a visit that began at `began` has got through.
@@ -266,7 +263,7 @@ impl Round {
     /// that, none of them is honest, and the round need not end.
     pub fn on_dropped(&mut self, now: Duration, provider: Option<ProviderId>, was_in_reach: bool) {
         self.dropped = self.dropped.or(was_in_reach.then(ProviderSet::default));
-        let answered = self.everyone.without(self.poll.awaited());
+        let answered = self.answered();
         if self.keeps_visits()
             && let Some((dropped, provider)) = self.dropped.as_mut().zip(provider)
         {
@@ -283,13 +280,12 @@ impl Round {
         if !tally.needs_roll_call || self.roll_call.is_some() {
             return Calls { ask: self.poll.awaited(), ..Calls::default() };
         }
-        let called = self.everyone.without(tally.spared);
-        self.roll_call = Some(RollCall::of(called));
-        Calls { ask_anew: called, ..Calls::default() }
+        self.roll_call = Some(RollCall::of(self.everyone));
+        Calls { ask_anew: self.everyone, ..Calls::default() }
     }
 
     fn line_test(&self) -> LineTest {
-        let answered = self.roll_call.map(|call| call.answered()).filter(|it| !it.is_empty());
+        let answered = self.first_sending().map(RollCall::answered).filter(|it| !it.is_empty());
         let missing = answered.map_or(self.poll.awaited(), |it| self.everyone.without(it));
         LineTest { tries_relays: !self.blockage.has_been_seen(), missing }
     }
@@ -317,7 +313,7 @@ impl Round {
         }
         self.retry = Some(Retry { at: now, line_works: false, refused: ProviderSet::default() });
         self.has_tested = true;
-        let would_end = tally.most_agree || self.poll.awaited().without(tally.absent).is_empty();
+        let would_end = tally.most_agree || self.poll.awaited().without(tally.silent).is_empty();
         Calls {
             ask: if would_end { awaited } else { ProviderSet::default() },
             line_test: Some(self.line_test()),
@@ -360,14 +356,6 @@ impl Round {
         self.deadline().map_or(Duration::MAX, |deadline| deadline - ANSWER_TAKES)
     }
 
-    /// Until when the roll call may yet bring an answer that the block needs.
-    fn awaits_backers(&self, now: Duration, tally: Tally) -> Option<Duration> {
-        let call = self.roll_call.filter(|_| tally.needs_roll_call)?;
-        let yeses = |group: ProviderSet| group.len() - group.without(tally.backers).len();
-        let suffice = call.groups().any(|group| yeses(group) > tally.opponents.len());
-        call.awaits(now, tally.backers).filter(|_| !suffice)
-    }
-
     fn stage_ends(&self, tally: Tally) -> Duration {
         match (self.stage, self.deadline()) {
             (Stage::Listening, _) => self.timer().began() + LATE_AFTER,
@@ -379,7 +367,7 @@ impl Round {
     }
 
     /// If one provider answers after its visit has failed, those that refused may be back with it.
-    fn record(&mut self, answered: ProviderSet) {
+    pub fn record(&mut self, answered: ProviderSet) {
         for provider in answered.iter() {
             let is_back = self.poll.awaited().contains(provider) && self.failed.contains(provider);
             self.retry.take_if(|retry| is_back && !retry.refused.is_empty());
@@ -387,11 +375,11 @@ impl Round {
         }
     }
 
+    /// The caller has [recorded](Self::record) the tally's answers.
     pub fn decide(&mut self, now: Duration, tally: Tally) -> Decision {
-        self.record(tally.answered);
         let (mut call, is_due) = (Calls::default(), now >= self.stage_ends(tally));
         let missing = self.poll.awaited();
-        let present = missing.without(tally.absent);
+        let present = missing.without(tally.silent);
         let blockage = self.blockage.step(now);
         let proven_at = match blockage {
             None => tally.last_signed,
@@ -401,11 +389,7 @@ impl Round {
         if self.is_listening() {
             if is_due || !tally.relays_suffice {
                 self.poll.timer.on_asked(now);
-                self.roll_call.take_if(|_| tally.has_news);
                 (self.stage, call) = (Stage::Calling, self.call(now, tally));
-            } else if self.called_at.is_none() && present.without(tally.blamed).is_empty() {
-                // Relays are unlikely to bring these answers.
-                call = self.call(now, tally);
             }
         } else if proven_at.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
             (self.timed_out, self.roll_call, self.hold) = Default::default();
@@ -429,10 +413,9 @@ impl Round {
             (true, false) => missing.without(self.refused()),
             (false, _) => missing,
         };
-        let awaits_backers = self.awaits_backers(now, tally);
         let has_run_out = trusts_silence && self.stage == Stage::LastCall && now >= stage_ends;
         let all_refuse = present.is_empty() && missing.without(self.refused()).is_empty();
-        if (has_run_out && !in_reach.is_empty() || all_refuse) && awaits_backers.is_none() {
+        if (has_run_out && !in_reach.is_empty() || all_refuse) && tally.awaits_word.is_none() {
             Decision::End { absent: missing }
         } else if self.poll.meets(Rule::AllHeard(needed)) {
             Decision::End { absent: ProviderSet::default() }
@@ -449,7 +432,7 @@ impl Round {
                 self.blockage.deadline(),
                 self.test_due(tally),
                 last_test_due,
-                awaits_backers,
+                tally.awaits_word,
             ];
             Decision::Continue {
                 calls,

@@ -6,12 +6,12 @@ use kestrel_chain::Chain;
 
 use super::age::TipAge;
 use super::audit::Audit;
-use super::choice::Choice;
 use super::roster::Roster;
+use super::verdict::{Fate, Verdict};
 use super::{CheckEvent, View};
 use crate::Reason;
 use crate::limits::{MAX_LAG, ROUND_DEADLINE, SHOWN_DEPTH};
-use crate::sync::tree::distance;
+use crate::sync::tree::{distance, outruns};
 use crate::timing::Alarm;
 
 #[derive(Clone, Copy)]
@@ -27,7 +27,7 @@ pub(super) enum Shown {
 
 pub(super) struct Showing {
     block: Chain,
-    /// That block has won the vote, a provider has agreed with its replay, and no dissent has cut it off.
+    /// That block has won the vote, a provider has agreed with its replay, and it has not been withdrawn.
     confirmed: bool,
     /// The node has shown the providers' block since it last had to ask where the chain stands.
     is_following: bool,
@@ -45,7 +45,7 @@ impl Showing {
         &self.block
     }
 
-    /// The block, unless it is only where the ledger stood at the start, or has been disputed since.
+    /// The block, unless it is only where the ledger stood at the start, or has been withdrawn since.
     pub fn confirmed(&self) -> Option<&Chain> {
         Some(&self.block).filter(|_| self.confirmed)
     }
@@ -67,27 +67,23 @@ impl Showing {
         self.is_following = false;
     }
 
-    /// Moves the shown block as near to `wanted` as the replay and the audit allow.
-    pub fn advance(
-        &mut self,
-        view: &View,
-        audit: &Audit,
-        choice: &Choice,
-        wanted: &Chain,
-    ) -> Option<CheckEvent> {
+    /// Moves the shown block as near to the chosen one as the replay and the audit allow.
+    pub fn advance(&mut self, view: &View, audit: &Audit, verdict: &Verdict) -> Option<CheckEvent> {
+        let wanted = verdict.chosen.as_ref()?;
         let replay = view.replay;
         let viewable = replay.tip.height().saturating_sub(SHOWN_DEPTH).max(replay.rewound_to);
         let lowest = audit.lowest().max(viewable);
-        // Providers that fall back or change sides don't take a verified block away.
-        let may_stay = self.confirmed && !choice.disputes(&self.block);
-        let covers = |block: &Chain| may_stay && self.block.contains(block.id());
+        // Providers that fall back don't take away a block that passes. One that its backers have left stays
+        // until the node can show the chosen one.
+        let covers = |block: &Chain| {
+            let may_stay = verdict.shown == Fate::Passes || block != wanted || !verdict.is_near;
+            self.confirmed && may_stay && self.block.contains(block.id())
+        };
         if replay.is_rewinding() {
             return None;
         }
         if wanted.height() < lowest && replay.tip.contains(wanted.id()) {
-            let is_needed = !choice.is_unsettled()
-                && !covers(wanted)
-                && distance(wanted, &choice.target) <= MAX_LAG;
+            let is_needed = verdict.is_near && !covers(wanted);
             return is_needed.then(|| CheckEvent::NeedsView(wanted.clone()));
         }
         let agreed = audit.agreed_height(wanted).filter(|height| *height >= lowest)?;
@@ -97,34 +93,27 @@ impl Showing {
         self.is_following.then(|| CheckEvent::Advanced(block.height()))
     }
 
-    /// `wanted` is the block that most voters have reached, if the node knows it and may believe them.
+    /// `is_believed` says that the node knows where the chain stands, and has no reason to doubt the providers.
     pub fn judge(
         &mut self,
         view: &View,
         alarm: &mut Alarm,
         roster: &Roster,
-        choice: &Choice,
-        wanted: Option<&Chain>,
+        verdict: &Verdict,
+        is_believed: bool,
     ) -> Shown {
         let (now, shown) = (view.now.elapsed, &self.block);
-        let trails = wanted.is_some_and(|wanted| !shown.contains(wanted.id()));
+        let wanted = verdict.chosen.as_ref().filter(|_| is_believed);
+        let lacked = wanted.filter(|it| verdict.shown != Fate::Passes || !shown.contains(it.id()));
+        let trails = lacked.is_some();
         self.trailing_since = trails.then(|| self.trailing_since.unwrap_or(now));
         let is_stalled = self
             .trailing_since
             .is_some_and(|since| !self.is_following || alarm.reached(now, since + ROUND_DEADLINE));
-        // The target may be a branch that nobody signs, beside the one that the providers follow.
-        let tips = roster.current().filter_map(|watch| watch.tip.as_ref());
-        // The choice weighs disputed tips itself, but knows nothing of the early ones.
-        let mut tips = tips.filter(|tip| !choice.disputes(tip)).chain(roster.early_tips(now));
-        let is_outrun = tips.any(|tip| tip.work() > shown.work() && distance(tip, shown) > MAX_LAG);
-        // A withdrawn dissent does not bring the block back. It must win the vote again.
-        self.confirmed &= !choice.disputes(shown);
-        if wanted.is_none()
-            || !self.confirmed
-            || is_stalled
-            || is_outrun
-            || choice.lag(shown) > MAX_LAG
-        {
+        let is_far = lacked.is_some_and(|it| !verdict.is_near || distance(it, shown) > MAX_LAG);
+        let mut headers = view.tree.tips().iter().chain(roster.early_tips(now));
+        let is_outrun = headers.any(|tip| outruns(tip, shown));
+        if wanted.is_none() || !self.confirmed || is_stalled || is_far || is_outrun {
             return Shown::Trailing;
         }
         self.is_following = true;

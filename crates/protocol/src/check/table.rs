@@ -48,9 +48,9 @@ pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<Provid
             heard_ms_ago: watch.heard.map(|heard| (now - heard).as_millis() as u64),
             dissents: watch.named_dissents().map(Dissent::block).collect(),
             clock: watch.clock(now),
-            overruled: watch.record.is_overruled(),
+            overruled: watch.bar.is_in_force(),
             blame: watch.blame.as_deref().cloned(),
-            conflicts: watch.record.conflicts.as_deref().cloned(),
+            conflicts: watch.bar.record.as_deref().cloned(),
         }
     };
     roster.iter().map(row).collect()

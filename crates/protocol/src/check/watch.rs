@@ -5,15 +5,19 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
+use super::bar::Bar;
 use super::choice::Choice;
-use super::dissent::Record;
+use super::deep_fork::DeepFork;
 use super::downtime::{Credit, Downtime, OnlineClock, Symptoms};
 use super::false_dissents::FalseDissents;
 use super::growth::Growth;
-use super::inquiry::Inquiry;
-use super::noes::Noes;
+use super::notes::Notes;
+use super::objections::Objections;
 use super::roll_call::DialTime;
-use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, SILENCE};
+use super::side::narrow;
+use crate::limits::{
+    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, OUT_OF_TOUCH, SILENCE,
+};
 use crate::timing::Alarm;
 use crate::{Blame, Claim, Dissent, Ground, Standing, Statement, Symptom};
 
@@ -39,9 +43,12 @@ pub(crate) struct Watch {
     pub tip: Option<Chain>,
     /// The end of the headers that it has sent since, if the node has put those off for their times.
     pub(super) early_tip: Option<Chain>,
-    /// From this time on, the other providers' statements are newer than its first of the block in `latest`.
-    pub(super) named_at: Duration,
-    pub(super) noes: Option<Box<Noes>>,
+    /// That block and its work, while the node has yet to find the header again, as after a restart.
+    pub(super) kept_tip: Option<Box<(BlockId, u128)>>,
+    pub(super) deep_fork: Option<Box<DeepFork>>,
+    pub(super) objections: Option<Box<Objections>>,
+    /// It has been heard since the node last noted what it lacks.
+    has_spoken: bool,
     anchor: Option<Anchor>,
     /// When it was last found to have signed a time that runs ahead of its anchor.
     leapt_at: Option<Duration>,
@@ -64,12 +71,11 @@ pub(crate) struct Watch {
     lacking: Option<(Duration, u32)>,
     /// How it keeps up, going by `tip`: current, late or behind.
     pub(super) pace: Standing,
-    pub inquiry: Inquiry,
-    /// It has missed the deadline of a round, and has proved no statement signed since this time.
+    /// It has missed the deadline of a poll, and has proved no statement signed since this time.
     absence: Option<Duration>,
     pub(super) dial_time: DialTime,
     pub(super) downtime: Downtime,
-    pub(super) record: Record,
+    pub(super) bar: Bar,
     pub false_dissents: FalseDissents,
     pub blame: Option<Box<Blame>>,
     /// When the blame in force began, and when it lapses.
@@ -83,8 +89,10 @@ impl Watch {
             latest: None,
             tip: None,
             early_tip: None,
-            named_at: Duration::ZERO,
-            noes: None,
+            kept_tip: None,
+            deep_fork: None,
+            objections: None,
+            has_spoken: false,
             anchor: None,
             leapt_at: None,
             heard: None,
@@ -96,11 +104,10 @@ impl Watch {
             far_since: None,
             lacking: None,
             pace: Standing::Current,
-            inquiry: Inquiry::default(),
             absence: None,
             dial_time: DialTime::default(),
             downtime: Downtime::default(),
-            record: Record::default(),
+            bar: Bar::default(),
             false_dissents: FalseDissents::default(),
             blame: None,
             blamed: None,
@@ -113,7 +120,7 @@ impl Watch {
         self.anchor.take_if(|_| !keeps_anchor);
         (self.heard, self.far_since, self.lacking) = (None, None, None);
         (self.unresolved_since, self.failed_to_prove) = (None, false);
-        (self.absence, self.inquiry) = (None, Inquiry::default());
+        (self.absence, self.has_spoken) = (None, false);
         (self.replaying_since, self.leapt_at) = (None, None);
     }
 
@@ -224,7 +231,7 @@ impl Watch {
         self.is_heard(now) && self.unresolved_since.is_some()
     }
 
-    /// Whether it missed a deadline by saying nothing, and so may have come back unnoticed.
+    /// Whether it missed a deadline by saying nothing.
     pub(super) fn is_away(&self, now: Duration) -> bool {
         self.is_absent() && !self.owes_header(now)
     }
@@ -233,14 +240,9 @@ impl Watch {
         self.absence = Some(since);
     }
 
-    /// Whether it missed a deadline and has been heard since.
-    pub(super) fn has_returned(&self) -> bool {
-        self.absence.is_some_and(|since| self.heard >= Some(since))
-            && self.unresolved_since.is_none()
-    }
-
-    pub(super) fn await_again(&mut self) {
-        self.absence = None;
+    /// Ends its absence if it has been heard since.
+    pub(super) fn notice_return(&mut self) {
+        self.absence.take_if(|since| self.heard >= Some(*since) && self.unresolved_since.is_none());
     }
 
     /// Whether it has named its full node's tip, and has yet to give the ledger hash there.
@@ -274,15 +276,77 @@ impl Watch {
     }
 
     /// Whether the anchor tells this claim's age. One of another boot may have been kept for any time.
-    pub(super) fn can_date(&self, claim: &Claim) -> bool {
+    fn can_date(&self, claim: &Claim) -> bool {
         self.anchor.is_some_and(|anchor| anchor.boot == claim.boot)
     }
 
-    /// Whether this claim of `tip` may be older than a no that it would take back. A clock can be set between
-    /// two boots, so their times say nothing of their order.
-    pub(super) fn may_predate_a_no(&self, claim: &Claim, tip: &Chain) -> bool {
-        !self.can_date(claim)
-            && self.noes.iter().any(|it| it.contradict_across_boots(tip, claim.boot))
+    /// Takes `tip` for the block of its latest statement, unless that may be older than a note on it.
+    pub(super) fn place(&mut self, tip: &Chain) -> bool {
+        let mut objections = self.objections.iter().zip(&self.latest);
+        if objections.any(|(objections, latest)| objections.may_follow(&latest.claim, tip)) {
+            return false;
+        }
+        let has_moved = self.last_tip().is_none_or(|(last, _)| last != tip.id());
+        (self.tip, self.early_tip, self.kept_tip) = (Some(tip.clone()), None, None);
+        (self.unresolved_since, self.failed_to_prove) = (None, false);
+        self.deep_fork.take_if(|fork| !tip.contains(fork.tip));
+        if let Some(objections) = &mut self.objections {
+            // An older tip would lengthen the lead over it.
+            if let Some(latest) = self.latest.as_ref().filter(|_| has_moved) {
+                objections.time_ms = objections.time_ms.max(latest.claim.time_ms);
+            }
+            objections.notes.take_back(tip);
+            objections.outvoted.retain(|block| !tip.contains(*block));
+            objections.lost_by.take_if(|_| self.heard.is_some());
+        }
+        self.objections.take_if(|it| it.is_empty());
+        true
+    }
+
+    /// The last of its tips that the node has checked, and the work there.
+    pub(super) fn last_tip(&self) -> Option<(BlockId, u128)> {
+        let tip = self.tip.as_ref().map(|tip| (tip.id(), narrow(tip.work())));
+        tip.or(self.kept_tip.as_deref().copied())
+    }
+
+    /// Whether its latest statement names another block than that, or may be older than a note on it.
+    pub(super) fn is_unplaced(&self) -> bool {
+        let (latest, tip) = (self.latest.as_ref(), self.tip.as_ref());
+        latest.is_some_and(|latest| Some(latest.claim.block) != self.last_tip().map(|it| it.0))
+            || tip.is_some_and(|tip| self.notes().first_on(tip, 0).is_some())
+    }
+
+    pub(super) fn has_unknown_side(&self) -> bool {
+        !self.notes().is_empty() && self.is_unplaced()
+    }
+
+    pub(super) fn waives(&self) -> bool {
+        self.latest.as_ref().is_some_and(|latest| latest.claim.waives)
+    }
+
+    pub(super) fn notes(&self) -> &Notes {
+        self.objections.as_ref().map_or(Notes::NONE, |it| &it.notes)
+    }
+
+    pub(super) fn add_lacks(&mut self, blocks: Vec<BlockId>, heaviest: &Chain) {
+        if let Some(latest) = self.latest.as_ref().filter(|_| !blocks.is_empty()) {
+            let objections = self.objections.get_or_insert_default();
+            if objections.notes.add_lacks(blocks, heaviest) {
+                objections.stamp(&latest.claim);
+            }
+        }
+    }
+
+    /// Whether it has been heard at a known tip since the last call.
+    pub(super) fn take_speech(&mut self, now: Duration) -> bool {
+        self.has_spoken
+            && !self.is_unplaced()
+            && std::mem::take(&mut self.has_spoken)
+            && self.is_in_touch(now)
+    }
+
+    fn is_in_touch(&self, now: Duration) -> bool {
+        self.heard.is_some_and(|heard| now < heard + OUT_OF_TOUCH)
     }
 
     fn signed_at(&self, claim: &Claim) -> Option<Duration> {
@@ -297,7 +361,7 @@ impl Watch {
                 self.signed_at(claim).is_some_and(|at| Some(at.min(now)) > self.heard)
             }
             Some(held) => claim.time_ms > held.time_ms,
-            None => Some(claim.time_ms) > self.noes.as_ref().map(|noes| noes.time_ms),
+            None => Some(claim.time_ms) > self.objections.as_ref().map(|it| it.time_ms),
         };
         is_later && !self.runs_ahead(now, claim.time_ms)
     }
@@ -308,6 +372,12 @@ impl Watch {
             self.on_leap(now);
         }
         self.anchor = Some(Anchor { boot: answer.boot, time_ms: answer.time_ms, asked_at });
+        // A statement of another boot that came after the nonce went may be the later one.
+        let is_overtaken = self.latest.as_ref().is_some_and(|held| !self.can_date(&held.claim))
+            && self.news_at > asked_at;
+        if let Some(objections) = self.objections.as_mut().filter(|_| !is_overtaken) {
+            objections.boots = vec![answer.boot];
+        }
         let later = self.latest.clone().filter(|held| {
             self.can_date(&held.claim)
                 && held.claim.time_ms > answer.time_ms
@@ -317,13 +387,11 @@ impl Watch {
     }
 
     fn hear(&mut self, now: Duration, claim: &Claim) {
-        self.heard = self.signed_at(claim).map(|at| at.min(now)).or(self.heard);
+        let signed_at = self.signed_at(claim).map(|at| at.min(now));
+        (self.heard, self.has_spoken) = (signed_at.or(self.heard), signed_at.is_some());
     }
 
-    pub(super) fn accept(&mut self, now: Duration, named_at: Duration, statement: Arc<Statement>) {
-        if self.latest.as_ref().is_none_or(|latest| latest.claim.block != statement.claim.block) {
-            self.named_at = named_at;
-        }
+    pub(super) fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
         self.hear(now, &statement.claim);
         self.news_at = now;
         if statement.claim.ledger.is_none() {
@@ -332,60 +400,42 @@ impl Watch {
         } else {
             self.replaying_since = None;
         }
-        if self.tip.as_ref().is_none_or(|tip| tip.id() != statement.claim.block) {
-            self.unresolved_since.get_or_insert(now);
-        } else {
-            (self.unresolved_since, self.failed_to_prove, self.early_tip) = (None, false, None);
+        let tip = self.tip.clone().filter(|tip| tip.id() == statement.claim.block);
+        let is_fresh = self.has_spoken && self.is_in_touch(now);
+        for &dissent in &statement.claim.dissents {
+            let objections = self.objections.get_or_insert_default();
+            let is_outvoted = !is_fresh && objections.outvoted.contains(&dissent.block());
+            if !is_outvoted && objections.notes.add_dissent(dissent) {
+                objections.stamp(&statement.claim);
+            }
         }
         self.latest = Some(statement);
+        if !tip.is_some_and(|tip| self.place(&tip)) {
+            self.unresolved_since.get_or_insert(now);
+        }
     }
 
     /// The blocks that it dissents from, whether or not it still names them.
     pub fn dissents(&self) -> impl Iterator<Item = BlockId> {
-        self.standing_dissents().map(Dissent::block)
+        self.notes().dissents().map(Dissent::block)
     }
 
-    fn standing_dissents(&self) -> impl Iterator<Item = Dissent> {
-        self.named_dissents().chain(self.kept_dissents())
-    }
-
-    fn kept_dissents(&self) -> impl Iterator<Item = Dissent> {
-        self.noes.iter().flat_map(|noes| noes.dissents())
-    }
-
-    /// Those of its latest statement, leaving out any that it builds on itself. Those that the node has kept
-    /// stand in until it can place a statement.
+    /// Those of its latest statement, leaving out any that it builds on itself. The noted ones stand in until the
+    /// node can place a statement.
     pub(super) fn named_dissents(&self) -> impl Iterator<Item = Dissent> {
         let latest = self.latest.as_ref().filter(|_| self.tip.is_some());
         let named = latest.into_iter().flat_map(|latest| &latest.claim.dissents).copied();
-        let kept = self.kept_dissents().filter(move |_| latest.is_none());
+        let kept = self.notes().dissents().filter(move |_| latest.is_none());
         named.filter(|dissent| !self.has_signed(dissent.block())).chain(kept)
     }
 
-    /// Whether the node knows where it stands now. Only then is a dissent held against it.
-    pub(super) fn is_placed(&self, now: Duration) -> bool {
-        self.is_heard(now) && self.tip.is_some()
-    }
-
-    /// Its dissents, less those that are spent and that it is not heard to repeat.
-    pub(super) fn live_dissents(&self, now: Duration) -> impl Iterator<Item = BlockId> {
-        let repeated = self.named_dissents().filter(move |_| self.is_placed(now));
-        repeated.chain(self.kept_dissents()).map(Dissent::block)
-    }
-
-    /// The height of the lowest block of `branch` to which its no stands.
-    pub(super) fn no_to(&self, branch: &Chain) -> Option<u32> {
-        let noes = self.noes.as_ref().filter(|_| !self.record.is_barred())?;
-        noes.blocks().filter(|block| branch.contains(*block)).map(|block| block.height).min()
-    }
-
-    fn grounds_against(&self, branch: &Chain) -> impl Iterator<Item = Ground> {
-        self.standing_dissents().filter(|it| branch.contains(it.block())).map(|it| it.ground)
+    fn rejections(&self) -> impl Iterator<Item = BlockId> {
+        self.notes().dissents().filter(|it| it.ground == Ground::Rejected).map(Dissent::block)
     }
 
     /// Whether its full node holds a block of `branch` to be invalid.
     fn rejects(&self, branch: &Chain) -> bool {
-        self.grounds_against(branch).any(|ground| ground == Ground::Rejected)
+        self.rejections().any(|block| branch.contains(block))
     }
 
     /// Whether it says itself that its full node has not followed a heavier branch.
@@ -395,8 +445,7 @@ impl Watch {
 
     /// Whether `branch` has more work than its tip, below any block of it that it rejects.
     pub(super) fn is_outweighed_by(&self, branch: &Chain) -> bool {
-        let rejected = self.standing_dissents().filter(|it| it.ground == Ground::Rejected);
-        let cuts = rejected.map(Dissent::block).filter(|block| branch.contains(*block));
+        let cuts = self.rejections().filter(|block| branch.contains(*block));
         let end = cuts.map(|block| block.height.saturating_sub(1)).fold(branch.height(), u32::min);
         branch
             .ancestor(end)
@@ -404,26 +453,14 @@ impl Watch {
             .is_some_and(|(end, tip)| tip.work() < end.work())
     }
 
-    /// Whether its false dissents discount every one that it now has from this branch.
-    pub(super) fn is_discounted_on(&self, branch: &Chain) -> bool {
-        self.grounds_against(branch).all(|ground| self.false_dissents.discount(ground))
-    }
-
-    /// Its dissents cut whether or not it is heard, so they are judged either way.
+    /// Its dissents count whether or not it is heard or proves a tip, so they are judged either way.
     pub(super) fn review_dissents(&mut self, now: Duration, heaviest: &Chain) {
-        if let (Some(latest), Some(tip)) = (&self.latest, &self.tip) {
+        if let Some(latest) = &self.latest {
             // A relay could pass off any old word as its last, so only an anchor exposes a postdated one.
             let clock = self.clock(now).filter(|_| self.is_heard(now)).unwrap_or(Duration::MAX);
-            self.false_dissents.review(latest, clock.saturating_add(CLOCK_SLACK), tip, heaviest);
+            let clock = clock.saturating_add(CLOCK_SLACK);
+            self.false_dissents.review(latest, clock, self.tip.as_ref(), heaviest);
         }
-    }
-
-    /// The first block of `target` that it lacks, unless it keeps up or has signed a dissent.
-    pub(super) fn lacks_unexplained(&self, target: &Chain) -> Option<BlockId> {
-        let has_dissented = self.dissents().any(|block| target.contains(block));
-        let tip = self.tip.as_ref().filter(|_| self.pace != Standing::Current && !has_dissented)?;
-        let fork = target.fork_point(tip).map_or(target.root_height(), Chain::height);
-        target.ancestor(fork + 1).map(Chain::id)
     }
 
     /// Whether it keeps up with the target. `reference` is the highest block on it that another

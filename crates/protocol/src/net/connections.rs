@@ -214,7 +214,6 @@ impl Machine {
         let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));
         (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
         peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
-        peer.inquiry = hello.as_ref().and_then(|hello| hello.inquiry);
         peer.reach = match target {
             Target::Punched { .. } => Reach::Punched,
             _ => Reach::Direct,

@@ -25,14 +25,7 @@ impl Machine {
     pub(crate) fn hello(&mut self, target: Target, errand: Errand) -> Hello {
         let join = errand.joins();
         let asks_nonce = join && matches!(target, Target::Provider(_));
-        let inquiry = match target {
-            Target::Provider(provider) if join && self.signer.is_none() => {
-                self.check.roster[provider].inquiry.question()
-            }
-            _ => None,
-        };
         Hello {
-            inquiry,
             version: VERSION,
             network: self.rules.network,
             nonce: asks_nonce.then(|| self.out.rng.random()),
@@ -111,9 +104,6 @@ impl Machine {
         let admission =
             if hello.join { self.admit(id, seen, hello.needy) } else { Admission::Visitor };
         let fresh = hello.nonce.and_then(|nonce| self.sign(|it, cx| it.sign_nonce(cx, nonce))?);
-        let dissents = hello.inquiry.zip(fresh.as_ref()).is_some_and(|(block, fresh)| {
-            !self.tree.find(fresh.claim.block).is_some_and(|signed| signed.contains(block))
-        });
         let wants_referrals = hello.join && kind != Kind::Provider;
         let referrals =
             match wants_referrals && (self.signer.is_some() || admission == Admission::Visitor) {
@@ -125,17 +115,8 @@ impl Machine {
         let runs = is_probed.then(|| self.stocker.held().limited(MAX_LISTED_RANGES));
         let held_ms = held.as_millis() as u32;
         let also_at = self.reach.other_address(seen.ip());
-        let welcome = Welcome {
-            roster_number,
-            admission,
-            fresh,
-            referrals,
-            seen,
-            runs,
-            dissents,
-            held_ms,
-            also_at,
-        };
+        let welcome =
+            Welcome { roster_number, admission, fresh, referrals, seen, runs, held_ms, also_at };
         self.out.send(id, Message::Welcome(Box::new(welcome)));
 
         if admission == Admission::Visitor {
@@ -239,7 +220,6 @@ impl Machine {
         self.settle_dial(id, Outcome::Served);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (nonce, provider, errand) = (peer.nonce.take(), peer.provider(), peer.errand);
-        let inquiry = peer.inquiry.take();
         // The provider's wait for its full node must not make all its later statements seem older.
         let held = Duration::from_millis(welcome.held_ms.into());
         let nonce = nonce.map(|(nonce, asked_at)| (nonce, self.out.now.min(asked_at + held)));
@@ -311,15 +291,7 @@ impl Machine {
             self.out.event(Event::NewerRoster(provider));
         }
         if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
-            let signed = fresh.claim.block;
-            if self.on_fresh_statement(id, provider, nonce, fresh)
-                && let Some(lacked) = inquiry
-            {
-                self.check.on_inquiry_answered(provider, lacked, signed, welcome.dissents);
-                // With the headers it can follow the branch, or dissent for every node to hear.
-                let known = self.tree.find(signed).unwrap_or(self.check.shown());
-                self.send_if_open(id, self.tip_message(known));
-            }
+            self.on_fresh_statement(id, provider, nonce, fresh);
         }
     }
 

@@ -3,8 +3,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_chain::BlockId;
-
 use super::dialler::{Lineage, Need, Ticket};
 use super::feeds::PeerFeed;
 use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
@@ -96,8 +94,6 @@ pub(crate) struct Peer {
     pub was_needy: bool,
     /// The nonce that it owes an answer to, and when that was sent.
     pub nonce: Option<(Nonce, Duration)>,
-    /// The block that it was asked about with that nonce.
-    pub inquiry: Option<BlockId>,
     /// If that is not this node's, a statement of its that fails is no fault.
     pub roster_number: u32,
     pub asked_for_peers: bool,
@@ -139,7 +135,6 @@ impl Peer {
             said: Profile::default(),
             was_needy: false,
             nonce: None,
-            inquiry: None,
             roster_number: 0,
             asked_for_peers: false,
             allowance: Allowance::default(),

@@ -48,7 +48,13 @@ impl Machine {
         if let Some(signer) = &mut self.signer {
             signer.move_to(new_place(signer.id).expect("the roster has this provider"));
         }
-        self.check.change_roster(self.out.time(), &former, records, &self.replay.tip);
+        self.check.change_roster(
+            self.out.time(),
+            &former,
+            records,
+            rules.poll_window,
+            &self.replay.tip,
+        );
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));
         (self.asked_about, self.exchanges, self.published) = Default::default();

@@ -6,7 +6,7 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::{LedgerHash, Proven};
 
 use super::replay::Rewind;
-use crate::check::{CheckEvent, Verdict, View};
+use crate::check::{CheckEvent, Decision, View};
 use crate::limits::{AUDITED_BLOCKS, EXPIRY_STEP};
 use crate::signer::Signer;
 use crate::{Event, Job, Machine, Output, ProviderId, Reason, RollbackCause, Status};
@@ -25,7 +25,7 @@ impl Machine {
                 (self.review_source(), Duration::MAX)
             }
             None => {
-                let Verdict { target, reason, valid_until } = self.check.review(&view);
+                let Decision { target, reason, valid_until } = self.check.review(&view);
                 self.retarget(target);
                 (reason, valid_until)
             }
@@ -66,6 +66,7 @@ impl Machine {
                 }
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
                 CheckEvent::AskAnew(provider) => self.dialler.ask_anew(provider),
+                CheckEvent::FindFork(tip) => self.out.job(Job::FindFork { tip }),
                 CheckEvent::AskMonitors if self.monitor.is_some() => {}
                 CheckEvent::AskMonitors => self.call_monitors(),
                 CheckEvent::HearingEnded { signed_at } => {

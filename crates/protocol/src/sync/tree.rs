@@ -3,7 +3,7 @@
 use kestrel_chain::{BlockId, Chain, Header};
 
 use super::landmarks::Landmarks;
-use crate::limits::{HEADERS_BEHIND, MAX_HEADERS, MAX_LOCATOR, UNSIGNED_BRANCHES};
+use crate::limits::{HEADERS_BEHIND, MAX_HEADERS, MAX_LAG, MAX_LOCATOR, UNSIGNED_BRANCHES};
 
 pub(crate) struct Tree {
     /// No tip is an ancestor of another. Heaviest first.
@@ -99,6 +99,11 @@ impl Tree {
 /// Blocks on the longer side of the fork between two branches. The most if they don't meet.
 pub(crate) fn distance(a: &Chain, b: &Chain) -> u32 {
     a.fork_point(b).map_or(u32::MAX, |fork| a.height().max(b.height()) - fork.height())
+}
+
+/// Whether `branch` is heavier than `block`, and over 2 blocks from it.
+pub(crate) fn outruns(branch: &Chain, block: &Chain) -> bool {
+    branch.work() > block.work() && distance(branch, block) > MAX_LAG
 }
 
 /// How many of a branch's newest blocks have more work than `rival`, up to `cap`.

@@ -46,8 +46,8 @@ pub struct Script {
     pub mute: bool,
     /// Dials to it are refused, or it hangs up on them.
     pub refuses: bool,
-    /// Asked about a block that it lacks, it dissents, as a real provider does.
-    pub stands_firm: bool,
+    /// It gives up its noes, as no real provider does.
+    pub waives: bool,
     /// It has no place for the node.
     pub full: bool,
     /// It offers no blocks.
@@ -56,6 +56,8 @@ pub struct Script {
     pub is_unrelayed: bool,
     /// It speaks only through [`Bench::tease`], and never gives the header of its tip.
     pub teases: bool,
+    /// Its answers to nonces are lost.
+    pub loses_answers: bool,
     pub dial_takes: Duration,
     pub answer_takes: Duration,
     /// It spends that time waiting for its full node, and signs only then.
@@ -264,6 +266,11 @@ impl Bench {
         self.settle();
     }
 
+    /// These providers give up their noes from their next statement on.
+    pub fn waive(&mut self, providers: std::ops::Range<u8>) {
+        providers.for_each(|provider| self.providers[usize::from(provider)].waives = true);
+    }
+
     pub fn reach(&mut self, providers: std::ops::Range<u8>, tip: &str) {
         self.change(providers, |script| script.tip = tip.into());
     }
@@ -325,11 +332,12 @@ impl Bench {
         let dissents = Vec::from_iter(named.into_iter().filter_map(|(name, ground)| {
             Some(Dissent::new(self.blocks[name.as_ref()?].id(), ground))
         }));
-        let (annex, boot) = (script.annex, 1 + script.restarts);
+        let (annex, boot, waives) = (script.annex, 1 + script.restarts, script.waives);
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
         let place = provider - u8::from(script.has_newer_roster);
-        let claim = Claim { provider: place, block, ledger, time_ms, boot, dissents, nonce, annex };
+        let claim =
+            Claim { provider: place, block, ledger, time_ms, boot, dissents, nonce, annex, waives };
         claim.sign(&NETWORK, &key(provider))
     }
 
@@ -482,15 +490,14 @@ impl Bench {
                 let held = if script.holds_nonces { script.answer_takes } else { Duration::ZERO };
                 let before = (self.now, self.signed);
                 self.now += held;
-                let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
+                let nonce = hello.nonce.filter(|_| !script.loses_answers);
+                let fresh = nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 if script.holds_nonces {
                     (self.now, self.signed) = before;
                 }
                 let welcome = Welcome {
                     held_ms: held.as_millis() as u32,
                     also_at: None,
-                    dissents: script.stands_firm
-                        && hello.inquiry.is_some_and(|block| !tip.contains(block)),
                     runs: None,
                     seen: seen(),
                     roster_number: script.has_newer_roster.into(),
@@ -573,6 +580,10 @@ impl Bench {
                 Done::Landmarks(
                     heights.map(|it| whole.ancestor(it).unwrap().checkpoint()).collect(),
                 )
+            }
+            Job::FindFork { tip } => {
+                let whole = &self.blocks[self.blocks.name(self.applied.id())];
+                Done::ForkFound { height: whole.fork_point(&tip).map(Chain::height), tip }
             }
             job => return self.ledger.run(job, &mut self.applied),
         })

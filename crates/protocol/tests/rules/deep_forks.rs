@@ -161,6 +161,7 @@ impl Fleet {
             ledger,
             time_ms,
             boot: 1,
+            waives: false,
             dissents: Vec::from_iter(lacked.map(|it| Dissent::new(it, Ground::Lacking))),
             nonce,
             annex: None,
@@ -219,7 +220,6 @@ impl Fleet {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let (admission, referrals) = (Admission::Needed, Vec::new());
                 let welcome = Welcome {
-                    dissents: false,
                     held_ms: 0,
                     also_at: None,
                     runs: None,

@@ -31,19 +31,20 @@ fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
         bench.reach(1..5, tip);
         assert_eq!(bench.shows(), Ok(shown), "with the others at {tip}");
     }
-    // It was overruled, so its next dissent counts for nothing.
+    // One false dissent does not cost it the brake.
     bench.change(0..1, |script| (script.tip, script.dissent) = ("a4".into(), Some("a5".into())));
     bench.reach(1..5, "a5");
-    assert_eq!(bench.shows(), Ok("a5"));
+    assert_eq!(bench.shows(), Ok("a4"));
 }
 
 #[test]
-fn a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three() {
+fn a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_is_heavier() {
     let mut bench = Bench::synced(1);
     bench.fork("x", "a0", 10);
     bench.announce(0, "x10");
     bench.change(0..1, |script| script.dissent = Some("x1".into()));
-    for (tip, shown) in [("a1", CONFLICT), ("a7", CONFLICT), ("a8", Ok("a8")), ("a11", Ok("a11"))] {
+    for (tip, shown) in [("a1", CONFLICT), ("a9", CONFLICT), ("a10", Ok("a10")), ("a11", Ok("a11"))]
+    {
         bench.reach(0..1, tip);
         bench.wait(60);
         assert_eq!(bench.shows(), shown, "with the provider at {tip}");
@@ -77,14 +78,15 @@ fn a_majoritys_dissent_is_a_conflict_until_its_branch_has_been_dead_for_a_hundre
 }
 
 #[test]
-fn a_majority_whose_branch_gains_a_twentieth_of_the_work_is_never_overruled() {
+fn a_majority_whose_branch_has_a_twentieth_of_the_work_since_the_fork_is_never_overruled() {
     for (every, is_overruled) in [(20, false), (25, true)] {
         let mut bench = one_against_thirteen();
         for height in 2..300 {
-            bench.reach(0..1, &format!("b{height}"));
-            if height % every == 0 {
-                bench.reach(1..14, &format!("a{}", 1 + height / every));
+            if (height - 2) % every == 0 {
+                bench.reach(1..14, &format!("a{}", 2 + height / every));
             }
+            bench.reach(0..1, &format!("b{height}"));
+            assert!(is_overruled || height < 5 || bench.shows() == CONFLICT, "at {height}");
         }
         bench.wait(25);
         assert_eq!(bench.shows(), if is_overruled { Ok("b299") } else { CONFLICT });
@@ -92,14 +94,14 @@ fn a_majority_whose_branch_gains_a_twentieth_of_the_work_is_never_overruled() {
 }
 
 #[test]
-fn a_majority_whose_branch_has_died_since_the_first_count_is_overruled_at_the_second() {
+fn a_majority_whose_branch_has_died_is_overruled_once_it_has_under_a_twentieth() {
     let mut bench = one_against_thirteen();
     for height in 2..=230 {
         bench.reach(0..1, &format!("b{height}"));
         if height % 10 == 0 && height <= 60 {
             bench.reach(1..14, &format!("a{}", 1 + height / 10));
         }
-        if height == 190 {
+        if height == 121 {
             bench.wait(25);
             assert_eq!(bench.shows(), CONFLICT);
         }

@@ -149,6 +149,7 @@ fn every_reason_for_a_dial_is_sparing_after_one_has_failed() {
 fn thirteen_idle_liars_do_not_win_against_a_busy_provider_whose_budget_is_spent() {
     for (wakes, dial_s) in [4, 8, 9, 30].into_iter().flat_map(|it| [0, 3, 7].map(|s| (it, s))) {
         let mut bench = Bench::new(ROSTER);
+        bench.waive(1..ROSTER);
         (bench.providers[0].tip, bench.providers[0].mute) = ("a9".into(), true);
         for _ in 0..wakes {
             bench.wait_tenths(1);
@@ -167,7 +168,7 @@ fn a_block_round_waits_for_a_question_that_the_gate_holds() {
     for orders in 0..12 {
         let mut bench = Bench::synced(ROSTER);
         bench.heartbeat = limits::HEARTBEAT / 2;
-        bench.change(2..ROSTER, |it| (it.is_unrelayed, it.stands_firm) = (true, true));
+        bench.change(2..ROSTER, |it| it.is_unrelayed = true);
         bench.providers.iter_mut().for_each(|it| it.dial_takes = Duration::from_secs(1_000));
         for _ in 0..orders {
             bench.give(Input::Command(Command::HearProvider));

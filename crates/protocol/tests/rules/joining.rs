@@ -121,6 +121,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                         ledger,
                         time_ms,
                         boot: 5,
+                        waives: false,
                         dissents: Vec::new(),
                         nonce: hello.nonce,
                         annex: None,
@@ -128,7 +129,6 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                     let (admission, fresh) =
                         (Admission::Visitor, Some(claim.sign(&NETWORK, &key(0))));
                     let welcome = Welcome {
-                        dissents: false,
                         held_ms: 0,
                         also_at: None,
                         runs: None,

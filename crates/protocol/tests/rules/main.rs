@@ -18,6 +18,7 @@ mod monitors;
 mod noes;
 mod outages;
 mod pauses;
+mod polls;
 mod proven;
 mod provider;
 mod reach;
@@ -55,6 +56,7 @@ fn thirteen_laggards_hold_a_node_back_for_a_bounded_time() {
     assert_eq!(bench.shows(), Ok("a1"));
     bench.reach(0..1, "a4");
     assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+    bench.waive(1..14);
     bench.wait(16);
     assert_eq!((bench.shows(), bench.standing(1)), (Ok("a4"), Standing::Behind));
     bench.reach(1..14, "a4");
@@ -153,8 +155,9 @@ fn an_unsigned_heavier_branch_does_not_hide_that_the_providers_have_moved_on() {
     for (fork, count, dissent, shown) in [
         ("a1", 5, None, far),
         ("a3", 3, None, far),
-        ("a4", 2, None, Ok("a5")),
-        ("a3", 3, Some("b4"), Ok("a5")),
+        ("a4", 2, None, far),
+        ("a3", 3, Some("b4"), far),
+        ("a5", 1, None, Ok("b6")),
     ] {
         let mut bench = Bench::synced(3);
         bench.reach(0..3, "a5");
@@ -258,6 +261,7 @@ fn a_provider_that_was_far_before_gets_time_to_dissent_from_new_blocks() {
         (bench.shows(), bench.standing(0)),
         (Err(Reason::AwaitingProviders), Standing::Current)
     );
+    bench.change(0..2, |script| script.waives = true);
     bench.wait(2);
     assert_eq!((bench.shows(), bench.standing(0)), (Ok("a9"), Standing::Behind));
 }
@@ -265,6 +269,7 @@ fn a_provider_that_was_far_before_gets_time_to_dissent_from_new_blocks() {
 #[test]
 fn providers_that_keep_their_distance_stay_behind_as_the_chain_grows() {
     let mut bench = Bench::synced(3);
+    bench.waive(1..3);
     bench.reach(0..1, "a4");
     for height in 2..9 {
         bench.wait(20);

@@ -238,6 +238,7 @@ fn a_provider_that_answers_just_after_the_reports_corrects_the_tip_and_counts_fo
     assert_eq!((bench.shows(), bench.presence()), (Ok("a6"), Lapsed));
     bench.wait(2);
     assert_eq!((bench.shows(), bench.presence()), (Err(Reason::AwaitingProviders), Present));
+    bench.waive(1..ROSTER);
     bench.wait(20);
     assert_eq!(bench.shows(), Ok("b7"));
 }
@@ -248,6 +249,7 @@ fn thirteen_frozen_providers_a_replayed_heartbeat_and_a_false_monitor_shut_no_sl
         let mut bench = Bench::arriving(0..1, |script| script.dial_takes = Duration::from_secs(7));
         let heartbeat = Arc::new(bench.sign(0, None));
         bench.fork("b", "a0", 7);
+        bench.waive(1..ROSTER);
         (bench.providers[0].tip, bench.providers[0].dissent) =
             (tip.into(), dissent.map(Into::into));
         bench.relay(1, Message::Statements(vec![heartbeat]));

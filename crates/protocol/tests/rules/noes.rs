@@ -74,7 +74,7 @@ fn a_no_outlasts_the_time_in_which_its_branch_is_overtaken() {
 #[test]
 fn a_node_that_has_lost_its_record_takes_the_unheard_to_have_said_no() {
     let lose_record = |bench: &mut Bench| {
-        bench.records.votes.noes.clear();
+        bench.records.votes.objections.clear();
         bench.records.votes.mark_incomplete(5);
         bench.resume();
     };
@@ -162,7 +162,7 @@ fn no_restart_revives_a_no_that_has_been_outvoted() {
 fn absent_providers_that_return_with_a_new_block_do_not_abstain_while_its_header_comes() {
     let mut bench = Bench::synced(7);
     bench.fork("x", "a1", 5);
-    bench.change(3..7, |script| (script.mute, script.stands_firm) = (true, true));
+    bench.change(3..7, |script| script.mute = true);
     bench.wait(60);
     bench.change(3..7, |it| (it.tip, it.mute, it.is_unrelayed) = ("a3".into(), false, true));
     bench.reach(0..3, "x6");
@@ -187,22 +187,20 @@ fn beside_a_loser(lost: &str, won: &str, is_rejected: bool, in_reach: u8) -> Ben
 }
 
 #[test]
-fn one_dissent_keeps_a_node_off_a_long_branch_that_leads_by_two_or_less() {
+fn one_dissent_keeps_a_node_off_a_long_branch_that_leads_by_two_or_less_unless_it_is_certified() {
     for (lost, won) in [("b2", "a4"), ("b3", "a4"), ("b3", "a5")] {
-        for (is_rejected, in_reach) in [(false, 5), (true, 5), (false, 3)] {
-            let bench = beside_a_loser(lost, won, is_rejected, in_reach);
-            assert_eq!(bench.shows().ok(), None, "{lost}, {is_rejected}, {in_reach}");
+        for is_rejected in [false, true] {
+            assert_eq!(beside_a_loser(lost, won, is_rejected, 3).shows().ok(), None, "{lost}");
+            assert_eq!(beside_a_loser(lost, won, is_rejected, 5).shows(), Ok(won), "{lost}");
         }
     }
-    assert_eq!(beside_a_loser("b2", "a5", false, 5).shows(), Ok("a5"));
+    assert_eq!(beside_a_loser("b2", "a5", false, 3).shows(), Ok("a5"));
 }
 
-/// `a4` is valid here, and is invalid and withheld in the test above.
 #[test]
-#[should_panic(expected = "open bug frozen-loser-unsyncs-every-node")]
 fn a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead() {
     let bench = beside_a_loser("b2", "a4", false, 5);
-    assert_eq!(bench.shows(), Ok("a4"), "open bug frozen-loser-unsyncs-every-node");
+    assert_eq!(bench.shows(), Ok("a4"));
 }
 
 #[test]
@@ -251,9 +249,7 @@ fn one_no_holds_a_minoritys_block_until_two_lie_on_it() {
         bench.change(3..7, |script| script.mute = true);
         bench.reach(0..2, "a2");
         bench.wait(1);
-        bench.change(2..3, |it| {
-            (it.dissent, it.stands_firm) = (is_signed.then(|| "a2".into()), true)
-        });
+        bench.change(2..3, |it| it.dissent = is_signed.then(|| "a2".into()));
         bench.change(2..3, |script| script.mute = falls_silent);
         for (tip, shown) in [("a2", "a1"), ("a3", "a1"), ("a4", "a4"), ("a5", "a5")] {
             bench.reach(0..2, tip);

@@ -43,6 +43,7 @@ fn a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round(
     for outage in OUTAGES {
         for seconds in 0..8 {
             let mut bench = Bench::new(5);
+            bench.waive(1..5);
             let honest = &mut bench.providers[0];
             (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(7));
             bench.outage = Some(outage);
@@ -76,6 +77,7 @@ fn a_slow_provider_has_a_whole_round_after_the_line_drops_or_the_node_moves() {
 #[test]
 fn a_provider_that_refused_once_is_awaited_if_it_takes_the_next_call() {
     let mut bench = Bench::new(3);
+    bench.waive(1..3);
     bench.providers[1..].iter_mut().for_each(|stale| stale.dial_takes = Duration::from_secs(1));
     let honest = &mut bench.providers[0];
     (honest.tip, honest.refuses, honest.dial_takes) = ("a9".into(), true, Duration::from_secs(4));
@@ -139,7 +141,7 @@ fn a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials
     let shows_invalid_block = |outage: std::ops::Range<u64>, dial_s| {
         let mut bench = Bench::synced(5);
         for honest in &mut bench.providers[2..] {
-            (honest.is_unrelayed, honest.stands_firm) = (true, true);
+            honest.is_unrelayed = true;
             honest.dial_takes = Duration::from_secs(dial_s);
         }
         bench.reach(0..2, "a2");
@@ -160,7 +162,7 @@ fn a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials() {
         let mut bench = Bench::synced(6);
         bench.providers[2].mute = true;
         for honest in &mut bench.providers[3..] {
-            (honest.is_unrelayed, honest.stands_firm) = (true, true);
+            honest.is_unrelayed = true;
             honest.dial_takes = Duration::from_secs(2);
         }
         bench.reach(0..2, "a2");
@@ -180,7 +182,7 @@ fn hosts_that_refuse_every_dial_hold_a_block_only_until_its_backer_can_be_called
     // No block wins while no backer can be called.
     assert_never_shows(&mut bench, "a2", 44);
     bench.outage = None;
-    bench.wait(10);
+    bench.wait(14);
     assert_eq!(bench.shows(), Ok("a2"));
 }
 #[test]
@@ -191,7 +193,7 @@ fn no_short_outage_in_a_round_lets_a_minority_carry_a_block() {
             let mut bench = Bench::synced(5);
             bench.heartbeat = HEARTBEAT / 5;
             for honest in &mut bench.providers[2..] {
-                (honest.is_unrelayed, honest.stands_firm) = (true, true);
+                honest.is_unrelayed = true;
                 honest.dial_takes = Duration::from_secs(5);
             }
             bench.reach(0..2, "a2");
@@ -242,6 +244,7 @@ fn a_former_relay_shows_at_once_that_a_captive_portal_has_let_go() {
 fn outages_that_favour_the_quick(quick: u8, set_outage: fn(&mut Bench, bool)) -> Vec<u64> {
     let shows_stale_block = |&length: &u64| {
         let mut bench = Bench::new(3);
+        bench.waive(0..quick);
         for honest in &mut bench.providers[quick.into()..] {
             (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(5));
         }
@@ -284,7 +287,7 @@ fn an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believe
 fn a_firewall_that_swallows_dials_lets_no_minority_carry_a_block() {
     for end in 8..40 {
         let mut bench = Bench::synced(5);
-        bench.change(2..5, |honest| (honest.is_unrelayed, honest.stands_firm) = (true, true));
+        bench.change(2..5, |honest| honest.is_unrelayed = true);
         bench.reach(0..2, "a2");
         for second in 0..80 {
             let dial_takes = Duration::from_secs(if second < end { 1_000 } else { 2 });
@@ -351,6 +354,7 @@ fn a_backer_that_answers_each_roll_call_and_fails_the_tests_after_it_holds_a_blo
 fn no_number_of_drops_that_the_system_reports_costs_a_provider_its_say() {
     for drops in 1..10 {
         let mut bench = Bench::new(3);
+        bench.waive(0..2);
         let honest = &mut bench.providers[2];
         (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(7));
         for _ in 0..drops {
@@ -365,6 +369,7 @@ fn no_number_of_drops_that_the_system_reports_costs_a_provider_its_say() {
 /// Whether a starting node shows the block of its stale providers, beside an honest one that is slow to dial.
 fn drops_favour_the_stale(roster: u8, full: bool, drops: u32, drop: fn(&mut Bench)) -> bool {
     let mut bench = Bench::new(roster);
+    bench.waive(0..roster - 1);
     bench.providers[1..].iter_mut().for_each(|script| script.full = full);
     let honest = bench.providers.last_mut().unwrap();
     (honest.tip, honest.dial_takes, honest.full) = ("a9".into(), Duration::from_secs(7), false);
@@ -383,7 +388,7 @@ fn drops_favour_the_stale(roster: u8, full: bool, drops: u32, drop: fn(&mut Benc
 fn a_fourth_drop_of_the_line_costs_no_provider_its_say() {
     for (roster, full) in [(3, false), (3, true), (14, false), (14, true)] {
         let is_wrong = |drops: &u32| drops_favour_the_stale(roster, full, *drops, Bench::drop_line);
-        assert_eq!(Vec::from_iter((1..14).filter(is_wrong)), [], "{roster}, {full}");
+        assert_eq!(Vec::from_iter((1..14).filter(is_wrong)), [0; 0], "{roster}, {full}");
     }
 }
 

@@ -54,6 +54,7 @@ fn a_paused_guest_asks_afresh_once_every_heartbeat_runs_ahead() {
 #[test]
 fn a_frozen_provider_does_not_spare_a_paused_guest_the_wait_for_a_slow_one() {
     let mut bench = paused(3, 300);
+    bench.waive(0..2);
     let honest = &mut bench.providers[2];
     (honest.tip, honest.dial_takes) = ("b11".into(), Duration::from_secs(7));
     assert_leaves_a2(&mut bench, 19);
@@ -80,6 +81,7 @@ fn a_provider_that_was_down_before_a_pause_does_not_hide_it() {
 fn dead_providers_clocks_keep_no_paused_guest_off_the_chain() {
     for dead in [1, 2] {
         let mut bench = paused(5, DAY_S);
+        bench.waive(1..5);
         bench.providers[0].tip = "b11".into();
         bench.providers[dead..].iter_mut().for_each(|script| script.mute = true);
         assert_leaves_a2(&mut bench, 19);
@@ -90,6 +92,7 @@ fn dead_providers_clocks_keep_no_paused_guest_off_the_chain() {
 #[test]
 fn nor_do_they_if_a_frozen_provider_was_paused_with_it() {
     let mut bench = paused(5, DAY_S);
+    bench.waive(1..2);
     (bench.providers[0].tip, bench.providers[1].clock_error_s) = ("b11".into(), 0);
     bench.providers[2..].iter_mut().for_each(|script| script.mute = true);
     assert_leaves_a2(&mut bench, 19);

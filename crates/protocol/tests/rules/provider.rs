@@ -38,8 +38,6 @@ pub struct Provider {
     held_up: Option<Vec<Done>>,
     visitors: u64,
     answer: Option<Statement>,
-    /// What its last `Welcome` said to an inquiry.
-    pub has_dissented: bool,
     pub held_ms: u32,
     /// What it has sent its member.
     pub told: Vec<Brief>,
@@ -95,7 +93,6 @@ impl Provider {
             held_up: None,
             visitors: 0,
             answer: None,
-            has_dissented: false,
             held_ms: 0,
             told: Vec::new(),
             annexes: Vec::new(),
@@ -308,8 +305,7 @@ impl Provider {
             }
             Message::Hello(_) => return Some(welcome(Admission::Visitor, Vec::new())),
             Message::Welcome(welcome) => {
-                (self.answer, self.has_dissented, self.held_ms) =
-                    (welcome.fresh, welcome.dissents, welcome.held_ms)
+                (self.answer, self.held_ms) = (welcome.fresh, welcome.held_ms)
             }
             Message::Statements(told) => {
                 self.told.push(self.read(&told[0].claim));

@@ -61,7 +61,6 @@ fn no_restart_lengthens_a_lead() {
     for interrupt in BREAKS {
         let mut bench = forked(5, 10);
         bench.change(3..5, |script| script.mute = true);
-        bench.change(0..2, |script| script.stands_firm = true);
         bench.reach(0..2, "x6");
         reject(&mut bench, 2..3, "x2", "v5");
         bench.change(2..3, |script| script.mute = true);
@@ -138,6 +137,16 @@ fn a_chain_stays_alive_when_its_fork_has_left_memory() {
     assert_eq!(bench.shows(), CONFLICT);
 }
 
+#[test]
+fn no_branch_is_so_long_that_the_blocks_with_notes_leave_memory() {
+    let mut bench = forked(3, 4_600);
+    bench.reach(0..1, "x500");
+    bench.reach(1..3, "v400");
+    bench.change(1..3, |script| script.mute = true);
+    bench.reach(0..1, "x4601");
+    assert_never_shows(&mut bench, "x4601", 90);
+}
+
 /// Two providers stay at `lost` while `a2` wins. Then two sign three withheld blocks on it, and the first two go.
 fn withheld_after_a_win(lost: &str) -> Bench {
     let mut bench = forked(5, 1);
@@ -162,11 +171,10 @@ fn blocks_that_have_not_won_spend_no_no_of_a_ties_losers() {
 }
 
 #[test]
-#[should_panic(expected = "open bug tie-spends-noes-to-withheld-block")]
 fn nor_do_they_spend_the_noes_of_providers_that_were_a_block_behind() {
     let mut bench = withheld_after_a_win("a1");
     bench.wait(90);
-    assert_ne!(bench.shows(), Ok("y5"), "open bug tie-spends-noes-to-withheld-block");
+    assert_ne!(bench.shows(), Ok("y5"));
 }
 
 #[test]
@@ -200,7 +208,6 @@ fn a_ties_dead_loser_holds_no_later_block_that_nobody_else_opposes() {
 }
 
 #[test]
-#[should_panic(expected = "open bug later-no-keeps-tie-losers-no")]
 fn nor_one_that_a_second_dead_provider_has_lacked() {
     for lost in ["a1", "v2"] {
         let mut bench = forked(4, 1);
@@ -214,8 +221,7 @@ fn nor_one_that_a_second_dead_provider_has_lacked() {
         bench.change(2..3, |script| script.mute = true);
         bench.reach(0..2, "a9");
         bench.wait(300);
-        let blame = if lost == "v2" { "open bug later-no-keeps-tie-losers-no" } else { "no tie" };
-        assert_eq!(bench.shows(), Ok("a9"), "{blame}");
+        assert_eq!(bench.shows(), Ok("a9"), "{lost}");
     }
 }
 
@@ -246,12 +252,8 @@ fn a_dissent_that_is_heard_early_in_a_long_catch_up_stands() {
 }
 
 #[test]
-#[should_panic(expected = "open bug catch-up-drops-heard-dissents")]
 fn so_does_one_whose_provider_is_lost_before_it_gives_a_few_headers() {
-    assert!(
-        !shows_block_of_unproved_dissents(10, |_| {}),
-        "open bug catch-up-drops-heard-dissents"
-    );
+    assert!(!shows_block_of_unproved_dissents(10, |_| {}));
 }
 
 #[test]
@@ -300,16 +302,15 @@ fn liars_that_trail_below_the_headers_in_memory_are_barred() {
 }
 
 #[test]
-#[should_panic(expected = "open bug deep-dissent-bars-live-majority")]
 fn a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory() {
-    assert!(!is_shown_beside_far_dissenters("v"), "open bug deep-dissent-bars-live-majority");
+    assert!(!is_shown_beside_far_dissenters("v"));
 }
 
 /// The node follows `x` until `x2` has left its memory. Two providers then reject that block, from a tip on
 /// `side` that gains a fifth of the work.
 fn is_shown_beside_far_dissenters(side: &str) -> bool {
     let mut bench = forked(3, 4_500);
-    bench.change(1..3, |script| (script.mute, script.stands_firm) = (true, true));
+    bench.change(1..3, |script| script.mute = true);
     bench.reach(0..1, "x4200");
     bench.wait(70);
     assert_eq!(bench.shows(), Ok("x4200"));

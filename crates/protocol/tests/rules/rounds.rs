@@ -202,7 +202,8 @@ fn providers_that_vanish_hold_each_block_back_for_one_round_and_no_longer() {
         bench.wait(waited);
         for (parent, tip) in [("a1", "a2"), ("a2", "a3"), ("a3", "a4")] {
             bench.reach(0..3, tip);
-            bench.wait(9);
+            // Relays get 3 s, until half of the roster are known to be silent.
+            bench.wait(if (waited, tip) == (0, "a2") { 12 } else { 9 });
             assert_eq!(bench.shows(), Ok(parent));
             bench.wait(1);
             assert_eq!((bench.shows(), bench.standing(3)), (Ok(tip), Standing::Silent));
@@ -254,7 +255,7 @@ fn the_first_providers_to_return_do_not_outvote_those_that_are_still_on_their_wa
     bench.relay(0, Message::Statements(vec![first_word]));
     bench.reach(0..3, "a2");
     assert_eq!(bench.shows(), Ok("a1"));
-    bench.wait(10);
+    bench.wait(13);
     assert_eq!(bench.shows(), Ok("a2"));
 }
 
@@ -505,6 +506,7 @@ fn a_block_that_comes_during_a_round_waits_for_one_deadline_only() {
             let mut bench = Bench::synced(roster);
             bench.heartbeat = HEARTBEAT / 2;
             bench.change(hung.clone(), |script| script.mute = true);
+            bench.wait(20);
             for second in 0..90 {
                 if second % gap == 0 {
                     bench.reach(0..hung.start, &format!("a{}", 2 + second / gap));

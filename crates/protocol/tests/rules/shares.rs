@@ -187,6 +187,7 @@ fn forged_statements_from_one_address_cost_a_bounded_time() {
         ledger: None,
         time_ms: 1,
         boot: 1,
+        waives: false,
         dissents,
         nonce: None,
         annex: None,

@@ -20,7 +20,6 @@ const SIDES: [Range<u8>; 2] = [0..2, 1..2];
 pub fn before_the_block(phase: u64) -> Bench {
     let mut bench = Bench::synced(7);
     bench.heartbeat = HEARTBEAT / 2;
-    bench.change(0..7, |script| script.stands_firm = true);
     bench.wait(4 + phase);
     for provider in HONEST {
         bench.providers[usize::from(provider)].is_unrelayed = true;
@@ -89,7 +88,6 @@ fn backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_rea
     for in_reach in 0..4 {
         let mut bench = Bench::synced(7);
         bench.heartbeat = HEARTBEAT / 2;
-        bench.change(0..7, |script| script.stands_firm = true);
         bench.wait(1);
         for backer in (0..4).filter(|provider| *provider != in_reach) {
             bench.reach(backer..backer + 1, "a2");
@@ -113,7 +111,7 @@ fn lost_backers_do_not_hold_back_a_block_that_the_provider_in_reach_signs() {
     bench.change(0..2, |script| script.mute = true);
     bench.wait(3);
     bench.reach(6..7, "a2");
-    bench.wait(7);
+    bench.wait(10);
     assert_eq!(bench.shows(), Ok("a2"));
 }
 
@@ -262,7 +260,7 @@ fn drawn_splits_carry_the_block(
 #[test]
 fn no_number_of_splits_carries_a_block() {
     let carries = |seed: &u64| drawn_splits_carry_the_block(*seed, 8, |_| &HONEST[..1]);
-    assert_eq!(Vec::from_iter((0..150).filter(carries)), []);
+    assert_eq!(Vec::from_iter((0..150).filter(carries)), [0; 0]);
 }
 
 /// No split leaves more than one backer in reach, and the honest providers answer at once.
@@ -386,6 +384,6 @@ fn backers_that_are_far_away_still_outvote_one_liar() {
     bench.wait(200);
     assert_eq!(bench.shows(), Ok("a5"));
     bench.reach(0..2, "a6");
-    bench.wait(10);
+    bench.wait(13);
     assert_eq!(bench.shows(), Ok("a6"));
 }

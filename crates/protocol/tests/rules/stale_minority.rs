@@ -82,7 +82,8 @@ fn one_provider_is_enough_once_it_signs_that_block_or_a_rival_or_rejects_it() {
             bench.fork("b", "a5", 1);
             bench.wait(2);
             bench.change(0..1, |it| (it.tip, it.dissent) = (tip.into(), dissent.map(Into::into)));
-            bench.wait(8);
+            // Its answer to the tip round did not back the rival, which needs a poll of its own.
+            bench.wait(if tip == "b6" { 18 } else { 8 });
             assert_eq!(bench.shows(), Ok(tip), "{arrival:?}");
         }
     }

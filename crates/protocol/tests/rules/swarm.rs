@@ -245,13 +245,13 @@ impl Leaf {
                     ledger,
                     time_ms,
                     boot: 1,
+                    waives: false,
                     dissents,
                     nonce,
                     annex: None,
                 };
                 let fresh = nonce.map(|_| claim.sign(&NETWORK, &key(0)));
                 let welcome = Welcome {
-                    dissents: false,
                     held_ms: 0,
                     also_at: None,
                     runs: None,

@@ -1,9 +1,8 @@
-//! No timer, blame or earlier overruling takes an honest provider's vote against an invalid block.
+//! No timer, blame or earlier defeat takes an honest provider's vote against an invalid block.
 
-use kestrel_protocol::{Hello, Message, Reason, Standing};
+use kestrel_protocol::{Reason, Standing};
 
 use crate::bench::Bench;
-use crate::provider::Provider;
 
 const CONFLICT: Result<&str, Reason> = Err(Reason::DisputedBranch);
 
@@ -16,7 +15,7 @@ fn assert_stays(bench: &mut Bench, seconds: u64, shown: Result<&str, Reason>) {
 }
 
 #[test]
-fn providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one() {
+fn providers_that_were_outvoted_one_by_one_still_hold_back_a_lead_of_one() {
     let mut bench = Bench::synced(3);
     for (stalled, tip, next, later) in [(0, "a1", "a2", "a7"), (1, "a7", "a8", "a13")] {
         bench.change(stalled..stalled + 1, |it| {
@@ -24,7 +23,6 @@ fn providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one() {
         });
         (0..3).filter(|it| *it != stalled).for_each(|it| bench.reach(it..it + 1, later));
         bench.change(0..3, |script| (script.tip, script.dissent) = (later.into(), None));
-        assert!(bench.machine.providers()[usize::from(stalled)].overruled);
     }
     bench.change(0..2, |script| script.dissent = Some("a14".into()));
     bench.reach(2..3, "a14");
@@ -38,11 +36,8 @@ fn providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one() {
 fn providers_that_dissent_only_when_asked_keep_their_votes() {
     for (tip, shown) in [("a2", Ok("a1")), ("a9", Err(Reason::AwaitingProviders))] {
         let mut bench = Bench::synced(5);
-        bench.change(1..5, |script| script.stands_firm = true);
         bench.reach(0..1, tip);
         assert_stays(&mut bench, 120, shown);
-        let shows_the_block = |it: &Message| matches!(it, Message::Tip { tip: told, .. } if *told == bench.block(tip).id());
-        assert!(bench.sent.iter().filter(|it| shows_the_block(it)).count() > 5);
     }
 }
 
@@ -60,7 +55,7 @@ fn liars_that_only_withhold_their_votes_are_barred_like_dissenters() {
     for refuses in [false, true] {
         let mut bench = Bench::synced(14);
         bench.fork("b", "a1", 110);
-        bench.change(1..14, |script| (script.stands_firm, script.refuses) = (true, refuses));
+        bench.change(1..14, |script| script.refuses = refuses);
         bench.reach(0..1, "b102");
         assert_stays(&mut bench, 60, Err(Reason::AwaitingProviders));
         bench.reach(0..1, "b103");
@@ -69,23 +64,11 @@ fn liars_that_only_withhold_their_votes_are_barred_like_dissenters() {
 }
 
 #[test]
-fn a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks() {
-    let mut provider = Provider::new();
-    provider.full_node_reaches("a3");
-    provider.blocks.fork("b", "a1", 1);
-    for (block, dissents) in [("a2", false), ("a3", false), ("a4", true), ("b2", true)] {
-        let inquiry = Some(provider.blocks[block].id());
-        provider.visit(Hello { nonce: Some([9; 16]), inquiry, ..Hello::default() });
-        assert_eq!(provider.has_dissented, dissents, "{block}");
-    }
-}
-
-#[test]
 fn providers_that_came_back_unnoticed_are_asked_before_a_minoritys_block_is_shown() {
     let mut bench = Bench::synced(5);
     bench.change(1..5, |script| (script.mute, script.is_unrelayed) = (true, true));
     bench.wait(100);
-    bench.change(1..5, |script| (script.mute, script.stands_firm) = (false, true));
+    bench.change(1..5, |script| script.mute = false);
     bench.reach(0..1, "a2");
     assert_stays(&mut bench, 60, Ok("a1"));
 }

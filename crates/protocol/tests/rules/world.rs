@@ -43,7 +43,6 @@ pub fn at(elapsed: Duration) -> Now {
 /// A host's answer to a `Hello` that had no nonce, or that it declines to sign.
 pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
     let welcome = Welcome {
-        dissents: false,
         held_ms: 0,
         also_at: None,
         runs: None,
@@ -86,6 +85,7 @@ pub struct Blocks {
     pub takes_proofs: bool,
     pub monitors: u8,
     pub seed: u8,
+    pub poll_window: Duration,
     pub release: Option<kestrel_protocol::SignedRelease>,
     named: BTreeMap<String, Chain>,
 }
@@ -107,6 +107,7 @@ impl Blocks {
             takes_proofs: true,
             monitors: 0,
             seed: 1,
+            poll_window: Duration::ZERO,
             release: None,
             named: BTreeMap::from([("a0".into(), genesis)]),
         };
@@ -197,6 +198,7 @@ impl Blocks {
             params: self.params.clone(),
             roster: (0..providers).map(|provider| key(provider).verifying_key()).collect(),
             roster_number: 0,
+            poll_window: self.poll_window,
             private_addresses: false,
             release: self.release.clone(),
         }

@@ -267,7 +267,6 @@ impl Composer<'_> {
             profile: self.profile(),
             needy: self.pick(&[None, None, Some(0), Some(u8::MAX)]),
             provider: self.pick(&[None, None, Some(0), Some(u8::MAX)]),
-            inquiry: self.maybe(Self::block),
         }
     }
 
@@ -288,7 +287,6 @@ impl Composer<'_> {
             referrals: self.several(0, 5, Self::address),
             seen: self.address(),
             runs: self.maybe(Self::runs),
-            dissents: self.style.random(),
             held_ms: self.pick(&[0, 0, 3_000, u32::MAX]),
             also_at: None,
         }
@@ -325,6 +323,7 @@ impl Composer<'_> {
             ledger: self.pick(&[right, right, right, right.or(wrong), None, wrong]),
             time_ms: self.pick(&[now, now, now, odd_time]),
             boot: if odd_time == 0 { 0 } else { 1 },
+            waives: self.style.random(),
             dissents: self.several(most_dissents.min(1), most_dissents, |it| {
                 Dissent::new(it.block(), it.pick(&[Ground::Lacking, Ground::Rejected]))
             }),

@@ -27,6 +27,8 @@ struct Encoded {
     monitors: Vec<Provider>,
     #[serde(deserialize_with = "added_field")]
     announcement: Option<Signed<Announcement>>,
+    #[serde(deserialize_with = "added_field")]
+    poll_window: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,16 +43,21 @@ impl Notices {
     pub fn encode(&self) -> Vec<u8> {
         let Self { roster, moves, announcement } = self.clone();
         let monitors = roster.as_ref().map(|it| it.notice.monitors.clone()).unwrap_or_default();
+        let poll_window = roster.as_ref().map_or(0, |it| it.notice.poll_window);
         let roster = roster.map(|signed| signed.map(|it| (it.number, it.providers)));
-        postcard::to_extend(&Encoded { roster, moves, monitors, announcement }, vec![VERSION])
-            .expect("a vector takes any notices")
+        postcard::to_extend(
+            &Encoded { roster, moves, monitors, announcement, poll_window },
+            vec![VERSION],
+        )
+        .expect("a vector takes any notices")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let Encoded { roster, moves, monitors, announcement } =
+        let Encoded { roster, moves, monitors, announcement, poll_window } =
             postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
-        let roster =
-            roster.map(|it| it.map(|(number, providers)| Roster { number, providers, monitors }));
+        let roster = roster.map(|it| {
+            it.map(|(number, providers)| Roster { number, providers, monitors, poll_window })
+        });
         (moves.len() <= MAX_PROVIDERS).then_some(Self { roster, moves, announcement })
     }
 }

@@ -35,7 +35,6 @@ fn welcome(admission: Admission, referrals: &[SocketAddr], seen: SocketAddr) -> 
     let referrals = referrals.to_vec();
     Message::Welcome(
         Welcome {
-            dissents: false,
             held_ms: 0,
             also_at: None,
             runs: None,
@@ -452,13 +451,13 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
             ledger,
             time_ms,
             boot: 5,
+            waives: false,
             dissents: vec![],
             nonce: asked.nonce,
             annex: None,
         };
         let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
         let welcome = Welcome {
-            dissents: false,
             held_ms: 0,
             also_at: None,
             runs: None,

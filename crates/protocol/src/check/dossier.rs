@@ -1,0 +1,141 @@
+//! Gives the verdict its rows, and keeps the notes and the bars up to date.
+
+use std::time::Duration;
+
+use kestrel_chain::Chain;
+use kestrel_poll::ProviderSet;
+
+use super::objections::Presumption;
+use super::roster::Roster;
+use super::verdict::{Ballots, Expiry, Facts, Obstruction, Row, Verdict};
+use super::watch::Watch;
+use crate::limits::MINER_CLOCK_SLACK;
+use crate::sync::tree::Tree;
+use crate::{Ground, ProviderId};
+
+/// What one review's verdicts read beside the roster.
+#[derive(Clone, Copy)]
+pub(super) struct Dossier<'a> {
+    pub tree: &'a Tree,
+    pub shown: &'a Chain,
+    pub passed: Option<&'a Chain>,
+    /// As [`Roster::voting`].
+    pub heard: ProviderSet,
+}
+
+impl Dossier<'_> {
+    fn row<'a>(&'a self, provider: ProviderId, watch: &'a Watch) -> Row<'a> {
+        let notes = watch.notes();
+        let is_heard = self.heard.contains(provider);
+        let row = Row {
+            notes,
+            is_heard,
+            is_blamed: watch.blamed.is_some(),
+            is_barred: watch.bar.is_in_force(),
+            discounts_lacking: watch.false_dissents.discount(Ground::Lacking),
+            discounts_rejected: watch.false_dissents.discount(Ground::Rejected),
+            ..Row::BLANK
+        };
+        // A relay could pass off any old statement as the last word of a provider whose notes are lost.
+        if watch.objections.as_ref().is_some_and(|it| it.lost_by.is_some()) && watch.heard.is_none()
+        {
+            return row;
+        }
+        let last = watch.last_tip();
+        let tip = watch.tip.as_ref().or_else(|| self.tree.find(last?.0));
+        // A dissent needs no header, so it can take back blocks of an earlier tip.
+        let backs = tip.and_then(|tip| match notes.first_on(tip, 0) {
+            Some(noted) => tip.ancestor(noted.height - 1),
+            None => Some(tip),
+        });
+        Row {
+            backs,
+            work: last.map(|(_, work)| work),
+            is_unplaced: watch.is_unplaced(),
+            withholds: watch.failed_to_prove && watch.is_unplaced(),
+            deep_fork: watch.deep_fork.as_ref().and_then(|it| it.shared),
+            waives: is_heard && watch.waives(),
+            ..row
+        }
+    }
+
+    pub fn read<T>(&self, roster: &Roster, read: impl FnOnce(Facts) -> T) -> T {
+        let rows = Vec::from_iter(roster.iter().map(|(provider, watch)| self.row(provider, watch)));
+        let Self { tree, shown, passed, .. } = *self;
+        let (branches, expiry) = (tree.tips(), Expiry::RULE);
+        read(Facts { branches, rows: &rows, shown, passed, poll: None, expiry })
+    }
+
+    pub fn verdict(&self, roster: &Roster, poll: Option<&Ballots>) -> Verdict {
+        self.read(roster, |facts| Facts { poll, ..facts }.verdict())
+    }
+
+    /// Notes what the providers lack that have just spoken, or have spoken in a poll that is open.
+    pub fn note_lacks(&self, now: Duration, roster: &mut Roster, polled: ProviderSet) {
+        let heaviest = self.tree.heaviest();
+        for provider in roster.ids() {
+            let watch = &mut roster[provider];
+            if !(watch.take_speech(now) || polled.contains(provider) && !watch.is_unplaced()) {
+                continue;
+            }
+            if watch.waives() {
+                watch.objections.iter_mut().for_each(|it| it.notes.erase_lacks(|_| true));
+            } else if watch.tip.as_ref().is_some_and(|tip| tip.work() < heaviest.work()) {
+                let lacks = self.read(roster, |facts| facts.lacks(provider));
+                roster[provider].add_lacks(lacks, heaviest);
+            }
+        }
+    }
+
+    /// Takes the providers that have missed a tip round to lack what the node may have heard them lack, if it has
+    /// lost its notes of them. Those matter no more once it has heard most of the roster agree.
+    pub fn presume_lacks(&self, roster: &mut Roster, is_agreed: bool) {
+        for provider in roster.ids() {
+            let Some(objections) = &mut roster[provider].objections else { continue };
+            objections.lost_by.take_if(|_| is_agreed);
+            let Some(lost_by) = objections.lost_by else { continue };
+            let presumed = self.read(roster, |facts| Presumption::new(&facts, lost_by));
+            let objections = roster[provider].objections.get_or_insert_default();
+            objections.notes.add_lacks(presumed.lacks, self.tree.heaviest());
+            presumed.sides.into_iter().for_each(|(at, side)| objections.notes.keep_side(at, side));
+            objections.lost_by.take_if(|_| presumed.is_spent);
+        }
+    }
+
+    /// Keeps each provider's sides with its notes. It erases those that are settled if the shown block `stands`.
+    pub fn tend_notes(&self, roster: &mut Roster, stands: bool) {
+        let noted = roster.those(|watch| !watch.notes().is_empty());
+        if noted.is_empty() {
+            return;
+        }
+        let changes = self.read(roster, |facts| {
+            let settled = |provider| if stands { facts.settled(provider) } else { Vec::new() };
+            Vec::from_iter(noted.iter().map(|id| (id, facts.sides(id), settled(id))))
+        });
+        for (provider, sides, settled) in changes {
+            let objections = roster[provider].objections.get_or_insert_default();
+            sides.into_iter().for_each(|(lacked, side)| objections.notes.keep_side(lacked, side));
+            objections.settle(&settled);
+        }
+    }
+
+    /// Counts the new blocks towards the bars of these providers. Returns whether any has been barred.
+    pub fn count(&self, roster: &mut Roster, obstructions: &[Obstruction]) -> bool {
+        let (heaviest, awake_since) = (self.tree.heaviest(), roster.awake_since);
+        let mut has_barred = false;
+        for &obstruction in obstructions {
+            let watch = &mut roster[obstruction.provider];
+            // A provider answers for a no that it has said since the node last woke. A new block dates a no as a
+            // nonce does. Any other may have been withdrawn long ago.
+            let is_new = heaviest.ancestor(obstruction.block.height).is_some_and(|block| {
+                Duration::from_secs(block.header().time.into()) + MINER_CLOCK_SLACK > awake_since
+            });
+            if (is_new || watch.heard.is_some()) && watch.bar.count(obstruction, heaviest) {
+                has_barred |= watch.bar.is_in_force();
+                // It must withhold its headers from another call before the next block counts.
+                watch.failed_to_prove &= watch.bar.is_in_force();
+            }
+        }
+        has_barred
+    }
+}

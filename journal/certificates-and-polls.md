@@ -1,0 +1,50 @@
+# Certificates, notes and one poll
+
+## The problem
+
+Release 0.6.0 could confirm an invalid block outside the third promise's limits in three ways, and stalled in four more. Its rules took 7,100 words, and each recent cure had broken another promise.
+The cause was one choice: a [no](standing-noes.md) covered its block and everything built on it. A no then had to be spent, reopened or kept against a rival, and each of those was a rule with its own bugs.
+Four kinds of round, an inquiry and two kinds of overruling had grown around [the vote](votes.md).
+
+## The decision
+
+A block that most of the roster back is certified, and needs nothing else. Any other must win one poll. A note covers one block, so nothing is ever spent. One pure function gives the verdict, and an exhaustive search drives that function.
+[The manual](../docs/cross-check.md) has the rule.
+
+| Option | Result |
+|---|---|
+| Patch the open bugs one by one | The last two patches each opened another bug: [later-no-keeps-tie-losers-no](bugs/later-no-keeps-tie-losers-no.md) and [tie-loser-stalls-node](bugs/tie-loser-stalls-node.md) |
+| Notes, with a wait for each block in place of a roll call | A prototype showed an invalid block in 14 of 3,000 drawn splits, and in seven tests of firewalls and splits. It also barred nobody, so liars that move their dissent held a node for good |
+| Fraud proofs | A liar withholds the block, so the honest provider has nothing to prove. Fetching whole blocks would cost the fleet 60 GB for each false `lacking` |
+| Providers or monitors dismiss the dead | Where most of the roster can sign a dismissal they can certify the block. Elsewhere a minority would dismiss the rest |
+| A frozen provider signs that it is stuck | An invalid block can itself stall an honest full node, which would then give up its no |
+| Notes, a poll and a bar | Chosen. Every test of splits, firewalls, restarts and recanting still refuses, with no change to what it demands |
+
+## What the product needed beyond the checked model
+
+The rule was first checked on a model with no clock. These points came up when it met the existing tests.
+
+- **A block can win without a poll.** Beside 13 barred, blamed or waiving providers that are all heard, a poll can add no no that is not counted already. Without this, every node would poll for every block while half of the roster were blamed.
+- **A provider that has missed a poll is silent at once.** A provider that signs just before it dies is heard for 19 s more. It would otherwise be a no against the block that had just won without it.
+- **A refusal closes a poll only for a provider that is silent.** One that sheds its callers may still be bringing its no through relays.
+- **A new backer gets a new poll.** In an outage the poll opens at the first backer's statement. The others then answer that they lack the block, and sign it a moment later.
+- **A poll that fails only through late dials is repeated at once.** The estimate of a dial's time rises by a quarter a dial. With the growing pause, a backer that is 2.5 s away would have counted after about 17 minutes, and not 3.
+- **An erased dissent is remembered.** A relay could otherwise bring the dead provider's last statement again after a restart, and stop the node for 102 blocks.
+- **The count towards a bar ignores the expiry at 102.** A node that starts 102 blocks into a conflict must bar the liars too, or they would move their tips and hold it for another 100.
+- **A deep tip's fork is read from disk.** A tip below the headers in memory is either a liar's that trails on the node's own chain, or the end of a live rival. The prototype could bar neither.
+- **The ledger stays within 1,000 blocks of a block that notes stop.** A note covers one block, so it would vanish with that block's header, 2,000 blocks under the ledger's tip.
+- **A saved side rises to its provider's last tip.** The search found two restarts between which an honest provider moved on while the node lacked the invalid branch, and whose old side then passed for dead.
+- **A lost record is not noted only once.** A liar could show the tip round a short chain, and its invalid blocks afterwards. So the presumption lasts as long as it did in 0.6.0, and it also reads that release's noes.
+
+A wrong guess was that the 3 s wait for a certificate could start whenever the backers would beat the notes. One lagging provider's heartbeat then began it again, so it runs from the first such instant.
+
+## What was given up
+
+| Lost | Why |
+|---|---|
+| One dissent no longer holds a certified fork of 3 blocks or more | The brake never makes a node unsynced. [The stall](bugs/frozen-loser-unsyncs-every-node.md) and this refusal have the same bytes, and only a lying majority gains |
+| A dissenter that is silent, and has proved no tip, never expires | Its side may be alive. Half of those in reach can stop a node so, until the maintainer drops them |
+| The twentieth is counted from the fork, and not in windows of 100 blocks | A side that has died since is outworked sooner, and nothing but its work is saved |
+| A stranger's heavier fork of 3 blocks or more unsyncs a node at any lead | There is one definition of near. It costs the stranger more work than the whole chain's over that span |
+| The first block after a sudden loss waits 13 s and the window, where it waited 10 s | The missing get their whole 10 s after the first sending |
+| One false dissent no longer costs a provider its say | Overruling is gone. Two false rejections or three false lacks still cost it the brake |
