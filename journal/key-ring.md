@@ -70,3 +70,15 @@ only the search leads. So a restore holds the balance back once it has seen any 
 
 The fixtures in `crates/wallet/tests/fixtures/5b2e521` were written by that commit's wallet, driven by that commit's test world. One is the laptop that
 showed 0 KST, and the upgrade mends it with no command.
+
+## Change keys
+
+Four bugs had two transactions pay one change key. In three of them something had a key that the ring did not know of: a maker's open share, an unsigned ending, or a cancellation that was kept back.
+`Ring::free` is now the one source of keys, and each of those tells it.
+
+| Claim | Option | Verdict |
+|---|---|---|
+| An open share | Hand its keys out | A stranger who never signs could use up the 20 unpaid keys that other wallets allow |
+| | **Lend them, in memory** | Chosen. Each new share names all that are still open, so no timer is needed |
+| An ending or a spare | Give it its own key for coin | Each cancellation would leave a key unpaid, and ten in a block would fill those 20 |
+| | **Pay the key of the offer's price** | Chosen. Only one spend of a lot can be mined. Its token key is its own, since no other wallet looks there |

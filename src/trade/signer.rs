@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use kestrel_wallet::api::{Created, Units};
+use kestrel_wallet::api::{AddressKind, Created, Units};
 use kestrel_wallet::limits::DEFAULT_KDF_MEMORY_MIB;
 use kestrel_wallet::{
     Asset, Network, Origin, Paid, Review, Seed, Signer, Vault, Wallet, backup, utc,
@@ -36,6 +36,17 @@ enum Command {
     },
     /// Print the descriptors with which a node can watch the wallet
     Descriptors(Keys),
+    /// Check that a receiving address is these keys' own, or show the addresses at an index
+    Address {
+        /// An address from `kestrel receive`
+        #[arg(required_unless_present = "index")]
+        address: Option<String>,
+        /// Show the two addresses at this index, to compare with the node's
+        #[arg(long, conflicts_with = "address")]
+        index: Option<u32>,
+        #[command(flatten)]
+        keys: Keys,
+    },
     /// Show what PSBTs would do, and sign them. Each NAME.psbt gives a NAME.signed.psbt
     Sign {
         /// Files with PSBTs. With `-`, they come from standard input and go to standard output
@@ -86,8 +97,32 @@ pub fn run(Args { command, network }: Args, context: &Context) -> anyhow::Result
         Command::Descriptors(keys) => {
             wallet::show_descriptors(&keys.open(&network)?.descriptors(&network), context)
         }
+        Command::Address { address: Some(address), keys, .. } => {
+            let (kind, index) = keys.open(&network)?.find_address(&network, &address)?;
+            context.show(&json!({ "asset": kind, "index": index }), |_| {
+                format!("That is your {} address at index {index}.", kind.name())
+            })
+        }
+        Command::Address { index, keys, .. } => {
+            show_addresses(&keys.open(&network)?, index.unwrap_or_default(), &network, context)
+        }
         Command::Sign { files, keys, yes } => sign(&files, keys, yes, &network, context),
     }
+}
+
+fn show_addresses(
+    signer: &Signer,
+    index: u32,
+    network: &Network,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let at = |kind| signer.address(network, kind, index);
+    let (token, coin) = at(AddressKind::Token)
+        .zip(at(AddressKind::Coin))
+        .with_context(|| format!("the index must be below {}", network.ring_keys))?;
+    context.show(&json!({ "token_address": token, "coin_address": coin }), |_| {
+        format!("KST        {token}\nbase coin  {coin}")
+    })
 }
 
 /// A key file is the backup of a wallet that has seen no block, so a node can restore it too.

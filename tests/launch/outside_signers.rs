@@ -66,6 +66,12 @@ fn trade(ending: &str, signer: impl Fn(&str) -> Command) -> String {
     cold.at_tip("status");
     assert_eq!(cold.run("wallet watch cold.txt").unwrap()["watch_only"], true);
     let [to_hot, to_cold] = [&hot, &cold].map(|node| node.run("receive").unwrap());
+    let check = |what: &str| kestrel(folder, &format!("{SIGNER} address {what} --keys cold.keys"));
+    for name in ["token_address", "coin_address"] {
+        assert_eq!(check(to_cold[name].as_str().unwrap()).unwrap()["index"], 0);
+        assert_eq!(check("--index 0").unwrap()[name], to_cold[name]);
+        assert!(check(to_hot[name].as_str().unwrap()).is_err());
+    }
     base.confirm(&json!(base.pay(&script(&to_cold["coin_script"]), 5_000_000)));
 
     let mut shown = String::new();

@@ -174,9 +174,14 @@ impl Maker {
         let counts = std::iter::successors(Some(young.len()), |&it| {
             (it > 0 && !all_finish).then_some(it / 2)
         });
+        let Reserved { scripts, .. } = reserved(self.firms.iter(), quote);
         let share = { counts }.find_map(|count| {
             let kept = self.holds().chain(young[young.len() - count..].iter().copied());
-            let reserved = Reserved { taker: Some(bond.outpoint), ..reserved(kept, quote) };
+            let reserved = Reserved {
+                taker: Some(bond.outpoint),
+                scripts: scripts.clone(),
+                ..reserved(kept, quote)
+            };
             let displaced = self.displaced(wallet, (quote, terms), &reserved);
             let mut share = |ties: usize| {
                 let displaced = displaced.iter().copied().take(ties).collect();

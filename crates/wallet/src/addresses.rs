@@ -1,11 +1,13 @@
 //! Handing out addresses to be paid at.
 
+use bitcoin::Script;
+
 use crate::api::{AddressKind, Addresses, Receive};
 use crate::handouts::{Handout, Handouts};
 use crate::keys::{Branch, KeyId, Keychain, owner};
 use crate::labels::{Labels, read_label};
 use crate::record::Record;
-use crate::{Error, Wallet};
+use crate::{Destination, Error, Network, Signer, Wallet};
 
 const KINDS: [AddressKind; 2] = [AddressKind::Token, AddressKind::Coin];
 
@@ -16,6 +18,40 @@ impl AddressKind {
             Self::Coin => Branch::Coin,
         }
     }
+}
+
+impl Signer {
+    /// The receiving address of this kind at `index`. None outside the ring, where nothing counts.
+    pub fn address(&self, network: &Network, kind: AddressKind, index: u32) -> Option<String> {
+        let key =
+            Some(KeyId { branch: kind.branch(), index }).filter(|_| index < network.ring_keys)?;
+        Some(spell(network, key.branch, &self.script(key)))
+    }
+
+    /// Refuses all but a receiving address in its own form. The same key as the other kind of address
+    /// would put KST where other wallets spend it as plain coin.
+    pub fn find_address(
+        &self,
+        network: &Network,
+        address: &str,
+    ) -> Result<(AddressKind, u32), Error> {
+        let (kind, script) = match network.destination(address)? {
+            Destination::Coin(script) => (AddressKind::Coin, script),
+            Destination::Tokens(owner) => (AddressKind::Token, owner.script().into()),
+        };
+        let is_it = |&index: &u32| self.script(KeyId { branch: kind.branch(), index }) == script;
+        let index = (0..network.ring_keys).find(is_it).ok_or_else(|| {
+            let name = kind.name();
+            Error::BadRequest(format!(
+                "that is none of these keys' {name} addresses, so give it to no payer"
+            ))
+        })?;
+        Ok((kind, index))
+    }
+}
+
+fn spell(network: &Network, branch: Branch, script: &Script) -> String {
+    if branch.is_coin() { network.coin_address(script) } else { owner(script).to_string() }
 }
 
 /// Chooses among the addresses of one receiving chain. It changes nothing, so a refusal uses none up.
@@ -191,10 +227,6 @@ impl Wallet {
 
     /// A key's address, in the form in which the wallet hands it out.
     pub(crate) fn address_of(&self, key: KeyId) -> String {
-        let script = self.keys.script(key);
-        match key.branch.is_coin() {
-            true => self.network.coin_address(&script),
-            false => owner(&script).to_string(),
-        }
+        spell(&self.network, key.branch, &self.keys.script(key))
     }
 }

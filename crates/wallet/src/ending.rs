@@ -23,6 +23,7 @@ use crate::check::{Net, is_signed};
 use crate::draft::value_of;
 use crate::error::coin;
 use crate::graph::Made;
+use crate::keys::Branch;
 use crate::limits::{CLOCK_TOLERANCE_SECONDS, OFFER_SECONDS, SPARE_BACKDATING_SECONDS};
 use crate::record::Record;
 use crate::reserve::Presigned;
@@ -225,12 +226,19 @@ impl Wallet {
         self.offer_output().value.to_sat() - 2 * self.network.dust
     }
 
-    /// The ending of a new offer, whose opening the wallet need not hold yet.
-    pub(crate) fn draft_ending(&self, offer: &Offer, end: u64) -> Result<Psbt, Error> {
-        let draft =
+    /// The ending of a new offer, whose `opening` the wallet need not hold yet.
+    pub(crate) fn draft_ending(
+        &self,
+        opening: &Transaction,
+        offer: &Offer,
+        end: u64,
+    ) -> Result<Psbt, Error> {
+        let mut draft =
             self.draft_to_self(vec![(self.input(offer.outpoint), offer.prevout())], offer.tokens.0);
-        let (psbt, _) =
-            self.pay_from_reserve(draft, u64::MAX).ok_or(Error::BadOffer("it has no reserve"))?;
+        let carrier = self.keys.script(self.keys.next_after(Branch::TokenChange, opening));
+        draft.outputs.iter_mut().for_each(|output| output.script_pubkey = carrier.clone());
+        let paid = self.pay_from_reserve_to(offer.payout().script_pubkey.clone(), draft, u64::MAX);
+        let (psbt, _) = paid.ok_or(Error::BadOffer("it has no reserve"))?;
         self.locked_until(psbt, end.try_into().map_err(Error::unsafe_because)?)
     }
 

@@ -245,12 +245,22 @@ impl Keychain {
 
     /// The key to hand out next.
     pub fn next(&self, branch: Branch) -> KeyId {
-        KeyId { branch, index: self.branches[branch as usize].ring.next() }
+        KeyId { branch, index: self.ring(branch).next(|_| false) }
     }
 
-    /// The key to hand out after `nth` others.
-    pub fn upcoming(&self, branch: Branch, nth: u64) -> KeyId {
-        KeyId { branch, index: self.branches[branch as usize].ring.upcoming(nth) }
+    /// The same for what is planned together with `earlier`, whose keys are yet to be handed out.
+    pub fn next_after(&self, branch: Branch, earlier: &Transaction) -> KeyId {
+        let is_taken = |index| self.paid_by(earlier).any(|key| key == KeyId { branch, index });
+        KeyId { branch, index: self.ring(branch).next(is_taken) }
+    }
+
+    /// Keeps these scripts' keys from every new transaction, in place of those that were kept before.
+    pub fn lend<'a>(&mut self, scripts: impl Iterator<Item = &'a ScriptBuf>) {
+        let keys = Vec::from_iter(scripts.filter_map(|script| self.owner(script)));
+        for branch in Branch::ALL {
+            let own = keys.iter().filter(|key| key.branch == branch).map(|key| key.index);
+            self.branches[branch as usize].ring.lend(own.collect());
+        }
     }
 
     pub fn is_issued(&self, key: KeyId) -> bool {

@@ -482,8 +482,12 @@ impl Wallet {
             assert!(checked.moved.created.contains(&(0, tokens)), "a split pays its offer first");
             let payee = self.keys.next(Branch::CoinChange);
             let offer = self.offer_on(&checked.psbt().unsigned_tx, terms, payee);
-            let ending = ends
-                .map_or(Ok(()), |end| self.enter_ending(ledger, self.draft_ending(&offer, end)?));
+            let ending = ends.map_or(Ok(()), |end| {
+                self.enter_ending(
+                    ledger,
+                    self.draft_ending(&checked.psbt().unsigned_tx, &offer, end)?,
+                )
+            });
             self.list(id, offer, ending.is_ok());
         }
         if is_sweep {

@@ -73,7 +73,7 @@ impl Wallet {
     ) -> Result<Plan, Error> {
         let (mut draft, dust) = (Draft::default(), self.network.dust);
         let script = |branch, nth| {
-            self.keys.script(KeyId { branch, index: self.keys.ring(branch).in_row(nth) })
+            self.keys.script(KeyId { branch, index: self.keys.ring(branch).in_row(nth as usize) })
         };
         let too_small = || Error::BadAmount(format!("that output is too small for {parts} parts"));
         self.spend(&mut draft, &[whole]);

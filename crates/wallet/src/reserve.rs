@@ -5,7 +5,7 @@
 //! lost with that coin. Mempools may drop either. So the wallet also signs one that pays from the reserve
 //! alone, and keeps it back as a [spare](crate::ending).
 
-use bitcoin::{Amount, OutPoint, Psbt, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf, Transaction, TxOut};
 use kestrel_ledger::Payload;
 use serde::{Deserialize, Serialize};
 
@@ -45,9 +45,31 @@ impl Wallet {
 
     /// Finishes a draft that takes back an offer's output, with up to `most` of its reserve as the fee.
     pub(crate) fn pay_from_reserve(&self, draft: Draft, most: u64) -> Option<(Psbt, u64)> {
+        let change = self.change_of_lot(&draft.inputs.first()?.0.previous_output);
+        self.pay_from_reserve_to(change, draft, most)
+    }
+
+    /// Only one spend of a lot can be mined, so its sale and its cancellations all pay one key. Those
+    /// that are kept back then use up none of the few that other wallets look at.
+    fn change_of_lot(&self, lot: &OutPoint) -> ScriptBuf {
+        let item = self.activities.listed.get(lot).and_then(|&id| self.activities.get(id).ok());
+        let offer =
+            item.and_then(|item| item.offers.iter().find(|(its, _)| its == lot)?.1.as_ref());
+        let payout = offer.and_then(|offer| self.keys.owner(&offer.payout().script_pubkey));
+        let payout =
+            payout.filter(|&it| it.branch == Branch::CoinChange && self.keys.is_in_ring(it));
+        self.keys.script(payout.unwrap_or_else(|| self.keys.next(Branch::CoinChange)))
+    }
+
+    pub(crate) fn pay_from_reserve_to(
+        &self,
+        change: ScriptBuf,
+        draft: Draft,
+        most: u64,
+    ) -> Option<(Psbt, u64)> {
         let ((_, lot), dust) = (draft.inputs.first()?, self.network.dust);
         let fee = lot.value.to_sat().checked_sub(2 * dust)?.min(most);
-        let change = output(lot.value.to_sat() - dust - fee, self.next_script(Branch::CoinChange));
+        let change = output(lot.value.to_sat() - dust - fee, change);
         let draft = Some(draft).filter(|draft| !draft.amounts.is_empty())?;
         Some((draft.finish(Some(change), self.network.mark).ok()?, fee))
     }
@@ -200,6 +222,7 @@ impl Wallet {
         let checked = self.check_signed(ledger, psbt, Vec::new(), |_| true, least)?;
         let made = checked.made(fee, change);
         let tx = self.sign(&checked)?;
+        self.issue_paid_keys(&tx);
         let cancellation = Presigned { tx, made, moved: checked.moved }.into();
         self.record(Record::SignedAhead { id, cancellation });
         Ok(())

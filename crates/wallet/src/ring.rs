@@ -16,30 +16,43 @@ pub(crate) struct Ring {
     issued: u64,
     /// The keys that a block of any fork has paid.
     paid_keys: BTreeSet<u32>,
+    /// The keys that takers have been asked to pay, in swaps that are yet to be signed. They are not
+    /// handed out, since asking for a share costs a stranger nothing, and they are not saved.
+    lent: BTreeSet<u32>,
 }
 
 impl Ring {
     pub fn new(size: u32, gap: u32) -> Self {
-        Self { size, gap, paid: 0, issued: 0, paid_keys: BTreeSet::new() }
+        Self { size, gap, paid: 0, issued: 0, paid_keys: BTreeSet::new(), lent: BTreeSet::new() }
     }
 
     pub fn size(&self) -> u32 {
         self.size
     }
 
-    /// The key to hand out next. Once `gap` unpaid keys are out, the last is handed out again.
-    pub fn next(&self) -> u32 {
-        self.upcoming(0)
+    /// The places whose keys nothing is to pay yet, in order.
+    fn free(&self) -> impl Iterator<Item = u64> {
+        let first = self.issued.max(self.paid);
+        (first..first + u64::from(self.size)).filter(|&it| !self.lent.contains(&self.index(it)))
     }
 
-    /// The key to hand out after `nth` others.
-    pub fn upcoming(&self, nth: u64) -> u32 {
-        self.index((self.issued.max(self.paid) + nth).min(self.paid + u64::from(self.gap) - 1))
+    /// The key to hand out next, unless it `is_taken` by a transaction that is planned with this one.
+    /// Once `gap` unpaid keys are out, the last is handed out again.
+    pub fn next(&self, is_taken: impl Fn(u32) -> bool) -> u32 {
+        let last = self.paid + u64::from(self.gap) - 1;
+        let place = self.free().find(|&place| place >= last || !is_taken(self.index(place)));
+        self.index(place.map_or(last, |place| place.min(last)))
     }
 
     /// The key after `nth` others that one transaction pays. They are mined together, so they leave no gap.
-    pub fn in_row(&self, nth: u64) -> u32 {
-        self.index(u64::from(self.next()) + nth)
+    pub fn in_row(&self, nth: usize) -> u32 {
+        let first = self.next(|_| false);
+        let later = self.free().map(|place| self.index(place)).filter(|&index| index != first);
+        [first].into_iter().chain(later).nth(nth).unwrap_or(first)
+    }
+
+    pub fn lend(&mut self, keys: BTreeSet<u32>) {
+        self.lent = keys;
     }
 
     pub fn is_paid(&self, index: u32) -> bool {
@@ -96,7 +109,7 @@ mod tests {
     fn keys_come_round_in_order_whatever_old_ones_are_paid_again() {
         let mut ring = Ring::new(100, GAP);
         for place in 0..350 {
-            assert_eq!((ring.next(), ring.is_issued(place % 100)), (place % 100, false));
+            assert_eq!((ring.next(|_| false), ring.is_issued(place % 100)), (place % 100, false));
             ring.mark_issued(place % 100);
             assert!(ring.is_issued(place % 100));
             ring.mark_paid(place % 100);
@@ -108,10 +121,10 @@ mod tests {
     fn no_key_is_handed_out_past_the_gap() {
         let mut ring = Ring::new(100, GAP);
         ring.mark_paid(89);
-        (0..3 * GAP).for_each(|_| ring.mark_issued(ring.next()));
-        assert_eq!(ring.next(), GAP - 11);
+        (0..3 * GAP).for_each(|_| ring.mark_issued(ring.next(|_| false)));
+        assert_eq!(ring.next(|_| false), GAP - 11);
         ring.mark_paid(94);
-        assert_eq!(ring.next(), GAP - 10);
+        assert_eq!(ring.next(|_| false), GAP - 10);
     }
 
     #[test]
@@ -121,6 +134,6 @@ mod tests {
             ring.mark_issued(index);
             ring.mark_paid(index);
         }
-        assert_eq!(ring.next(), 0);
+        assert_eq!(ring.next(|_| false), 0);
     }
 }

@@ -61,7 +61,7 @@ pub struct Reserved {
     /// An output of each share whose part of the quote the new one takes. It spends these too, so
     /// that a slower taker's swap is shut out, and needs no cancellation.
     pub displaced: BTreeSet<OutPoint>,
-    /// The scripts that those other takers are to pay.
+    /// The scripts that any other taker may still pay. Until the next share, no order pays them either.
     pub scripts: BTreeSet<ScriptBuf>,
 }
 
@@ -142,8 +142,12 @@ impl Wallet {
         {
             tied.extend(tied.iter().all(|it| it.outpoint != output.outpoint).then_some(output));
         }
-        let mut draft = self.draft_share(terms, &self.pick(terms, tied, stock, is_on_chain)?)?;
-        draft.outputs.iter_mut().for_each(|output| self.avoid_scripts(output, &reserved.scripts));
+        let inputs = self.pick(terms, tied, stock, is_on_chain)?;
+        let quota = posted.settings.quota;
+        self.keys.lend(reserved.scripts.iter());
+        let draft = self.draft_share(terms, &inputs)?;
+        let own = draft.outputs.iter().map(|output| &output.script_pubkey);
+        self.keys.lend(reserved.scripts.iter().chain(own));
         let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
         Ok(Share {
             quote,
@@ -153,7 +157,7 @@ impl Wallet {
             least_fee_rate,
             parents: Lineage::of(&self.graph, draft.spends(), &[]).to_show()?,
             tag: self.tag_of_quote(quote, draft.spends()),
-            quota: posted.settings.quota,
+            quota,
         })
     }
 
@@ -172,17 +176,6 @@ impl Wallet {
             |at: &OutPoint| funds.coin.iter().chain(&funds.tokens).find(|it| it.outpoint == *at);
         let busy = || Error::WrongState("another taker's share is in the way".into());
         unspent.map(|at| free(at).copied().ok_or_else(busy)).collect()
-    }
-
-    /// Moves an output to a later key, if another taker is to pay its own. Asking for a share hands
-    /// out no key, since that costs a stranger nothing.
-    fn avoid_scripts(&self, output: &mut TxOut, taken: &BTreeSet<ScriptBuf>) {
-        let Some(key) = self.keys.owner(&output.script_pubkey) else { return };
-        let keys = (0..MAX_SHARE_INPUTS as u64).map(|nth| self.keys.upcoming(key.branch, nth));
-        let mut scripts = keys.map(|key| self.keys.script(key));
-        if let Some(script) = scripts.find(|script| !taken.contains(script)) {
-            output.script_pubkey = script;
-        }
     }
 
     /// Whether full nodes would take no swap that spends this coin of a taker's before the next block.

@@ -78,6 +78,7 @@ impl Wallet {
             )));
         }
         self.issue_paid_keys(prepared.transaction());
+        prepared.ending().iter().for_each(|ending| self.issue_paid_keys(&ending.unsigned_tx));
         if let Some(payee) =
             prepared.offer.as_ref().and_then(|it| self.keys.owner(&it.payout().script_pubkey))
         {
@@ -129,11 +130,10 @@ impl Wallet {
         let plan = self.fund_anew(&order.action.tidied(), fund)?.order;
         let preview = self.preview(ledger, &order.action, &plan, &self.check_plan(ledger, &plan)?);
         let tx = &plan.funded.psbt.unsigned_tx;
-        // The next key is that of the opening's change.
-        let payee = self.keys.upcoming(Branch::CoinChange, 1);
+        let payee = self.keys.next_after(Branch::CoinChange, tx);
         let offer = plan.offer.map(|terms| self.offer_on(tx, terms, payee));
         let ending =
-            offer.as_ref().zip(plan.ends).map(|(offer, end)| self.draft_ending(offer, end));
+            offer.as_ref().zip(plan.ends).map(|(offer, end)| self.draft_ending(tx, offer, end));
         let (ending, footing) = (ending.transpose()?, self.footing(tx));
         Ok(Prepared::new((time, order, may_cross), (plan, &preview, footing), offer, ending))
     }

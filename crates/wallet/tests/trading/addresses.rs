@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use bitcoin::ScriptBuf;
+use kestrel_ledger::Owner;
 use kestrel_wallet::api::{AddressKind, Addresses, Label, Receive};
 use kestrel_wallet::limits::FINAL_DEPTH;
-use kestrel_wallet::{Error, backup};
+use kestrel_wallet::{Error, Signer, backup};
 use proptest::prelude::*;
 
 use crate::reach::script_at;
@@ -254,6 +255,31 @@ fn an_early_payers_deposit_costs_none_of_the_last_addresses() {
         shop.sync(&mut world);
     }
     assert_eq!((0..9).map_while(|_| fresh(&mut shop, coin).ok()).count(), 5);
+}
+
+#[test]
+fn a_signer_knows_its_receiving_addresses_and_no_others() {
+    let mut world = World::new();
+    let [mut shop, mut other] = [1, 2].map(|number| Trader::new(&mut world, number));
+    let (signer, network) = (Signer::new(&shop.seed(), 1), &world.network);
+    let own = named(&mut shop, 49, "Ann").unwrap();
+    for (kind, address) in
+        [(AddressKind::Token, own.token_address), (AddressKind::Coin, own.coin_address)]
+    {
+        assert_eq!(signer.find_address(network, &address), Ok((kind, 49)));
+        assert_eq!([49, 50].map(|at| signer.address(network, kind, at)), [Some(address), None]);
+    }
+    let as_coin = |chain, index| {
+        let script = script_at(&shop, chain, index);
+        bitcoin::Address::from_script(&script, bitcoin::Network::Regtest).unwrap().to_string()
+    };
+    let as_token = Owner::from_script(own.coin_script.as_bytes()).unwrap().to_string();
+    for wrong in
+        [usual(&mut other).token_address, as_token, as_coin(2, 3), as_coin(1, 3), as_coin(0, 50)]
+    {
+        let refusal = signer.find_address(network, &wrong).unwrap_err().to_string();
+        assert!(refusal.contains("none of these keys"), "{refusal}");
+    }
 }
 
 proptest! {

@@ -246,7 +246,6 @@ fn a_quote_that_a_refused_fill_has_brought_back_has_the_time_of_its_listing() {
 }
 
 #[test]
-#[should_panic(expected = "open bug fill-shares-change-address")]
 fn a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile() {
     let (mut world, mut maker, mut taker) = market();
     let quote = post(&mut maker, &world, terms(Side::Sell));
@@ -258,7 +257,7 @@ fn a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile() {
     for output in crate::steps::signed(&world, &payment).output {
         let script = output.script_pubkey;
         let is_shared = script.is_p2tr() && fill.output.iter().any(|it| it.script_pubkey == script);
-        assert!(!is_shared, "open bug fill-shares-change-address");
+        assert!(!is_shared);
     }
 }
 

@@ -206,3 +206,22 @@ fn a_renewed_cancellation_leaves_a_payment_on_a_refused_opening_alone() {
     wait(&mut world, &mut seller, 3);
     assert_eq!([id, payment.id].map(|it| seller.state(it)), [State::Cancelled, State::Confirmed]);
 }
+
+#[test]
+fn no_two_lots_cancellations_share_a_key_whether_they_are_sent_or_kept_back() {
+    let (mut world, mut seller, _) = market();
+    let offers = [(); 3].map(|()| seller.list(&mut world, 100, 9_000).0);
+    let sent = offers.map(|id| {
+        let cancellation = seller.place(&mut world, Action::Cancel(id));
+        crate::steps::signed(&world, &cancellation)
+    });
+    let spares = seller.wallet.open_endings();
+    assert_eq!(spares.len(), 3);
+    let mut lots = std::collections::BTreeMap::new();
+    for tx in sent.iter().chain(spares.iter().map(|spare| spare.transaction())) {
+        let lot = tx.input[0].previous_output;
+        for output in tx.output.iter().filter(|output| output.script_pubkey.is_p2tr()) {
+            assert_eq!(*lots.entry(&output.script_pubkey).or_insert(lot), lot);
+        }
+    }
+}

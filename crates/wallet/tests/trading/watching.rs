@@ -759,3 +759,14 @@ fn a_signers_cancellation_is_sent_again_if_its_signatures_come_after_a_fork() {
     wait(&mut world, &mut watcher, 1);
     assert_eq!(watcher.state(offer), State::Cancelled);
 }
+
+#[test]
+fn an_unsigned_opening_its_ending_and_the_next_order_share_no_key() {
+    let (world, mut watcher, ..) = watched_market();
+    let offer = psbts_of(&watcher.prepare(&world, timed_offer(3_600)));
+    let next = psbts_of(&watcher.prepare(&world, sell(10, 2_000)));
+    let outputs = [&offer[0], &offer[2], &next[0]].map(|psbt| &psbt.unsigned_tx.output);
+    let keys = outputs.into_iter().flatten().map(|to| &to.script_pubkey).filter(|it| it.is_p2tr());
+    let keys = Vec::from_iter(keys);
+    assert_eq!((keys.len(), std::collections::BTreeSet::from_iter(keys).len()), (8, 8));
+}
