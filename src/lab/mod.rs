@@ -4,6 +4,7 @@ mod basechain;
 mod bench;
 mod bench_callers;
 mod bench_node;
+mod explore;
 mod faucet;
 mod faults;
 mod history;
@@ -25,6 +26,8 @@ pub enum Command {
     Model(model::Args),
     /// Simulate random faults from seeds, and require safety and then progress
     Faults(faults::Args),
+    /// Search every state of the vote on small rosters, and check its claims
+    Explore(explore::Args),
     /// Check the records of a run on many machines, and write one report
     Merge(merge::Args),
     /// Print all that a run observed, as one JSON object a line
@@ -57,6 +60,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Run(args) => run::run(*args, context),
         Command::Model(args) => model::run(args, context),
         Command::Faults(args) => faults::run(args, context),
+        Command::Explore(args) => explore::run(args, context),
         Command::Merge(args) => merge::run(args, context),
         Command::Record(args) => record::run(args),
         Command::Faucet(args) => faucet::run(args, context),
