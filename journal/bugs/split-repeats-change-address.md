@@ -1,7 +1,7 @@
 # split-repeats-change-address: Change keys repeat after 20, not 500, also on the token chains
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail
+- **Test:** `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail
 - **Found by:** a model that checked a record of clients' calls
 
 `outputs split 50 --coin` put 50 outputs on 20 addresses. Busy wallets likewise paid one change address from over 20 separate payments and swaps, which links them on the chain. No balance is wrong.
@@ -12,8 +12,12 @@
 
 The chains for token change and offers now allow 250 unpaid keys, which is half a ring. No other wallet looks there, and a copy can still tell which keys lie ahead.
 
-**What remains.** Separate transactions share a key for base-coin change while 20 earlier ones are unmined. If the 21st had its own key and was the only one mined, other wallets would not find its change from the words. So two promises conflict, and the one about money goes first.
+A transaction that spends unmined change is mined after its ancestors, so its 20 keys count from their highest.
 
-## Second reading
+**What remains.** Once 20 keys for base-coin change are unpaid, a transaction whose ancestors pay none of the later ones shares the 20th. Open shares and the prices of open offers count among those keys.
 
-The argument holds only for transactions that can be mined alone. One that spends unmined change is mined after its ancestors, so its 20 keys could count from their highest. That has not been built.
+| Option | Cost |
+|---|---|
+| **Share the key** | Chosen. It links transactions, and loses nothing |
+| Wait for a block | A maker could fill only about 20 swaps in a block, and 20 keys that are never paid would stop the wallet |
+| Pass the gap, and later fill it with keys that nothing can pay any more | If the 21st alone was mined, other BIP86 wallets would miss its change meanwhile |

@@ -15,7 +15,7 @@ use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
 
 use crate::coins::Spendable;
 use crate::error::coin;
-use crate::keys::Branch;
+use crate::keys::{Branch, KeyId};
 use crate::limits::{
     FEE_RATE_KVB, MAX_INPUTS, MAX_RELAYED_FEE_KVB, MAX_RELAYED_VBYTES, MAX_SHARE_INPUTS,
 };
@@ -178,6 +178,15 @@ impl Wallet {
     /// The script of the next key on `branch`. It is handed out only if the transaction is signed.
     pub(crate) fn next_script(&self, branch: Branch) -> ScriptBuf {
         self.keys.script(self.keys.next(branch))
+    }
+
+    /// The same for the base-coin change of a transaction that `spends` these outputs.
+    pub(crate) fn change_script(&self, spends: impl Iterator<Item = OutPoint>) -> ScriptBuf {
+        let (branch, unmined) =
+            (Branch::CoinChange, ancestry(&self.graph, spends.map(|it| it.txid)));
+        let paid = unmined.iter().flat_map(|txid| self.keys.paid_by(&self.graph.txs[txid].tx));
+        let paid = paid.filter(|key| key.branch == branch).map(|key| key.index);
+        self.keys.script(KeyId { branch, index: self.keys.ring(branch).next_behind(paid) })
     }
 
     /// Adds BIP371's fields, by which a signer finds its keys and knows its change. They are for the
@@ -390,7 +399,7 @@ impl Wallet {
         let (paid, left) = self.fund_coin(&mut draft, coins, reserve, fee)?;
         let vbytes = draft.vbytes() + OUTPUT_VBYTES;
         check_relay(vbytes, paid)?;
-        let change = output(left + reserve, self.next_script(Branch::CoinChange));
+        let change = output(left + reserve, self.change_script(draft.spends()));
         let psbt = draft.finish(Some(change), self.network.mark)?;
         Ok((Funded { psbt, fee: paid, rate: fee.rate, change: true }, vbytes))
     }
@@ -404,7 +413,7 @@ impl Wallet {
     ) -> Result<Funded, Error> {
         let (paid, left) = self.fund_coin(&mut draft, coins, 0, fee)?;
         let change = left >= self.network.dust;
-        let output = change.then(|| output(left, self.next_script(Branch::CoinChange)));
+        let output = change.then(|| output(left, self.change_script(draft.spends())));
         let (paid, vbytes) = match change {
             true => (paid, draft.vbytes() + OUTPUT_VBYTES),
             false => (paid + left, draft.vbytes()),

@@ -44,6 +44,17 @@ impl Ring {
         self.index(place.map_or(last, |place| place.min(last)))
     }
 
+    /// The next key for a transaction that is mined only with or after payments to the `ancestors`' keys.
+    /// Its gap counts from the last of those. Past half a ring, no copy could tell that it lies ahead.
+    pub fn next_behind(&self, ancestors: impl Iterator<Item = u32>) -> u32 {
+        let (gap, half) = (u64::from(self.gap), u64::from(self.size / 2));
+        let reached = ancestors.filter_map(|index| self.past(self.paid, index));
+        let reached = reached.filter(|&place| place <= self.issued).max().unwrap_or(self.paid);
+        let end = (reached + gap).min(self.paid + gap.max(half));
+        let place = self.free().next().filter(|&place| place < end);
+        place.map_or_else(|| self.next(|_| false), |place| self.index(place))
+    }
+
     /// The key after `nth` others that one transaction pays. They are mined together, so they leave no gap.
     pub fn in_row(&self, nth: usize) -> u32 {
         let first = self.next(|_| false);
@@ -125,6 +136,20 @@ mod tests {
         assert_eq!(ring.next(|_| false), GAP - 11);
         ring.mark_paid(94);
         assert_eq!(ring.next(|_| false), GAP - 10);
+    }
+
+    #[test]
+    fn only_a_descendant_passes_the_gap_and_only_by_a_gap_from_its_ancestors() {
+        for laps in [0, 2] {
+            let mut ring = Ring::new(100, GAP);
+            (0..100 * laps).for_each(|place| ring.mark_paid(place % 100));
+            (0..GAP).for_each(|index| ring.mark_issued(index));
+            assert_eq!(ring.next_behind([].into_iter()), GAP - 1);
+            assert_eq!(ring.next_behind([0].into_iter()), GAP);
+            ring.mark_issued(GAP);
+            let behind = |index| ring.next_behind([index].into_iter());
+            assert_eq!([0, 1, 99].map(behind), [GAP - 1, GAP + 1, GAP - 1]);
+        }
     }
 
     #[test]

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::coins::{Funds, Spendable};
 use crate::draft::{Draft, Fee, output, value_of};
 use crate::fills::Room;
-use crate::keys::Branch;
 use crate::limits::{FEE_RATE_KVB, LONGEST_CHAIN, MAX_CLUSTER, MAX_SHARE_INPUTS};
 use crate::lineage::Lineage;
 use crate::pending::cluster;
@@ -258,7 +257,7 @@ impl Wallet {
             }
         };
         if change > 0 {
-            draft.outputs.push(output(change, self.next_script(Branch::CoinChange)));
+            draft.outputs.push(output(change, self.change_script(draft.spends())));
         }
         Ok(draft)
     }

@@ -94,7 +94,8 @@ impl Wallet {
             self.spend(&mut draft, inputs);
             draft.pay_tokens(self.carrier(Branch::TokenChange), terms.tokens.0);
         } else {
-            draft.outputs.push(output(terms.price, self.next_script(Branch::CoinChange)));
+            let payout = self.change_script(inputs.iter().map(|input| input.outpoint));
+            draft.outputs.push(output(terms.price, payout));
             self.give_tokens(&mut draft, inputs, terms.tokens.0);
             if draft.amounts.is_empty() {
                 draft.outputs[0].value += bitcoin::Amount::from_sat(self.network.dust);

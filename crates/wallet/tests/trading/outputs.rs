@@ -70,6 +70,17 @@ fn over_twenty_unmined_transfers_each_have_their_own_address_for_token_change() 
 }
 
 #[test]
+fn payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses() {
+    let (mut world, mut trader, _) = market();
+    let split = Action::Split { asset: Holding::Coin, output: None, parts: 20 };
+    let mut items = vec![trader.place(&mut world, split)];
+    items.extend((0..4).map(|_| trader.place(&mut world, send(&stranger(1).0, 1_000))));
+    let outputs = items.iter().flat_map(|item| signed(&world, item).output);
+    let change = outputs.map(|to| to.script_pubkey).filter(|to| *to != stranger(1).1);
+    assert_eq!(BTreeSet::from_iter(change).len(), 24);
+}
+
+#[test]
 #[should_panic(expected = "open bug split-repeats-change-address")]
 fn over_twenty_unmined_payments_each_have_their_own_change_address() {
     let (mut world, mut trader, _) = market();
