@@ -17,3 +17,9 @@ Offers that earlier releases signed have no reserve. They keep the first fix. Th
 | Spend the offer's output as plain coin | [Built and undone](../offer-reserve.md). It detaches the tokens for 200 blocks |
 | Join two offers' outputs | It ends an offer that the owner has not cancelled |
 | A spare with `SIGHASH_ANYONECANPAY`, to which a provider adds a coin | Providers have no wallet. Whoever adds an input also changes the txid, and one without the mark detaches the tokens |
+
+**The way out.** An unlock now names each offer that has no reserve, in the command and on the page, and `kestrel offer remake` replaces it with one that has. `crates/wallet/tests/trading/upgrading.rs::an_offer_with_no_reserve_is_remade_with_one_and_sells_only_once` tests that.
+It takes two transactions. One that did both would be found by a restore as a cancellation alone, and the new offer would be lost.
+
+**Why the rest is a limit.** A cancellation needs a fee and a marked spend that keeps the tokens on an output. The offer's own output holds just the dust for that output, and the case is that no other survives. So no signature could help, locked or not.
+The offer then sells only at the price that its owner signed. The wallet can't remake it unasked, because that costs two fees and changes the offer's text.

@@ -14,3 +14,6 @@ The maker would pay for their carriers, which a fee budget of 0 is promised to p
 For a large enough crowd no wait is long enough. Full nodes relay only 25 swaps in a block that descend from one output, however the swaps divide their change, so the rest wait for blocks.
 
 The default fee budget splits the stock into 12 outputs, so this takes a budget of 0 or the first block.
+
+**The argument that this is a limit.** A swap's inputs must exist when it is signed, and the change of an unsigned swap has no txid. So one output serves takers in turn, and any bound on an order's time turns some of a slow crowd away.
+More outputs cost a fee, which the maker has refused by a budget of 0, or which the node has paid and that waits for one block. A taker that is turned away has signed nothing, is told why, and may use the next row.

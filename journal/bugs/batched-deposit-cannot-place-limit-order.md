@@ -12,3 +12,6 @@ A wallet whose only coin came in a transaction with 250 outputs got "no quote ca
 
 **What remains.** Such a wallet's first live rest or bid costs one fee, and is listed a block later, where the promise is that it costs nothing. The fix left to try is to list a sheet by its stake's outpoint, and have carriers fetch the long proof once. That changes the wire, and any holder of one large transaction could then make each node fetch 100 KB.
 A hash's midstate would cut only the bytes before the output, and a sheet with no stake would cost a flooder nothing.
+
+**The argument that this is a limit.** Every node holds every listing, so a listing must be scarce and short. For a wallet with no tokens, only the proof of a transaction shows that it has paid for anything, and a txid is the hash of the whole transaction.
+So either every node fetches up to 100 KB for such a bid, or the wallet makes a short transaction. The order is placed, the one fee is in its preview and within `max_fee`, and it is paid once for the wallet. The promise that a live rest costs nothing should name this exception.

@@ -15,3 +15,7 @@ The two bugs' tests play the same case, an offer of 5,000 at a rate of 100. One 
 Providers supply the rate, so paying it would let liars burn more than the offer is worth. The owner can still raise the fee with `bump`.
 
 The price is a poor measure of the stake if it was mistyped. The fix left to try is to cap by the tokens' worth at the median price, if that is larger. The wallet does not know that price yet.
+
+**The argument that this is a limit.** An unasked fee needs a bound that providers can't move, since they supply the rate. Whatever the bound, some real spike passes it, and the renewal is then slow.
+The bound is the offer's price, which is all that changes hands if a buyer wins. The median price would not do, because anyone can print swaps. A mistyped price is now [refused before it is signed](price-flag-means-whole-amount.md) unless its owner has seen the warning, or there is no price to compare with.
+The preview names the bound, the renewal is still made and sent, and `bump` raises it. So the test should require the bound, as its neighbour does.

@@ -13,3 +13,6 @@ That listed the offer, but a provider that had missed a refused cancellation the
 It also lost the offer at a restart, and asked the full node about a dropped opening at every block, without end.
 
 **Not yet tried.** Providers could tell each other of refused cancellations, which needs a new message.
+
+**The argument that this is a limit.** A provider can't tell a dropped opening that its seller still wants from one that the seller has cancelled, if that cancellation was refused or missed it. Listing the second sells tokens against their owner's last word, and leaving out the first only delays a sale.
+Telling other providers would not close the gap, since the seller may have reached only liars. Nothing is lost: the tokens are the seller's, the text can be taken, the ending still holds, and the seller's next start lists the offer. The manual says so.

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
+use anyhow::Context as _;
+use kestrel_market::Offer;
 use kestrel_market::api::{Resume, Resumed, Withdrawn};
-use kestrel_wallet::api::{Options, Take};
+use kestrel_wallet::api::{Activity, Options, Sell, State, Take};
 
 use super::history::Amend;
 use super::order::Consent;
@@ -24,6 +26,17 @@ pub enum Command {
     },
     /// Withdraw one of this wallet's offers, with a transaction, a live quote, for free, or all that is left of a limit order
     Cancel(Amend),
+    /// Cancel a standing offer, and offer the same tokens again at its price. That gives an offer from before 0.5.0 a reserve for its cancellation
+    #[command(mut_arg("key", |arg| arg.hide(true).conflicts_with("id")))]
+    Remake {
+        /// The offer's id in `kestrel history`
+        id: u64,
+        /// List at its price even if the other side of the book has a better one
+        #[arg(long)]
+        allow_crossing: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Change a live quote in one step. A swap that is under way completes at the old price
     Change(super::market::Change),
     /// Replace this wallet's ladder of up to 64 live quotes in one step
@@ -53,6 +66,9 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             })
         }
         Command::Cancel(amend) => amend.run("cancel", context),
+        Command::Remake { id, allow_crossing, consent } => {
+            remake(id, allow_crossing, &consent, context)
+        }
         Command::Change(change) => change.run(context),
         Command::Ladder(ladder) => ladder.run(context),
         Command::Resume { id: Some(id), allow_crossing } => {
@@ -77,4 +93,38 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             })
         }
     }
+}
+
+/// It needs no key. A repeat goes on where this stopped, and the cancellation's tokens fund only one offer.
+fn remake(
+    id: u64,
+    allow_crossing: bool,
+    consent: &Consent,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let path = format!("/v1/wallet/history/{id}");
+    let item: Activity = context.client()?.get(&path, &[])?;
+    let text = item.offer.and_then(|offer| offer.text);
+    let old: Offer =
+        text.with_context(|| format!("item {id} is no offer with a known price"))?.parse()?;
+    if !matches!(item.state, State::Cancelling | State::Cancelled) {
+        eprintln!("This cancels the offer. A second order then offers its tokens again.");
+        consent.place(context, &format!("{path}/cancel"), |options| options)?;
+        if consent.dry_run {
+            return Ok(());
+        }
+    }
+    let sell = |Options { fee_rate, dry_run, agreed }| Sell {
+        tokens: old.tokens.0.into(),
+        price: old.price.into(),
+        seconds: None,
+        replaces: Some(id),
+        allow_crossing,
+        fee_rate,
+        dry_run,
+        agreed,
+    };
+    consent.place(context, "/v1/wallet/sell", sell).with_context(|| {
+        format!("this has not made the new offer, and `kestrel offer remake {id}` tries that again")
+    })
 }

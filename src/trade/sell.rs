@@ -50,6 +50,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
                 tokens: deal.tokens,
                 price,
                 seconds: args.live.seconds(),
+                replaces: None,
                 allow_crossing: args.live.allow_crossing,
                 fee_rate,
                 dry_run,

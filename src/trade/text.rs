@@ -2,7 +2,7 @@
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{
-    Activity, Deposit, LimitOrder, LiveQuote, Payee, RefusedPart, State, Units,
+    Activity, Deposit, LimitOrder, LiveQuote, Payee, Refused, RefusedPart, State, Units,
 };
 use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Asset, Side, utc};
@@ -75,7 +75,7 @@ fn end(ends: Option<u64>, held_by: Option<usize>) -> Option<String> {
         1 => "1 provider holds the cancellation".into(),
         count => format!("{count} providers hold the cancellation"),
     };
-    Some(format!("about 7 blocks after {}; {holders}", utc(ends?)))
+    Some(format!("{}, or about 7 blocks later if this node is off; {holders}", utc(ends?)))
 }
 
 fn item_list(ids: &[u64]) -> Option<String> {
@@ -153,11 +153,19 @@ pub fn item(item: &Activity) -> String {
         ("paid by", item.payee_paid_by.map(|txid| txid.to_string())),
         ("in", item.block.map(block)),
         ("refusal", item.refusal.as_ref().map(|refusal| refusal.reason.clone())),
+        ("to outbid", item.refusal.as_ref().and_then(|refusal| outbidding(item.id, refusal))),
         ("offer", open_offer.and_then(|offer| offer.text.clone())),
     ];
     let deposits = item.received.iter().map(|it| ("received", Some(deposit(it))));
     let lines = table(lines.into_iter().chain(deposits)) + &payees(&item.payees);
     format!("{} {}, {}\n{lines}", kind(item), item.id, item.utc())
+}
+
+fn outbidding(id: u64, refusal: &Refused) -> Option<String> {
+    let remedy = refusal.fee_rate_needed.map_or(String::new(), |rate| {
+        format!("; `kestrel cancel {id} --fee-rate {rate}` previews a cancellation that does")
+    });
+    Some(format!("over {} in fees, providers say{remedy}", refusal.fee_to_beat?.named(Asset::COIN)))
 }
 
 pub fn payees(payees: &[Payee]) -> String {

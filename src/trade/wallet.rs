@@ -350,5 +350,11 @@ fn describe(info: &Info) -> String {
         ("fee rate", Some(format!("{} units a virtual byte", info.fee_rate))),
     ];
     let gaps = info.gaps.iter().map(|gap| ("gap", Some(gap.clone())));
-    format!("wallet\n{}", text::table(lines.into_iter().chain(gaps)))
+    let remake = |id| {
+        format!(
+            "item {id} holds no fee for its cancellation; `kestrel offer remake {id}` gives it one"
+        )
+    };
+    let offers = info.offers_without_reserve.iter().map(|id| ("old offer", Some(remake(id))));
+    format!("wallet\n{}", text::table(lines.into_iter().chain(gaps).chain(offers)))
 }

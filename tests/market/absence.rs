@@ -156,3 +156,29 @@ fn a_provider_sends_the_spare_of_a_cancellation_that_a_fork_has_undone() {
     assert_eq!(seller.item(item.id).state, State::Cancelled);
     assert_eq!(seller.get::<Value>("/v1/wallet").unwrap()["other_copy"], Value::Null);
 }
+
+#[test]
+fn a_remade_offer_takes_the_place_of_the_old_one() {
+    let floor = Floor::new();
+    let [seller] = floor.traders(["seller"]);
+    let old: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.mine(1);
+    seller.holdings();
+    let remake = format!("offer remake {} --yes", old.id);
+    seller.text(&remake).unwrap();
+    floor.mine(2);
+    assert_eq!(seller.item(old.id).state, State::Cancelled);
+    assert!(seller.text(&remake).unwrap_err().contains("in a later item"));
+    seller.expect_book(&[(100, 100_000)], &[]);
+}
+
+#[test]
+fn a_running_seller_ends_its_offer_before_any_provider_can() {
+    let floor = Floor::new();
+    let [seller] = floor.traders(["seller"]);
+    let sell = json!({"tokens": "100", "price": "100000", "seconds": 2});
+    let item: Activity = seller.post("/v1/wallet/sell", sell);
+    floor.mine(1);
+    floor.mine(1);
+    assert!(seller.item(item.id).ran_out);
+}

@@ -114,6 +114,28 @@ export function limitOrders(world, browser) {
     await own.close();
   });
 
+  it("offers to remake an offer that holds no reserve", async () => {
+    const owner = await world.trader("secret");
+    const sale = { tokens: "20", price: "900000000" };
+    const { id } = await eventually(() => owner.call("/v1/wallet/sell", sale));
+    const own = await Tab.open(await browser, owner.link);
+    // Only a wallet of an early release has one.
+    await own.page.route("**/v1/wallet", async (route) => {
+      const wallet = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...wallet, offers_without_reserve: [id] } });
+    });
+    await own.press(`Remake offer #${id}`);
+    await own.press("Confirm and sign");
+    await own.sees("Offer the tokens again", own.dialog);
+    await own.press("Confirm and sign");
+    await eventually(async () => {
+      const [{ id: newest, tokens, coin }] = (await owner.call("/v1/wallet/history")).items;
+      return newest > id && tokens === "-20" && coin === sale.price;
+    });
+    await own.page.unrouteAll({ behavior: "ignoreErrors" });
+    await own.close();
+  });
+
   it("says that providers refuse an order's cancellation", async () => {
     const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
     const { id } = (await eventually(() => node.call("/v1/market/buy", wish))).order;

@@ -242,6 +242,11 @@ pub(crate) const LIVE_VBYTES: u64 = 350;
 
 // Prices
 
+/// How many offers that have run out a seller asks providers about at once, and how long it leaves one
+/// that they call taken.
+pub(crate) const ENDING_CHECKS: usize = 4;
+pub(crate) const ENDING_RETRY: Duration = ms(30_000);
+
 /// A price that is this much worse than the median of this many latest swaps is likely a slip.
 pub(crate) const ODD_PRICE_SHARE: f64 = 0.1;
 /// A price that is worse by this factor is signed only if its owner has seen it. The least slip of a

@@ -12,7 +12,7 @@ import { alarm, condition, masthead, updateNotice } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
 import { ownQuotes, resumeReminder } from "./views/own-quotes.js";
-import { orderReminder } from "./views/reminders.js";
+import { oldOfferReminder, orderReminder } from "./views/reminders.js";
 import { forgetSeed, seedReminder } from "./views/seed.js";
 import { ticket } from "./views/ticket.js";
 import { walletView } from "./views/wallet.js";
@@ -68,7 +68,10 @@ function draw() {
   );
   // The content is known by its place among the siblings that have no key. A reminder with a key
   // would shift that place as it came or went, and all that was typed would be lost.
-  patch(app, [top, h("main", attributes, reminder, resumeReminder(), orderReminder(), content)]);
+  patch(app, [
+    top,
+    h("main", attributes, reminder, resumeReminder(), orderReminder(), oldOfferReminder(), content),
+  ]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;
 }

@@ -73,6 +73,7 @@ interface WalletInfo {
   held: boolean;
   words_backed_up: boolean;
   has_extension: boolean;
+  offers_without_reserve: number[];
   restored: boolean;
   other_copy: string | null;
   takes_bare_keys: boolean;
@@ -210,7 +211,12 @@ interface Activity {
   expires: number | null;
   ran_out: boolean;
   payee_paid_by: string | null;
-  refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
+  refusal: {
+    of: "order" | "bump" | "cancellation";
+    reason: string;
+    fee_to_beat: Units | null;
+    fee_rate_needed: number | null;
+  } | null;
   paused: string | null;
   quote: number | null;
   purpose: "split" | "merge" | "migration" | "bump" | null;

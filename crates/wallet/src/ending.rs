@@ -5,6 +5,10 @@
 //! there to raise its fee. The wallet treats it as a transaction only once a block has it, or mempools have
 //! it in place of a cancellation.
 //!
+//! Full nodes compare a lock time with the median time of 11 blocks, which is late. So the wallet also keeps
+//! a *prompt* ending, which is the same without the lock time. Only the wallet holds that, and sends it
+//! on time if its node is running.
+//!
 //! Each cancellation has a *spare*, which is an ending that is due at once and costs no more. Providers
 //! hold that too, so the offer stays cancelled whatever becomes of this wallet.
 
@@ -43,6 +47,7 @@ pub fn is_valid_ending(ending: &Ending, lot: TxOut) -> bool {
 #[derive(Clone, Default)]
 pub(crate) struct Endings {
     signed: BTreeMap<OutPoint, Presigned>,
+    prompt: BTreeMap<OutPoint, Presigned>,
     /// A raised fee brings a dearer one, and a provider may send any.
     spares: BTreeMap<OutPoint, Vec<Presigned>>,
     spares_signed: usize,
@@ -56,8 +61,20 @@ pub(crate) struct Endings {
 
 impl Endings {
     pub fn insert(&mut self, ending: Presigned) -> Option<()> {
-        self.signed.insert(ending.tx.input.first()?.previous_output, ending);
+        let is_prompt = ending.tx.lock_time == LockTime::ZERO;
+        let endings = if is_prompt { &mut self.prompt } else { &mut self.signed };
+        endings.insert(ending.tx.input.first()?.previous_output, ending);
         Some(())
+    }
+
+    pub fn is_prompt(&self, tx: &Transaction) -> bool {
+        let prompt = tx.input.first().and_then(|input| self.prompt.get(&input.previous_output));
+        prompt.is_some_and(|prompt| prompt.tx == *tx)
+    }
+
+    /// Both forms of the ending of the offer on `lot`.
+    fn of(&self, lot: &OutPoint) -> impl Iterator<Item = &Presigned> {
+        self.signed.get(lot).into_iter().chain(self.prompt.get(lot))
     }
 
     /// Takes a cancellation that is kept back, if it has the form of an ending.
@@ -86,7 +103,7 @@ impl Endings {
     pub fn recognise(&self, tx: &Transaction) -> Option<(Transaction, Option<Made>)> {
         let lot = &tx.input.first()?.previous_output;
         let spares = self.spares.get(lot).into_iter().flatten();
-        let mut signed = self.signed.get(lot).into_iter().chain(spares);
+        let mut signed = self.of(lot).chain(spares);
         let same = signed.find(|signed| signed.tx.compute_txid() == tx.compute_txid())?;
         Some((same.tx.clone(), Some(same.made.clone())))
     }
@@ -191,7 +208,7 @@ impl Wallet {
 
     /// Whether an item is an offer that its ending has cancelled.
     pub(crate) fn has_run_out(&self, item: &Activity) -> bool {
-        let mut endings = item.offers.iter().filter_map(|(lot, _)| self.endings.signed.get(lot));
+        let mut endings = item.offers.iter().flat_map(|(lot, _)| self.endings.of(lot));
         item.state == Some(State::Cancelled)
             && endings.any(|ending| Some(ending.tx.compute_txid()) == self.state_of(item).1)
     }
@@ -214,8 +231,8 @@ impl Wallet {
                  fee, and what is not used comes back to you when it ends."
             ),
             Some(end) => format!(
-                "An offer is listed for all. Providers cancel it about 7 blocks after {end}, also if \
-                 your node is off, and anyone can take it at this price until that is mined. {holds}, \
+                "An offer is listed for all. It is cancelled at {end}, or by providers about 7 blocks \
+                 later if your node is off or has no keys, and anyone can take it at this price until that is mined. {holds}, \
                  nearly all of which pays for that cancellation. A sale returns it."
             ),
         }
@@ -256,6 +273,58 @@ impl Wallet {
         psbt.unsigned_tx.lock_time = LockTime::from_consensus(time);
         find_nonce(&mut psbt.unsigned_tx, self.network.mark).map_err(Error::unsafe_because)?;
         Ok(psbt)
+    }
+
+    /// The outputs of an item's offers that have an ending and no prompt one.
+    fn lots_without_prompt_ending<'a>(
+        &'a self,
+        item: &'a Activity,
+    ) -> impl Iterator<Item = OutPoint> {
+        let lots = item.offers.iter().map(|(lot, _)| *lot);
+        lots.filter(move |lot| {
+            item.state.is_none_or(is_on_offer)
+                && self.endings.signed.contains_key(lot)
+                && !self.endings.prompt.contains_key(lot)
+        })
+    }
+
+    pub(crate) fn lacks_prompt_ending(&self, item: &Activity) -> bool {
+        self.check_unlocked().is_ok() && self.lots_without_prompt_ending(item).next().is_some()
+    }
+
+    /// The wallet may well be locked by the offer's end. If the gate refuses, a later call tries again.
+    pub(crate) fn presign_prompt_ending(&mut self, ledger: &dyn Ledger, id: u64) {
+        let Ok(item) = self.activities.get(id) else { return };
+        for lot in Vec::from_iter(self.lots_without_prompt_ending(item)) {
+            let psbt = self.unsigned_copy(&self.endings.signed[&lot].tx);
+            if let Some(Ok(psbt)) = psbt.map(|psbt| self.locked_until(psbt, 0)) {
+                let _ = self.enter_ending(ledger, psbt);
+            }
+        }
+    }
+
+    /// The open offers that this wallet can end on time, each with that time by this computer's clock.
+    pub fn offers_to_end(&self) -> Vec<(u64, (OutPoint, TxOut))> {
+        let is_fast = self.endings.clock_lead > CLOCK_TOLERANCE_SECONDS as i64;
+        let lead = if is_fast { self.endings.clock_lead.unsigned_abs() } else { 0 };
+        let items = self.activities.unsettled.iter().flat_map(|&id| self.activities.get(id));
+        let lots =
+            items.filter(|item| item.state.is_some_and(is_on_offer)).flat_map(|it| &it.offers);
+        let lots = lots.map(|(lot, _)| *lot).filter(|lot| self.entries.contains_key(lot));
+        let end = |lot| {
+            let (time, _) = self.endings.prompt.get(&lot).and(self.endings.status(&lot))?;
+            Some((time.saturating_add(lead), (lot, self.graph.output(&lot)?.clone())))
+        };
+        lots.filter_map(end).collect()
+    }
+
+    /// Sends the prompt ending of one of those, and gives its item.
+    pub fn end_offer(&mut self, lot: &OutPoint) -> Option<u64> {
+        let id = self.item_on_offer(lot)?;
+        let Presigned { tx, made, moved } = self.endings.prompt.get(lot)?.clone();
+        self.enter(id, Role::Cancel, tx, made, moved);
+        self.restate();
+        Some(id)
     }
 
     /// Checks, signs and keeps an ending.

@@ -106,8 +106,10 @@ pub(crate) const PRESIGNED_COINS: usize = 32;
 
 /// How many earlier keys' coins a preview weighs when it chooses its own.
 pub(crate) const REMEMBERED_PREVIEWS: usize = 32;
-/// Unasked, the wallet outbids a lost cancellation only for up to this many times its fee.
+/// Unasked, a cancellation may pay this many times the fees that its owner has agreed to for the item.
 pub(crate) const RENEWAL_FEE_FACTOR: u64 = 2;
+/// How often its rate is scaled down to fit. A fee is not quite in proportion to its rate.
+pub(crate) const FEE_REDUCTIONS: usize = 3;
 
 /// How long an offer with an end may last.
 pub const OFFER_SECONDS: RangeInclusive<u32> = 1..=366 * 86_400;

@@ -58,9 +58,29 @@ pub enum Action {
     },
     /// Pays a [batch](crate::batch).
     SendMany(Vec<Payee>),
+    /// As `Sell`, with only the tokens that the cancellation of the offer in item `id` returns.
+    Resell {
+        id: u64,
+        tokens: Units,
+        price: Units,
+    },
 }
 
 impl Action {
+    /// The tokens and the price of the offer that it makes.
+    pub fn offer(&self) -> Option<(Units, Units)> {
+        match *self {
+            Self::Sell { tokens, price, .. } | Self::Resell { tokens, price, .. } => {
+                Some((tokens, price))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn is_trade(&self) -> bool {
+        self.offer().is_some() || matches!(self, Self::Take(_))
+    }
+
     /// The same however its address was pasted.
     pub(crate) fn tidied(&self) -> Self {
         match self {
@@ -95,7 +115,7 @@ impl Action {
 
     /// Whether it gives or offers something to others.
     pub(crate) fn pays(&self) -> bool {
-        matches!(self, Self::Send { .. } | Self::SendMany(_) | Self::Sell { .. } | Self::Take(_))
+        matches!(self, Self::Send { .. } | Self::SendMany(_)) || self.is_trade()
     }
 
     /// Whether it acts on an earlier item, whose coins decide what it spends.
@@ -401,7 +421,7 @@ impl Wallet {
         };
         let (later, fee) = (plan.later.net, fee + plan.later.fee);
         let (tokens, coin) = (Units(tokens + later.tokens), Units(coin + later.coin));
-        let is_trade = matches!(action, Action::Sell { .. } | Action::Take(_));
+        let is_trade = action.is_trade();
         let mut preview = Preview {
             fee_rate: rate as f64 / 1000.0,
             to: if let Item::New { to, .. } = &plan.item { to.clone() } else { None },
@@ -494,11 +514,7 @@ impl Wallet {
             self.record(Record::Swept { id });
         }
         stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
-        // It may have taken the coin of a cancellation, and the wallet may be locked after this.
-        let (open, usual) = (self.activities.unsettled.clone(), self.fee_estimate());
-        let rate = |its| if its == id && role == Role::Cancel { funded.rate } else { usual };
-        open.iter().for_each(|&its| self.answer_threats(ledger, its, rate(its)));
-        open.iter().for_each(|&its| self.presign_cancellations(ledger, its));
+        self.reconcile_with(ledger, &[id]);
         Ok(id)
     }
 

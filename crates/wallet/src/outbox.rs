@@ -270,20 +270,26 @@ impl Wallet {
         &self,
         activity: &Activity,
         decisive: Option<Txid>,
-    ) -> (Option<Txid>, Option<Refused>) {
+    ) -> (Option<Txid>, Option<Box<Refused>>) {
         let is_open = |txid: &Txid| self.graph.open.contains(txid);
         let role = activity.txs.iter().find(|(txid, _)| Some(*txid) == decisive && is_open(txid));
         let Some(&(txid, role)) = role else { return (decisive, None) };
         let newest = activity.txs.iter().rfind(|(txid, its)| *its == role && is_open(txid));
-        let (of, reason) = match (self.verdicts.refusal(txid), role) {
-            (None, _) => (RefusedPart::Bump, newest.and_then(|it| self.verdicts.refusal(it.0))),
-            (reason, Role::Cancel) => (RefusedPart::Cancellation, reason),
-            (reason, _) => (RefusedPart::Order, reason),
+        let (of, refused) = match (self.verdicts.is_refused(txid), role) {
+            (false, _) => (RefusedPart::Bump, newest.map_or(txid, |it| it.0)),
+            (true, Role::Cancel) => (RefusedPart::Cancellation, txid),
+            (true, _) => (RefusedPart::Order, txid),
         };
         let uncancelled = self.read(activity).version(Role::Deal).filter(|(deal, _)| {
             of == RefusedPart::Cancellation && !self.verdicts.is_refused(*deal)
         });
         let shown = uncancelled.map_or(txid, |(deal, _)| deal);
-        (Some(shown), reason.map(|reason| Refused { of, reason: reason.reason.clone() }))
+        let refusal = self.verdicts.refusal(refused).map(|refusal| Refused {
+            of,
+            fee_to_beat: refusal.fee_to_beat.map(Into::into),
+            fee_rate_needed: self.rate_to_unpin(refused).map(|rate| rate as f64 / 1000.0),
+            reason: refusal.reason.clone(),
+        });
+        (Some(shown), refusal.map(Box::new))
     }
 }

@@ -77,6 +77,10 @@ impl Wallet {
                 // An offer that is lost with the purchase of its tokens costs nothing, and nobody can have taken it.
                 plan(coins.for_payment()).or_else(|_| plan(coins.for_trade()))
             }
+            Action::Resell { id, tokens, price } => {
+                let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
+                self.plan_sell(lot, None, self.returned_by_cancellation(*id)?, fee)
+            }
             Action::Take(offer) => self.plan_take(ledger, offer, fee),
             Action::Reattach => self.plan_reattach(ledger, fee),
             Action::Cancel(id) => self.plan_cancel(*id, rate),

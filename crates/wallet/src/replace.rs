@@ -244,9 +244,31 @@ impl Wallet {
             let dearest = replaced.get_or_insert_default();
             dearest.fee = dearest.fee.max(self.graph.weigh(&self.held_with(txid)).0);
             dearest.rate = dearest.rate.max(own_rate);
+            if rate == Some(*FEE_RATE_KVB.end()) {
+                dearest.fee = dearest.fee.max(self.pin_worth_beating(txid).unwrap_or(0));
+            }
         }
         let usual = Ok(rate.unwrap_or(self.fee_estimate()));
         Ok(Fee { replaced, ..Fee::at(mined_at.map_or(usual, |old| self.rate_above(old, rate))?) })
+    }
+
+    /// The rate that outbids what keeps a cancellation out of the mempools. A stranger can *pin* an offer
+    /// with a large purchase that pays a low rate. Only providers know of that, and they may lie, so the
+    /// wallet pays for it only at a rate that its owner names.
+    pub(crate) fn rate_to_unpin(&self, refused: Txid) -> Option<u64> {
+        let (known, (step, top)) = (&self.graph.txs[&refused], FEE_RATE_KVB.into_inner());
+        self.activities.purpose(refused, known).filter(|(_, role)| *role == Role::Cancel)?;
+        let fee = self.verdicts.refusal(refused)?.fee_to_beat?;
+        let rate = fee.div_ceil(known.tx.vsize() as u64).saturating_mul(1000).saturating_add(step);
+        (rate <= top || self.pin_worth_beating(refused).is_some()).then_some(rate.min(top))
+    }
+
+    /// The highest rate that can be named also pays a larger pin, up to the offer's price.
+    fn pin_worth_beating(&self, refused: Txid) -> Option<u64> {
+        let purpose = self.activities.purpose(refused, &self.graph.txs[&refused]);
+        let (id, _) = purpose.filter(|(_, role)| *role == Role::Cancel)?;
+        let price = self.listing(self.activities.get(id).ok()?)?.1.as_ref()?.price;
+        self.verdicts.refusal(refused)?.fee_to_beat.filter(|&fee| fee <= price)
     }
 
     /// A transaction and the descendants that a mempool holds with it: of their versions, the leading ones.

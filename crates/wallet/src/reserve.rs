@@ -5,13 +5,15 @@
 //! lost with that coin. Mempools may drop either. So the wallet also signs one that pays from the reserve
 //! alone, and keeps it back as a [spare](crate::ending).
 
+use std::collections::BTreeSet;
+
 use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf, Transaction, TxOut};
 use kestrel_ledger::Payload;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Role};
 use crate::check::Net;
-use crate::coins::Coins;
+use crate::coins::{Coins, Funds};
 use crate::draft::{Draft, Fee, Funded, output, value_of};
 use crate::graph::{Made, Moved, spends};
 use crate::keys::Branch;
@@ -41,6 +43,31 @@ impl Wallet {
         let rate = (self.fee_estimate() * RESERVE_ESTIMATES).clamp(least, most);
         let reserve = Fee::at(rate).of(CANCELLATION_VBYTES) + self.network.dust;
         output(self.network.dust + reserve, self.next_script(Branch::Offer))
+    }
+
+    /// The open offers of releases before 0.5.0. No spare can make their cancellations safe, so their
+    /// owner is asked to remake them.
+    pub(crate) fn offers_without_reserve(&self) -> Vec<u64> {
+        let offers = self.open_offers().into_iter();
+        let bare = offers.filter(|offer| self.network.reserve_in(offer.carrier) == 0);
+        bare.filter_map(|offer| self.item_on_offer(&offer.outpoint)).collect()
+    }
+
+    /// Keeps only the tokens that the cancellation of the offer in item `id` returns.
+    pub(crate) fn returned_by_cancellation(&self, id: u64) -> Result<Funds, Error> {
+        let item = self.activities.get(id)?;
+        let cancellation =
+            self.read(item).version(Role::Cancel).filter(|_| !item.offers.is_empty());
+        let (txid, _) = cancellation.ok_or_else(|| {
+            Error::WrongState(format!("item {id} is no offer that you have cancelled"))
+        })?;
+        let mut funds = Coins::of(self).for_trade();
+        funds.tokens.retain(|output| output.outpoint.txid == txid);
+        Some(funds).filter(|funds| !funds.tokens.is_empty()).ok_or_else(|| {
+            Error::WrongState(format!(
+                "the tokens of item {id} are in a later item, or wait until its cancellation is mined"
+            ))
+        })
     }
 
     /// Finishes a draft that takes back an offer's output, with up to `most` of its reserve as the fee.
@@ -164,13 +191,13 @@ impl Wallet {
         item.offers.iter().any(|(lot, _)| self.may_reopen(lot) && !is_covered(lot))
     }
 
-    pub fn offers_that_may_reopen(&self) -> Vec<u64> {
+    pub(crate) fn offers_that_may_reopen(&self) -> Vec<u64> {
         let lacks = |id: &u64| self.activities.get(*id).is_ok_and(|item| self.lacks_spare(item));
         self.activities.listed.values().copied().filter(lacks).collect()
     }
 
     /// Sees to it that each output of a cancelled offer has a signed cancellation that outlasts the loss of a coin.
-    pub fn presign_cancellations(&mut self, ledger: &dyn Ledger, id: u64) {
+    pub(crate) fn presign_cancellations(&mut self, ledger: &dyn Ledger, id: u64) {
         let item = self.activities.get(id).ok();
         let Some(item) = item.filter(|item| item.is_cancel_asked(&self.graph)) else { return };
         let open = item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot);
@@ -180,7 +207,7 @@ impl Wallet {
         };
         let lots = item.offers.iter().map(|(lot, _)| *lot);
         let ended = lots.filter(|lot| self.may_reopen(lot) || may_return(lot));
-        for lot in Vec::from_iter(open.chain(ended)) {
+        for lot in BTreeSet::from_iter(open.chain(ended).filter(|lot| !self.has_spare(item, lot))) {
             let spare =
                 self.pay_from_reserve(self.draft_withdrawal(lot), self.most_for_spare(&lot));
             let spare = spare.map(|(psbt, fee)| {
@@ -192,6 +219,16 @@ impl Wallet {
                 let _ = self.presign(ledger, id, funded);
             }
         }
+    }
+
+    /// Whether the wallet has a cancellation from the reserve of `lot` that no dearer one could improve on.
+    /// Providers hold the ending of an offer that has run out.
+    fn has_spare(&self, item: &Activity, lot: &OutPoint) -> bool {
+        let held = self.graph.output(lot).map_or(0, |output| output.value.to_sat());
+        let wanted = held.saturating_sub(2 * self.network.dust).min(self.most_for_spare(lot));
+        let serves = |kept: &Presigned| spends(&kept.tx).eq([*lot]) && kept.made.fee >= wanted;
+        item.presigned.iter().any(serves)
+            || self.last_cancellation(lot).is_some_and(|(tx, _)| self.endings.is_prompt(tx))
     }
 
     /// Any provider can send a spare, so it costs no more than the cancellation that it stands in for.
@@ -206,14 +243,12 @@ impl Wallet {
         Some((&known.tx, known.made.as_ref()?))
     }
 
-    /// Does nothing if the wallet has kept back a cancellation with the same inputs, unless that is a cheaper spare.
+    /// Does nothing if the wallet has kept back a cancellation with the same several inputs.
     fn presign(&mut self, ledger: &dyn Ledger, id: u64, funded: Funded) -> Result<(), Error> {
         let Funded { psbt, fee, change, .. } = funded;
         let inputs = Vec::from_iter(spends(&psbt.unsigned_tx));
-        let serves = |kept: &Presigned| {
-            spends(&kept.tx).eq(inputs.iter().copied())
-                && (inputs.len() > 1 || kept.made.fee >= fee)
-        };
+        let serves =
+            |kept: &Presigned| inputs.len() > 1 && spends(&kept.tx).eq(inputs.iter().copied());
         if self.activities.get(id)?.presigned.iter().any(serves) {
             return Ok(());
         }
@@ -228,13 +263,11 @@ impl Wallet {
         Ok(())
     }
 
-    /// Sends a cancellation that was kept back, in place of a lost one. Says whether one was of use.
-    pub(crate) fn send_presigned(&mut self, id: u64) -> bool {
+    /// Sends a cancellation of the offer on `lot` that was kept back. Says whether one was of use.
+    pub(crate) fn send_presigned(&mut self, id: u64, lot: OutPoint) -> bool {
         let Ok(item) = self.activities.get(id) else { return false };
-        let unanswered = self.read(item).unanswered();
         let is_of_use = |kept: &&Presigned| {
-            let lot = kept.tx.input[0].previous_output;
-            unanswered.iter().any(|threat| threat.lot == Some(lot))
+            kept.tx.input[0].previous_output == lot
                 && !self.graph.txs.contains_key(&kept.tx.compute_txid())
                 && spends(&kept.tx).skip(1).all(|coin| self.is_as_safe_as(coin, lot))
         };

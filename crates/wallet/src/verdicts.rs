@@ -76,7 +76,9 @@ impl Verdicts {
     }
 
     pub fn load(&mut self, txid: Txid, refusal: Option<(Cause, String)>) {
-        let refusal = refusal.map(|(cause, reason)| Refusal { cause, reason, fee_to_beat: None });
+        // Saving a verdict loads it too, and the file has no fee.
+        let fee_to_beat = self.refusal(txid).and_then(|refusal| refusal.fee_to_beat);
+        let refusal = refusal.map(|(cause, reason)| Refusal { cause, reason, fee_to_beat });
         self.last.insert(txid, refusal.map_or(Verdict::Accepted, Verdict::Refused));
         self.saved.insert(txid, self.cause(txid));
     }

@@ -536,6 +536,7 @@ impl Wallet {
             gaps: self.gaps(),
             fee_rate: self.fee_estimate() as f64 / 1000.0,
             descriptors: self.keys.descriptors(self.network.coin_type),
+            offers_without_reserve: self.offers_without_reserve(),
             old_descriptors: self.keys.accounts.is_none(),
             descriptor_range: [0, self.network.ring_keys - 1],
         }

@@ -1,4 +1,4 @@
-//! Cancels the live swaps that have stalled, and the items whose cancellations were lost.
+//! Decides when a stalled live swap is given up, and has the wallet carry its cancellations on.
 //!
 //! The wallet's file is the only record. What is due is worked out from it, and so after a crash too.
 
@@ -18,11 +18,17 @@ pub(super) struct Canceller {
     /// The swaps that were already waiting for their makers at the start. No exchange with those
     /// is under way. None until the first look.
     from_before: Option<Vec<u64>>,
-    /// How things stood when each item was last cancelled, or could not be. Until that changes,
-    /// another try would end the same way.
-    tried: BTreeMap<u64, (BlockId, u64, bool)>,
-    /// The block and the event at which it last signed ahead for other copies' cancellations.
-    presigned_at: Option<(BlockId, u64)>,
+    /// How things stood at the last try to give up each swap, and at the last reconciliation.
+    tried: BTreeMap<u64, Basis>,
+    reconciled: Option<Basis>,
+}
+
+/// The block, the wallet's version and whether it is unlocked. Until one changes, another try would end
+/// the same way.
+type Basis = (BlockId, u64, bool);
+
+fn basis(turn: &Turn) -> Basis {
+    (turn.ledger.block(), turn.wallet.stock_version(), turn.wallet.check_unlocked().is_ok())
 }
 
 impl Canceller {
@@ -30,19 +36,16 @@ impl Canceller {
         if !turn.ledger.is_synced() {
             return;
         }
-        self.presign(turn);
-        let (stalled, lost) = (turn.wallet.stalled_swaps(), turn.wallet.lost_cancellations());
+        self.reconcile(turn);
+        let stalled = turn.wallet.stalled_swaps();
         let is_stalled = |id: &u64| stalled.iter().any(|(its, _)| its == id);
         self.stalled.retain(|id, _| is_stalled(id));
-        self.tried.retain(|id, _| is_stalled(id) || lost.contains(id));
+        self.tried.retain(|id, _| is_stalled(id));
         let unsigned = stalled.iter().filter(|(_, why)| *why == Stalled::Unsigned).map(|it| it.0);
         let from_before = self.from_before.get_or_insert_with(|| unsigned.collect());
         from_before.retain(is_stalled);
         for id in from_before.clone() {
             self.cancel(turn, id, "a restart cut the live swap short");
-        }
-        for id in lost {
-            self.cancel(turn, id, "its last cancellation was lost");
         }
         // The other side of a stalled swap holds a free option. The wait lets a swap that was
         // completed or shut out after all, unknown to this node, reach a block first.
@@ -62,20 +65,18 @@ impl Canceller {
         }
     }
 
-    /// A restored wallet may be locked before it has signed any order, and must still replace a lost cancellation.
-    fn presign(&mut self, turn: &mut Turn) {
-        let state = Some((turn.ledger.block(), turn.wallet.last_event()));
-        if self.presigned_at == state || turn.wallet.check_unlocked().is_err() {
+    fn reconcile(&mut self, turn: &mut Turn) {
+        if self.reconciled == Some(basis(turn)) {
             return;
         }
-        for id in turn.wallet.offers_that_may_reopen() {
-            if turn.wallet.ready_to_sign(turn.ledger).is_err() {
-                turn.has_reached(turn.now() + SEARCH_POLL);
-                return;
-            }
-            turn.wallet.presign_cancellations(turn.ledger, id);
+        let Ok(answers) = turn.wallet.reconcile(turn.ledger) else {
+            turn.has_reached(turn.now() + SEARCH_POLL);
+            return;
+        };
+        for (id, result) in answers {
+            turn.emit(Effect::Cancelled { id, why: "its last cancellation was lost", result });
         }
-        self.presigned_at = state;
+        self.reconciled = Some(basis(turn));
     }
 
     fn cancel(&mut self, turn: &mut Turn, id: u64, why: &'static str) {
@@ -84,15 +85,13 @@ impl Canceller {
             turn.has_reached(turn.now() + SEARCH_POLL);
             return;
         }
-        let is_unlocked = turn.wallet.check_unlocked().is_ok();
-        let state = (turn.ledger.block(), turn.wallet.last_event(), is_unlocked);
-        if self.tried.insert(id, state) != Some(state) {
+        if self.tried.insert(id, basis(turn)) != Some(basis(turn)) {
             cancel(turn, id, why);
         }
     }
 }
 
 pub(super) fn cancel(turn: &mut Turn, id: u64, why: &'static str) {
-    let result = turn.wallet.cancel_unattended(turn.ledger, turn.time(), id);
+    let result = turn.wallet.cancel_stalled_swap(turn.ledger, id);
     turn.emit(Effect::Cancelled { id, why, result });
 }

@@ -11,6 +11,7 @@ mod chooser;
 mod clearance;
 mod counter;
 mod departure;
+mod expiry;
 mod filling;
 mod handover;
 mod hosts;
@@ -42,6 +43,7 @@ use rand_chacha::ChaCha20Rng;
 use self::canceller::Canceller;
 use self::counter::Counter;
 use self::departure::Departure;
+use self::expiry::Expiry;
 use self::handover::Handover;
 pub use self::order::OrderError;
 use self::order::Orders;
@@ -86,6 +88,8 @@ pub enum Effect {
     Publish(Listing),
     /// Give the machine [`Command::WantHost`](kestrel_protocol::Command::WantHost).
     WantHost,
+    /// Call [`Wallet::set_clock_lead`] before the next turn.
+    CompareClocks,
     /// An [order](Trading::order) is over.
     Traded { order: u64, result: Result<Box<Traded>, OrderError> },
     /// The wait of a [drain](Trading::drain) or a [close](Trading::close) is over.
@@ -100,6 +104,7 @@ pub struct Trading {
     counter: Counter,
     publisher: Publisher,
     canceller: Canceller,
+    expiry: Expiry,
     handover: Handover,
     recheck: Recheck,
     departure: Departure,
@@ -119,6 +124,7 @@ impl Trading {
             counter,
             publisher,
             canceller,
+            expiry: Expiry::default(),
             handover: Handover::default(),
             recheck: Recheck::default(),
             departure: Departure::default(),
@@ -208,6 +214,7 @@ impl Trading {
         // The last order's pings stay open only while they are polled.
         RollCall::inherit(turn).bequeath(turn);
         self.canceller.poll(turn);
+        self.expiry.poll(turn);
         if !is_closing {
             self.publisher.poll(turn, &self.counter);
         }

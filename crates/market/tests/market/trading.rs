@@ -1,5 +1,6 @@
 //! Orders, listings and cancellations as a node runs them, between real wallets and through hosts.
 
+mod expiry;
 mod faults;
 mod floor;
 mod handover;

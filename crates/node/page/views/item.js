@@ -83,6 +83,8 @@ function details(item, task) {
         item.block && !item.certified && "Not yet. Most providers have not signed its block.",
       ],
       ["A provider says", item.refusal && h("bdi", {}, item.refusal.reason)],
+      ["Fee to outbid", item.refusal?.fee_to_beat && amount(item.refusal.fee_to_beat, "coin")],
+      ["Fee rate that does", item.refusal?.fee_rate_needed?.toString()],
       ["Transaction", item.txid && copyable("transaction id", item.txid)],
       ["Paid by", item.payee_paid_by && copyable("transaction id", item.payee_paid_by)],
       ["Offer", item.state === "signed" && item.offer?.text && copyable("offer", item.offer.text)],
@@ -130,7 +132,7 @@ function progress({ traded, confirmed, price, resting, listed, unplaced, ends })
  */
 function ending(ends, holders) {
   return [
-    ["Providers cancel it", `about 7 blocks after ${dateTime(ends)}`],
+    ["Providers cancel it", `about 7 blocks after ${dateTime(ends)}, unless your node has`],
     [
       "Cancellation held by",
       holders > 0 ? count(holders, "provider") : "none that has said so yet",

@@ -1,10 +1,16 @@
-// Banners for what a locked wallet has left undone.
+// Banners for orders that need their owner.
 
+import { get } from "../api.js";
 import { h } from "../dom.js";
-import { feeds } from "../state.js";
+import { amendment, walletOrder } from "../orders.js";
+import { review, reviewFromButton } from "../review.js";
+import { canTrade, feeds, itemFeed } from "../state.js";
+import { Task } from "../task.js";
 import { button, note } from "../widgets.js";
 import { inspect } from "./item.js";
 import { titleOf } from "./states.js";
+
+const remaking = new Task();
 
 export function orderReminder() {
   const { locked, held } = feeds.wallet.value ?? {};
@@ -17,4 +23,29 @@ export function orderReminder() {
       button("View or cancel", () => inspect(order), { class: "small" }),
     ]);
   return orders.length > 0 && h("div.stack", {}, orders.map(reminder));
+}
+
+/** It waits for an unlock, since remaking takes two signatures. */
+export function oldOfferReminder() {
+  const wallet = feeds.wallet.value;
+  const ids = wallet && !wallet.locked && !wallet.held ? wallet.offers_without_reserve : [];
+  const reminder = (/** @type {number} */ id) =>
+    note([
+      `Offer #${id} is from an early release, and holds no fee for its cancellation. `,
+      "Remaking it cancels it and offers the same tokens at the same price, for two fees. ",
+      button(`Remake offer #${id}`, () => remaking.run(() => remake(id)), {
+        class: "small",
+        disabled: !canTrade(),
+      }),
+    ]);
+  return ids.length > 0 && h("div.stack", {}, ids.map(reminder), remaking.problem());
+}
+
+/** @param {number} id */
+async function remake(id) {
+  /** @type {Activity} */
+  const item = await get(`/v1/wallet/history/${id}`);
+  const body = { tokens: item.tokens?.replace("-", ""), price: item.coin, replaces: id };
+  const sale = walletOrder("Offer the tokens again", "/v1/wallet/sell", body);
+  await review(amendment("cancel", itemFeed(item)), () => void reviewFromButton(sale));
 }

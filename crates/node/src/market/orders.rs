@@ -66,8 +66,7 @@ impl IntoResponse for Placed {
 impl Market {
     /// Refuses a trade unless a provider answers.
     pub(super) async fn may_sign(&self, action: &Action) -> Result<(), ApiError> {
-        let is_trade = matches!(action, Action::Sell { .. } | Action::Take(_));
-        if is_trade { self.hear_provider().await } else { Ok(()) }
+        if action.is_trade() { self.hear_provider().await } else { Ok(()) }
     }
 }
 
@@ -97,8 +96,7 @@ impl Desk {
             let is_new = (is_unheard || rows.is_some()) && wallet.item_of_key(&order)?.is_none();
             // A new order that may not be signed is only tried, so that a fault of its own is named first.
             let order = Order { dry_run: dry_run || is_new && is_unheard, ..order };
-            let (Some(rows), &Action::Sell { tokens, price, .. }, true) =
-                (&rows, &order.action, is_new)
+            let (Some(rows), Some((tokens, price)), true) = (&rows, order.action.offer(), is_new)
             else {
                 return wallet.place_or_prepare(ledger, time, &order, rows.is_none());
             };
@@ -156,7 +154,12 @@ async fn send_many(desk: Desk, Body(body): Body<SendMany>) -> Result<Placed, Api
 #[utoipa::path(post, path = "/v1/wallet/sell", tag = "wallet", request_body = Sell, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
 async fn sell(desk: Desk, Body(body): Body<Sell>) -> Result<Placed, ApiError> {
-    let action = Action::Sell { tokens: body.tokens, price: body.price, seconds: body.seconds };
+    let Sell { tokens, price, seconds, .. } = body;
+    let action = match (body.replaces, seconds) {
+        (None, _) => Action::Sell { tokens, price, seconds },
+        (Some(id), None) => Action::Resell { id, tokens, price },
+        (Some(_), Some(_)) => return Err(bad_request("give either `replaces` or `seconds`")),
+    };
     desk.market.0.purse.let_search_catch_up().await;
     if body.seconds.is_some() {
         desk.market.compare_clocks().await;

@@ -222,6 +222,7 @@ impl Driver {
                     _ = self.waiters.remove(&waiter).map(|it| it.send(undelivered))
                 }
                 Effect::WantHost => self.market.0.handle.want_host().await,
+                Effect::CompareClocks => self.market.compare_clocks().await,
                 Effect::Publish(listing) => listings.push(listing),
                 Effect::Traded { order, result } => {
                     self.orders.remove(&order).map(|(reply, slot)| {

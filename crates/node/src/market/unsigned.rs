@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use kestrel_wallet::api::{Activity, Nothing, Outcome, SignedOrder, UnsignedOrders};
-use kestrel_wallet::{Action, Returned, Side, Terms, read_psbts};
+use kestrel_wallet::{Returned, Side, Terms, read_psbts};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -69,8 +69,8 @@ async fn signed(
         Returned::Waiting { order, may_cross, .. } => (order, may_cross || allow_crossing),
     };
     purse.admit_key(order.key.clone()).await?;
-    let compared = match order.action {
-        Action::Sell { tokens, price, .. } if !may_cross => {
+    let compared = match order.action.offer() {
+        Some((tokens, price)) if !may_cross => {
             let terms = Terms::new(Side::Sell, tokens, price)?;
             Some((market.rows_for_offer(&[terms]).await, terms))
         }

@@ -118,7 +118,7 @@ pub struct Activity {
     /// Why most providers that have answered refuse the transaction in `txid`, in the words of one.
     pub rejected: Option<String>,
     /// What they refuse, which may be only an attempt to speed the item up or to stop it.
-    pub refusal: Option<Refused>,
+    pub refusal: Option<Box<Refused>>,
     /// If it is `conflicted`, a mined transaction of this wallet's that has replaced it and pays its payees
     /// the same. No tag tells whether that is this order with a higher fee or another, so don't pay again
     /// unless two payments were meant.
@@ -194,6 +194,12 @@ pub struct LiveQuote {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Refused {
     pub of: RefusedPart,
+    /// What providers say that a refused replacement must outbid. They may lie.
+    #[serde(default)]
+    pub fee_to_beat: Option<Units>,
+    /// The `fee_rate` with which a new `cancel` or `bump` does that. Null if none does.
+    #[serde(default)]
+    pub fee_rate_needed: Option<f64>,
     /// In the words of one provider.
     pub reason: String,
 }

@@ -140,6 +140,9 @@ pub struct Info {
     pub rescanning_from: Option<u32>,
     /// What a restore could not find out.
     pub gaps: Vec<String>,
+    /// The items of the open offers from before 0.5.0, which hold no fee for their cancellation. Offer to remake them.
+    #[serde(default)]
+    pub offers_without_reserve: Vec<u64>,
     /// The rate that orders pay unless they name one, in base units for a virtual byte.
     pub fee_rate: f64,
     /// Watch-only descriptors: coin, coin change, tokens, token change and offers.

@@ -1,7 +1,7 @@
 //! Cancelling a limit order in one step. What it has traded stays traded.
 //!
 //! The wish is saved for every other part, also for one that has failed or was sold, since a fork may
-//! bring that back. The wallet then carries it on as it does a [lost cancellation](crate::stalled).
+//! bring that back. [`Wallet::reconcile`] then carries it on.
 
 use std::collections::BTreeSet;
 
@@ -46,7 +46,7 @@ impl Wallet {
     }
 
     /// Whether a part is a lot, or a swap that the order does not count as traded. One that its maker has
-    /// yet to sign is left to [`Wallet::cancel_unattended`].
+    /// yet to sign is left to [`Wallet::cancel_stalled_swap`].
     fn is_to_be_cancelled(&self, part: &Activity) -> bool {
         let has_failed = || match self.read(part).version(Role::Deal) {
             Some((txid, swap)) => {
@@ -114,11 +114,7 @@ impl Wallet {
         let stops = Vec::from_iter(stops);
         self.leave_to_owner(&stops);
         self.call_off(order, parts);
-        for &id in parts {
-            self.answer_threats(ledger, id, rate);
-            self.presign_cancellations(ledger, id);
-        }
-        late.iter().for_each(|&id| _ = self.send_presigned(id));
+        self.reconcile_with(ledger, parts);
 
         let mut warn = |ids: &[u64], text: &str| {
             warnings.extend((!ids.is_empty()).then(|| text.replace("{}", &items(ids))));

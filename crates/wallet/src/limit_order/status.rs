@@ -159,7 +159,7 @@ impl Wallet {
     }
 
     /// Why providers refuse to cancel a part of an order that is over, which the folded history would not show.
-    pub(crate) fn refusal_of_order(&self, order: u64) -> Option<Refused> {
+    pub(crate) fn refusal_of_order(&self, order: u64) -> Option<Box<Refused>> {
         self.activities.get(order).ok().filter(|it| it.state == Some(State::Cancelling))?;
         let cancelling = self.parts(order).filter(|(_, it)| it.state == Some(State::Cancelling));
         let mut refusals = cancelling.filter_map(|(id, _)| self.figures(id).ok()?.refusal);

@@ -127,7 +127,7 @@ impl Prepared {
             Action::SendMany(ref payees) => {
                 ("send-many", format!("payment to a list of {}", payees.len()))
             }
-            Action::Sell { .. } => ("sell", "offer".into()),
+            Action::Sell { .. } | Action::Resell { .. } => ("sell", "offer".into()),
             Action::Take(_) => ("take", "purchase".into()),
             Action::Reattach => ("reattach", "recovery".into()),
             Action::Cancel(id) => ("cancel", format!("cancellation of item {id}")),

@@ -87,7 +87,7 @@ impl Wallet {
         }
         let worst = match action {
             Action::Cancel(_) | Action::Bump(_) => return Ok(()),
-            Action::Sell { .. } | Action::Take(_) => Line::Contested,
+            _ if action.is_trade() => Line::Contested,
             _ => Line::Spendable,
         };
         let coins = Coins::of(self);

@@ -57,7 +57,7 @@ fn a_maker_cancels_unasked_only_at_its_own_rate_and_out_of_its_fee_budget() {
         let (mut made, mut paid) = (0, 0);
         for taker in 10..13 {
             let id = stalled_fill(&mut world, &mut maker, quote, taker);
-            let result = maker.wallet.cancel_unattended(&world.shown(), 0, id);
+            let result = maker.wallet.cancel_stalled_swap(&world.shown(), id);
             let item = maker.wallet.activity(id).unwrap();
             match result {
                 Ok(()) => (made, paid) = (made + 1, paid + item.fee.unwrap().0),

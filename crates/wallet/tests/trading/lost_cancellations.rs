@@ -24,7 +24,7 @@ fn an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lo
     wait(&mut world, &mut seller, 1);
     fork(&mut world, &mut seller, 2, vec![rival]);
     assert_eq!(seller.wallet.lost_cancellations(), [id]);
-    seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    assert_eq!(seller.wallet.reconcile(&world.shown()), Ok(vec![(id, Ok(()))]));
     wait(&mut world, &mut seller, 1);
     assert_eq!(seller.state(id), State::Cancelled);
     assert_all_free(&mut world, &mut seller);

@@ -266,7 +266,7 @@ fn a_failed_fill_ties_up_nothing_once_swaps_that_exclude_it_have_traded_as_much(
     world.mine_only(Vec::new());
     maker.sync(&mut world);
     let [(id, Stalled::Refused)] = maker.wallet.stalled_swaps()[..] else { panic!() };
-    maker.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    maker.wallet.cancel_stalled_swap(&world.shown(), id).unwrap();
     maker.flush(&mut world);
     let mut honest = Trader::funded(&mut world, 3);
     world.mine(6);
@@ -371,7 +371,7 @@ fn a_stalled_swap_is_cancelled_for_no_more_than_its_own_fee_and_never_replaced()
             maker.flush(&mut world);
         }
         taker.wallet.estimated([9; 32], 90_000);
-        taker.wallet.cancel_unattended(&shown, 0, id).unwrap();
+        taker.wallet.cancel_stalled_swap(&shown, id).unwrap();
         taker.flush(&mut world);
         world.mine(1);
         let (tokens, coin) = taker.audit(&mut world);

@@ -211,7 +211,7 @@ fn a_cancellation_that_is_lost_with_the_coin_for_its_fee_is_not_forgotten() {
     assert!(!trader.wallet.events(cancelled_at).unwrap().iter().any(is_reopened));
     assert_eq!(trader.wallet.lost_cancellations(), [id]);
 
-    trader.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    assert_eq!(trader.wallet.reconcile(&world.shown()), Ok(vec![(id, Ok(()))]));
     trader.flush(&mut world);
     world.mine(1);
     trader.audit(&mut world);

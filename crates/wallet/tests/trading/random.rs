@@ -285,10 +285,7 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader, inputs: &Inputs) 
 /// Syncs, and makes again the cancellations that were lost, as a node does.
 fn tend(world: &mut World, trader: &mut Trader) {
     trader.sync(world);
-    for id in trader.wallet.lost_cancellations() {
-        let result = trader.wallet.cancel_unattended(&world.shown(), 0, id);
-        assert!(!matches!(result, Err(Error::Unsafe(_))), "{result:?}");
-    }
+    crate::steps::reconcile(world, trader);
     trader.flush(world);
 }
 

@@ -163,10 +163,7 @@ impl Desk {
             (&mut self.world, &mut self.copies[who]);
         let before = world.offered.len();
         trader.sync(world);
-        for id in trader.wallet.lost_cancellations() {
-            let result = trader.wallet.cancel_unattended(&world.shown(), 0, id);
-            assert!(!matches!(result, Err(Error::Unsafe(_))), "{result:?}");
-        }
+        crate::steps::reconcile(world, trader);
         trader.flush(world);
         let mut paid = world.offered[before..].iter().flat_map(|tx| &tx.output);
         assert!(paid.all(|to| !ended.contains(&to.script_pubkey)), "an ended payment was sent");

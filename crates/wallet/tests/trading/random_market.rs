@@ -220,8 +220,8 @@ impl Floor {
     fn tend(&mut self, who: usize) -> Result<(), Error> {
         let (world, me) = (&mut self.world, &mut self.traders[who]);
         me.sync(world);
-        let stalled = me.wallet.stalled_swaps().into_iter().map(|(id, _)| id);
-        let due: Vec<_> = stalled.chain(me.wallet.lost_cancellations()).collect();
+        crate::steps::reconcile(world, me);
+        let due = Vec::from_iter(me.wallet.stalled_swaps().into_iter().map(|(id, _)| id));
         let cancel = |id| {
             // The history asks the owner to cancel a fill that the quote's budget can't pay for.
             match me.wallet.activity(id)?.paused.is_some_and(|why| why.contains("fee budget")) {
@@ -230,7 +230,7 @@ impl Floor {
                     let order = Order { agreed, ..Action::Cancel(id).into() };
                     me.wallet.place(&world.shown(), 0, &order).map(drop)
                 }
-                false => me.wallet.cancel_unattended(&world.shown(), 0, id),
+                false => me.wallet.cancel_stalled_swap(&world.shown(), id),
             }
         };
         let results: Vec<_> = due.into_iter().map(cancel).collect();

@@ -174,10 +174,7 @@ impl Desk {
 
     /// Makes the cancellations that a node would.
     fn tend(&mut self) {
-        for id in self.me.wallet.lost_cancellations() {
-            let result = self.me.wallet.cancel_unattended(&self.world.shown(), 0, id);
-            assert!(!matches!(result, Err(Error::Unsafe(_))), "{result:?}");
-        }
+        crate::steps::reconcile(&self.world, &mut self.me);
     }
 
     /// The wanted payments that have a version in the mempool.

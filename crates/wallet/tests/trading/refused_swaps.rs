@@ -36,7 +36,7 @@ fn a_refused_swap_holds_nothing_back_though_its_cancellation_is_refused_too() {
     taker.wallet.complete(id, maker.wallet.accept(&shown, 0, &share, psbt).unwrap()).unwrap();
     world.fee_floor = 5;
     taker.flush(&mut world);
-    taker.wallet.cancel_unattended(&shown, 0, id).unwrap();
+    taker.wallet.cancel_stalled_swap(&shown, id).unwrap();
     for _ in 0..2 {
         wait(&mut world, &mut taker, 1);
         assert_eq!(taker.state(id), State::Cancelling);

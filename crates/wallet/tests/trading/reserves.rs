@@ -162,7 +162,7 @@ fn renew_in_a_spike(price: u64) -> (Preview, i128) {
     wait(&mut world, &mut seller, 1);
     fork(&mut world, &mut seller, 2, vec![rival]);
     (7..=9).for_each(|provider| seller.wallet.estimated([provider; 32], 100_000));
-    seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    assert_eq!(seller.wallet.reconcile(&world.shown()), Ok(vec![(id, Ok(()))]));
     wait(&mut world, &mut seller, 1);
     assert_eq!(seller.state(id), State::Cancelled);
     (shown, fee(&seller) - opening)
@@ -201,7 +201,7 @@ fn a_renewed_cancellation_leaves_a_payment_on_a_refused_opening_alone() {
         seller.wallet.submitted(txid, Some("min relay fee not met"));
     }
     assert_eq!(seller.wallet.lost_cancellations(), [id]);
-    seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    assert_eq!(seller.wallet.reconcile(&world.shown()), Ok(vec![(id, Ok(()))]));
     assert_eq!(seller.wallet.lost_cancellations(), [0; 0]);
     wait(&mut world, &mut seller, 3);
     assert_eq!([id, payment.id].map(|it| seller.state(it)), [State::Cancelled, State::Confirmed]);
@@ -222,6 +222,28 @@ fn no_two_lots_cancellations_share_a_key_whether_they_are_sent_or_kept_back() {
         let lot = tx.input[0].previous_output;
         for output in tx.output.iter().filter(|output| output.script_pubkey.is_p2tr()) {
             assert_eq!(*lots.entry(&output.script_pubkey).or_insert(lot), lot);
+        }
+    }
+}
+
+#[test]
+fn a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named() {
+    for (pin, has_rate) in [(270_700, true), (700_000, true), (900_000, false)] {
+        let (mut world, mut seller, _) = market();
+        let (id, _) = seller.list(&mut world, 400, 800_000);
+        let txid = seller.place(&mut world, at(100.0, Action::Cancel(id))).txid.unwrap();
+        let coins = pin as f64 / 1e8;
+        let error = format!("insufficient fee, less fees than conflicting txs; 0.0002 < {coins}");
+        seller.wallet.submitted(txid, Some(error.as_str()));
+        assert_eq!(seller.wallet.reconcile(&world.shown()), Ok(Vec::new()));
+        let refusal = seller.wallet.activity(id).unwrap().refusal.unwrap();
+        assert_eq!(refusal.fee_to_beat, Some(Units(pin)));
+        assert_eq!(refusal.fee_rate_needed.is_some(), has_rate);
+        let mut fee = |order: Order| preview(&mut seller, &world, order).unwrap().fee.0;
+        assert!(fee(Action::Cancel(id).into()) < 50_000);
+        for action in [Action::Cancel(id), Action::Bump(id)] {
+            let paid = fee(at(refusal.fee_rate_needed.unwrap_or(2_000.0), action));
+            assert_eq!((pin + 200..pin + pin / 50).contains(&paid), has_rate, "{paid} for {pin}");
         }
     }
 }

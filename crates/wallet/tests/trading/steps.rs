@@ -3,7 +3,7 @@
 use bitcoin::{Address, Network, OutPoint, ScriptBuf, Transaction};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Units};
-use kestrel_wallet::{Action, Order, Posting, Side, Terms};
+use kestrel_wallet::{Action, Error, Order, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::preview;
@@ -82,13 +82,16 @@ pub fn quoted(world: &World, maker: &mut Trader) -> (u64, Terms) {
 /// Makes the cancellations that a node would.
 pub fn tend(world: &mut World, trader: &mut Trader) {
     trader.sync(world);
-    for id in trader.wallet.offers_that_may_reopen() {
-        trader.wallet.presign_cancellations(&world.shown(), id);
-    }
-    for id in trader.wallet.lost_cancellations() {
-        let _ = trader.wallet.cancel_unattended(&world.shown(), 0, id);
-    }
+    let _ = trader.wallet.reconcile(&world.shown());
     wait(world, trader, 1);
+}
+
+/// Makes the lost cancellations again. The wallet must plan none that its own check refuses.
+#[track_caller]
+pub fn reconcile(world: &World, trader: &mut Trader) -> Vec<(u64, Result<(), Error>)> {
+    let answers = trader.wallet.reconcile(&world.shown()).unwrap_or_default();
+    assert!(!answers.iter().any(|it| matches!(it, (_, Err(Error::Unsafe(_))))), "{answers:?}");
+    answers
 }
 
 /// Completes a live swap at the usual fee rate, and gives the taker's item.

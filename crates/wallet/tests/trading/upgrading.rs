@@ -347,6 +347,36 @@ fn a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_left_it_nothi
     lose_cancellation_without_reserve(&[to.token_address, to.coin_address]);
 }
 
+#[test]
+fn an_offer_with_no_reserve_is_remade_with_one_and_sells_only_once() {
+    let (mut world, fixture) = replay("a42652a4/seller");
+    world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
+    let mut seller = Trader::new(&mut world, 3);
+    seller.writes = upgraded(&world, "a42652a4/seller").writes;
+    seller.restart(&world);
+    tend(&mut world, &mut seller);
+    seller.unlock();
+    let old = seller.wallet.info().offers_without_reserve;
+    assert!(!old.is_empty());
+    for id in old {
+        let offer = crate::trader::offer_of(&seller.wallet.activity(id).unwrap());
+        let (tokens, price) = (offer.tokens.0.into(), offer.price.into());
+        let remake = Action::Resell { id, tokens, price };
+        let refusal = seller.order(&mut world, remake.clone()).unwrap_err().to_string();
+        assert!(refusal.contains("no offer that you have cancelled"), "{refusal}");
+        let cancellation = seller.place(&mut world, Action::Cancel(id)).txid;
+        let new = seller.place(&mut world, remake.clone());
+        let opening = crate::trader::offer_of(&new).outpoint.txid;
+        assert_eq!(Some(world.inputs(opening)[0].txid), cancellation);
+        let refusal = seller.order(&mut world, remake).unwrap_err().to_string();
+        assert!(refusal.contains("in a later item"), "{refusal}");
+        wait(&mut world, &mut seller, 1);
+        assert_eq!([id, new.id].map(|it| seller.state(it)), [State::Cancelled, State::Signed]);
+    }
+    assert_eq!(seller.wallet.info().offers_without_reserve, [0; 0]);
+    assert!(seller.balance(&world).offer_reserves.0 > 0);
+}
+
 /// The seller first sends all that it can to each of the `payees`.
 fn lose_cancellation_without_reserve(payees: &[String]) {
     let (mut world, fixture) = replay("a42652a4/seller");

@@ -463,7 +463,7 @@ impl Marketplace {
                 Effect::WantHost => commands.push((delay, Command::WantHost)),
                 Effect::Publish(listing) => self.listings.push(listing),
                 Effect::Traded { order, result } => ended.push((order, result)),
-                Effect::Cancelled { .. } | Effect::Drained { .. } => {}
+                Effect::Cancelled { .. } | Effect::CompareClocks | Effect::Drained { .. } => {}
             }
         }
         ended

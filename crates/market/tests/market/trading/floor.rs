@@ -400,7 +400,7 @@ impl Floor {
                     self.turn(index);
                 }
             }
-            Effect::Cancelled { .. } => {}
+            Effect::Cancelled { .. } | Effect::CompareClocks => {}
         }
     }
 

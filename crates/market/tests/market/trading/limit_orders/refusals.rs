@@ -178,7 +178,7 @@ fn a_working_order_does_not_take_over_the_refusal_of_a_cancellation_that_its_nod
     let mut floor = floor_after_live_drop(false, SPIKE);
     let swap = floor.own_order().order.unwrap().parts[0];
     let wallet = &mut floor.nodes[TAKER].trader.wallet;
-    wallet.cancel_unattended(&floor.world.shown(), 0, swap).unwrap();
+    wallet.cancel_stalled_swap(&floor.world.shown(), swap).unwrap();
     wallet.submitted(wallet.activity(swap).unwrap().txid.unwrap(), Some(SPIKE));
     assert_eq!(wallet.activity(swap).unwrap().refusal.unwrap().of, RefusedPart::Cancellation);
     let order = floor.own_order();

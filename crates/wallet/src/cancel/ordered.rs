@@ -1,0 +1,158 @@
+//! The cancellation that the owner previews and orders.
+
+use bitcoin::{OutPoint, Txid};
+
+use super::draft::{Basis, Pricing};
+use crate::activity::{Activity, Role};
+use crate::api::State;
+use crate::coins::Coins;
+use crate::error::coin;
+use crate::order::Item;
+use crate::plan::Plan;
+use crate::view::Threat;
+use crate::{Error, Wallet};
+
+/// What an offer's cancellation does with an opening that is not mined.
+#[derive(Clone, Copy)]
+enum Opening {
+    /// It spends the offer's output, if a child can end the offer.
+    Keep,
+    Replace,
+}
+
+impl Wallet {
+    /// It leaves a sound opening, and all that rests on it, alone, unless that chain has no room for a child.
+    pub(crate) fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
+        let outbidding = |opening| {
+            let plan = |may_hold: &dyn Fn(Txid) -> bool| {
+                self.plan_cancel_with(id, opening, &|draft| self.outbid(draft, rate, may_hold))
+            };
+            // What providers refuse is outbid too if that can be done, since some full node may hold it.
+            plan(&|_| true).or_else(|_| plan(&|txid| !self.verdicts.is_refused(txid)))
+        };
+        let plan = match outbidding(Opening::Keep) {
+            Err(short @ Error::InsufficientCoin { .. }) => {
+                let has_rate = |plan: &Plan| rate.is_none_or(|rate| rate <= plan.funded.rate);
+                self.plan_cancel_from_reserve(id).filter(has_rate).ok_or(short)?
+            }
+            plan => plan?,
+        };
+        match self.check_chain(&plan.funded.psbt.unsigned_tx, &[]) {
+            Ok(_) => Ok(plan),
+            Err(_) => outbidding(Opening::Replace),
+        }
+    }
+
+    /// For when fees have outgrown an offer's reserve and no coin can make up the rest. A slow
+    /// cancellation is better than none.
+    pub(crate) fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
+        let threats = self.read(self.activities.get(id).ok()?).unanswered();
+        let mut lots = threats.into_iter().filter_map(|threat| threat.lot);
+        let funded = self.spend_reserve(lots.find(|lot| self.view().is_sound(lot.txid))?)?;
+        let warnings = vec![format!(
+            "The wallet has no coin to add to what the offer holds, so this pays less than the usual \
+             fee rate and may be slow. Raise the fee of item {id} once there is coin."
+        )];
+        Some(Plan { warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
+    }
+
+    /// The version or the lot that a cancellation is to race. It refuses an item that can't be cancelled.
+    pub(crate) fn threat_to_cancel(&self, id: u64) -> Result<Threat, Error> {
+        let activity = self.activities.get(id)?;
+        let (state, _) = self.assess(activity);
+        let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
+        let deal = self.read(activity).open_version(Role::Deal);
+        if deal.is_some_and(|(txid, _)| self.view().is_spurned(txid)) {
+            let why =
+                "needs no cancellation: providers refuse it, so it is not sent and holds no coin";
+            return Err(Error::WrongState(format!("item {id} {why}")));
+        }
+        let is_open = match state {
+            State::Signed | State::Pending | State::Reorged => true,
+            State::Cancelling => !self.is_being_cancelled(activity),
+            _ => false,
+        };
+        let (threats, unanswered) =
+            (activity.threats(&self.graph), self.read(activity).unanswered());
+        let role = if activity.offers.is_empty() { Role::Deal } else { Role::Split };
+        let likeliest = self.read(activity).version(role).map(|(txid, _)| txid);
+        let is_own = |it: &&Threat| it.lot.is_some() || self.is_own(&self.graph.txs[&it.txid]);
+        let threat = threats.iter().filter(is_own).max_by_key(|it| {
+            let frees_coins = it.lot.is_none() && !self.inputs_of(it.txid, Basis::Sound).is_empty();
+            let is_unanswered = it.lot.is_none() && unanswered.contains(it);
+            (is_unanswered, frees_coins, Some(it.txid) == likeliest)
+        });
+        threat.copied().filter(|_| is_open).ok_or_else(refusal)
+    }
+
+    fn plan_cancel_with(
+        &self,
+        id: u64,
+        opening: Opening,
+        price: Pricing<'_>,
+    ) -> Result<Plan, Error> {
+        let (activity, threat) = (self.activities.get(id)?, self.threat_to_cancel(id)?);
+        let (threats, unanswered) =
+            (activity.threats(&self.graph), self.read(activity).unanswered());
+        let has_child = |lot: &OutPoint| match opening {
+            Opening::Keep => !self.must_replace_opening(*lot, price),
+            Opening::Replace => !self.graph.open.contains(&lot.txid),
+        };
+        let draft = match threat.lot.filter(has_child) {
+            Some(lot) => self.draft_withdrawal(lot),
+            None => self.draft_rival(threat.txid, &threats)?,
+        };
+
+        let (stops, mut warnings) = self.side_effects(id, &draft, &[], "cancellation");
+        let is_left = |it: &Threat| {
+            let mut spent = self.graph.txs[&it.txid].spends().chain(it.lot);
+            !spent.any(|from| draft.spends().any(|drafted| drafted == from))
+        };
+        if threat.lot.is_none() && unanswered.iter().any(is_left) {
+            warnings.push(format!(
+                "Another version of item {id} rests on what a reorganisation removed. If that comes \
+                 back, it takes a second cancellation, which {} and has its own fee.", if self.vault().is_ok() { "is signed now" } else { "you must then order" }
+            ));
+        }
+        let funded = self.fund_cancellation(draft, price)?;
+        let inputs = &funded.psbt.unsigned_tx.input;
+        if self.vault().is_ok() && inputs.len() > 1 && threat.lot == Some(inputs[0].previous_output)
+        {
+            warnings.push(format!(
+                "If a race or a reorganisation takes the coin for this fee, the offer is cancelled anew \
+                 at the usual fee rate, but for no more than twice the lost fee, the reserve or {}.",
+                coin(self.most_for_renewal(id, funded.fee)?)
+            ));
+        }
+        Ok(Plan { stops, warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
+    }
+
+    /// A child would share the fate of an opening that can't be mined. And another copy's opening that
+    /// a fork has dropped may hold an unknown amount, or all the wallet's coin, which no child frees.
+    fn must_replace_opening(&self, lot: OutPoint, price: Pricing<'_>) -> bool {
+        let is_doubtful = !self.view().is_sound(lot.txid);
+        let opening = &self.graph.txs[&lot.txid];
+        if opening.made.is_some() {
+            return is_doubtful;
+        }
+        let can_have_child = || {
+            opening.moved.is_some()
+                && !Coins::of(self)
+                    .for_trade()
+                    .coin
+                    .iter()
+                    .all(|coin| opening.input_of(&coin.outpoint).is_some())
+                && self.fund_cancellation(self.draft_withdrawal(lot), price).is_ok()
+        };
+        self.graph.open.contains(&lot.txid)
+            && !self.inputs_of(lot.txid, Basis::Doubtful).is_empty()
+            && (is_doubtful || !can_have_child())
+    }
+
+    /// Whether a cancellation of this wallet's is on its way, and another could do no more.
+    fn is_being_cancelled(&self, activity: &Activity) -> bool {
+        let cancellation = self.read(activity).open_version(Role::Cancel);
+        !self.read(activity).has_lost_cancellation()
+            && cancellation.is_some_and(|it| it.1.made.is_some() && self.view().is_sound(it.0))
+    }
+}

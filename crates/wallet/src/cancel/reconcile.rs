@@ -1,0 +1,265 @@
+//! The cancellations that nobody previews, and the one policy for their fees.
+
+use std::collections::BTreeSet;
+
+use bitcoin::Txid;
+
+use crate::activity::{Activity, Role};
+use crate::draft::{Draft, Fee, Funded};
+use crate::limits::{BUDGET_SHARE, FEE_RATE_KVB, FEE_REDUCTIONS, RENEWAL_FEE_FACTOR};
+use crate::order::Item;
+use crate::pending::whole_fee;
+use crate::plan::Plan;
+use crate::postings::Part;
+use crate::record::Record;
+use crate::view::Threat;
+use crate::{Error, Ledger, Wallet};
+
+/// The items that had a threat to answer, each with whether that could be done.
+type Answers = Vec<(u64, Result<(), Error>)>;
+
+/// What a cancellation may pay unasked.
+struct Allowance {
+    rate: u64,
+    most: u64,
+    /// A live swap that has reached the full nodes completes as ordered, so its cancellation outbids
+    /// nothing. And its bound holds even if no cancellation is that cheap.
+    is_live_swap: bool,
+}
+
+impl Wallet {
+    /// Carries on every cancellation that its owner has asked for. Call it whenever the chain, the
+    /// items, the verdicts or the lock have changed. It refuses only if the wallet is not ready to sign.
+    pub fn reconcile(&mut self, ledger: &dyn Ledger) -> Result<Answers, Error> {
+        let is_open_wish = |id: &u64| {
+            let item = self.activities.get(*id);
+            item.is_ok_and(|it| it.is_cancel_asked(&self.graph) || self.lacks_prompt_ending(it))
+        };
+        let mut ids =
+            Vec::from_iter(self.activities.unsettled.iter().copied().filter(is_open_wish));
+        if self.check_unlocked().is_ok() {
+            ids.extend(self.offers_that_may_reopen());
+        }
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.ready_to_sign(ledger)?;
+        let answers = self.reconcile_with(ledger, &ids);
+        self.restate();
+        Ok(answers)
+    }
+
+    /// The same for the items under way and some `others`, within an order. That may have taken the coin
+    /// of a cancellation, and the wallet may be locked right after it.
+    pub(crate) fn reconcile_with(&mut self, ledger: &dyn Ledger, others: &[u64]) -> Answers {
+        let ids = BTreeSet::from_iter(self.activities.unsettled.iter().chain(others).copied());
+        let (mut tried, mut answers) = (Vec::new(), Vec::new());
+        // One answer may settle further threats, or evict an earlier item's answer.
+        loop {
+            let before = tried.len();
+            for &id in &ids {
+                while let Some(threat) =
+                    self.threats_due(id).into_iter().find(|it| !tried.contains(&(id, *it)))
+                {
+                    tried.push((id, threat));
+                    answers.push((id, self.answer(ledger, id, threat)));
+                }
+            }
+            if tried.len() == before {
+                break;
+            }
+        }
+        if self.check_unlocked().is_ok() {
+            for id in ids {
+                self.presign_cancellations(ledger, id);
+                self.presign_prompt_ending(ledger, id);
+            }
+        }
+        answers
+    }
+
+    /// The items that can still complete against their owner's wish, with no cancellation in the way.
+    pub fn lost_cancellations(&self) -> Vec<u64> {
+        let unsettled = self.activities.unsettled.iter().copied();
+        unsettled.filter(|&id| !self.threats_due(id).is_empty()).collect()
+    }
+
+    /// Each version gets its answer in advance, which is sent once it can be mined. A live swap has too
+    /// small an allowance for that.
+    fn threats_due(&self, id: u64) -> Vec<Threat> {
+        let item = self.activities.get(id).ok().filter(|it| it.is_cancel_asked(&self.graph));
+        let item = item.filter(|it| it.negotiation.is_none() || self.read(it).is_unopposed());
+        item.map_or_else(Vec::new, |item| self.read(item).unanswered())
+    }
+
+    /// Gives up a live swap that has stalled. What was built on it stops too.
+    pub fn cancel_stalled_swap(&mut self, ledger: &dyn Ledger, id: u64) -> Result<(), Error> {
+        self.ready_to_sign(ledger)?;
+        let answered = self.answer(ledger, id, self.threat_to_cancel(id)?);
+        self.reconcile_with(ledger, &[]);
+        self.restate();
+        answered
+    }
+
+    /// Whether the allowance is too small for any cancellation of a stalled swap.
+    pub(crate) fn is_too_dear_to_cancel(&self, id: u64) -> bool {
+        let plan = self.threat_to_cancel(id).and_then(|threat| self.plan_answer(id, threat));
+        matches!(plan, Err(Error::Changed(_)))
+    }
+
+    fn answer(&mut self, ledger: &dyn Ledger, id: u64, threat: Threat) -> Result<(), Error> {
+        let signed = self.check_unlocked().and_then(|()| {
+            if let Some(plan) = self.plan_removed_cancellation(id)
+                && self.sign_answer(ledger, id, plan).is_ok()
+                && !self.read(self.activities.get(id)?).unanswered().contains(&threat)
+            {
+                return Ok(());
+            }
+            self.sign_answer(ledger, id, self.plan_answer(id, threat)?)
+        });
+        let is_sent = signed.is_err() && threat.lot.is_some_and(|lot| self.send_presigned(id, lot));
+        // A seller with no coin would never get its tokens back. Their next spend ends the swap instead.
+        if let Err(Error::InsufficientCoin { .. }) = signed
+            && !self.graph.txs[&threat.txid].is_complete()
+            && self.activities.get(id).is_ok_and(|it| it.negotiation.is_some() && !it.abandoned)
+        {
+            self.record(Record::Abandoned { id });
+        }
+        if is_sent { Ok(()) } else { signed }
+    }
+
+    fn sign_answer(&mut self, ledger: &dyn Ledger, id: u64, plan: Plan) -> Result<(), Error> {
+        let checked = self.check_plan(ledger, &plan)?;
+        let made = checked.made(plan.funded.fee, plan.funded.change);
+        self.commit(0, plan.item, plan.role, &checked, made)?;
+        plan.stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
+        let item = self.activities.get(id)?;
+        if let Some(quote) = item.quote.filter(|_| item.negotiation.is_some()) {
+            self.record(Record::Attached { id, quote, part: Part::Cancellation });
+        }
+        Ok(())
+    }
+
+    /// The very cancellation that another copy of the wallet made, and that a fork has removed. The chain
+    /// gave it without its signatures. Full nodes mostly still hold it, and a new one would evict what that
+    /// copy has built on it.
+    fn plan_removed_cancellation(&self, id: u64) -> Option<Plan> {
+        let removed = self.read(self.activities.get(id).ok()?).open_version(Role::Cancel);
+        let (txid, known) = removed.filter(|(txid, known)| {
+            known.made.is_none() && self.is_all_own(known) && self.view().is_sound(*txid)
+        })?;
+        let psbt = self.unsigned_copy(&known.tx)?;
+        let fee = psbt.fee().ok()?.to_sat();
+        let last = self.own_key(&known.outpoints(txid).last()?);
+        let change = last.is_some_and(|key| key.branch.is_coin());
+        let funded = Funded { psbt, fee, rate: self.fee_estimate(), change };
+        Some(Plan::of(Item::Old(id), Role::Cancel, funded))
+    }
+
+    /// It leaves an offer's opening alone, and so stops nothing that the owner was not told of.
+    fn plan_answer(&self, id: u64, threat: Threat) -> Result<Plan, Error> {
+        let draft = match threat.lot {
+            Some(lot) => self.draft_withdrawal(lot),
+            None => self.draft_rival(threat.txid, &[threat])?,
+        };
+        let (stops, _) = self.side_effects(id, &draft, &[], "cancellation");
+        let reserve = threat.lot.and_then(|lot| self.spend_reserve(lot));
+        let funded = self.fund_answer((id, threat), &draft, reserve)?;
+        Ok(Plan { stops, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
+    }
+
+    /// The fee policy. A cancellation pays the ordered or else the usual rate and outbids its rivals, as far as its allowance
+    /// goes. Failing that it pays the offer's whole `reserve`, or else the least that full nodes relay.
+    fn fund_answer(
+        &self,
+        (id, threat): (u64, Threat),
+        draft: &Draft,
+        reserve: Option<Funded>,
+    ) -> Result<Funded, Error> {
+        let (item, least) = (self.activities.get(id)?, *FEE_RATE_KVB.start());
+        let Allowance { mut rate, most, is_live_swap } = self.allowance(id, threat)?;
+        let reserved = reserve.as_ref().map_or(0, |funded| funded.fee);
+        let most = most.max(reserved);
+        let at = |rate| self.fund_cancellation(draft.clone(), &|_| Ok(Fee::at(rate)));
+        // A mempool that holds the item's lost cancellation ends it with that.
+        let is_rival = |txid: Txid| {
+            !is_live_swap
+                && !item.txs.contains(&(txid, Role::Cancel))
+                && !self.verdicts.is_refused(txid)
+        };
+        let outbidding = |draft: &Draft| Ok(Fee { rate, ..self.outbid(draft, None, is_rival)? });
+        let usual = self.fund_cancellation(draft.clone(), &outbidding);
+        let mut funded = usual.ok().filter(|it| it.fee <= most).map_or_else(|| at(rate), Ok);
+        let mut is_reduced = false;
+        for _ in 0..FEE_REDUCTIONS {
+            let Ok(Funded { fee, .. }) = funded else { break };
+            if fee <= most {
+                break;
+            }
+            rate = (u128::from(rate) * u128::from(most) / u128::from(fee)) as u64;
+            (funded, is_reduced) = (at(rate.max(least)), true);
+        }
+        let fits = |it: &Funded| it.fee <= most && (!is_reduced || it.fee >= reserved);
+        if let Some(funded) = funded.ok().filter(fits).or(reserve) {
+            return Ok(funded);
+        }
+        let too_dear = Error::Changed("a cancellation would cost more than was agreed".into());
+        Some(at(least)?).filter(|it| it.fee <= most || !is_live_swap).ok_or(too_dear)
+    }
+
+    /// For a live swap, a taker may pay its own fee again, and a maker what is left of its quote's fee
+    /// budget. Neither pays more than the swap does, and so neither can replace it.
+    fn allowance(&self, id: u64, threat: Threat) -> Result<Allowance, Error> {
+        let item = self.activities.get(id)?;
+        let swap = self.read(item).version(Role::Deal).filter(|_| item.negotiation.is_some());
+        let Some((_, swap)) = swap else {
+            let most = self.most_for_renewal(id, 0)?;
+            let rate = self.rate_ordered(item, threat).unwrap_or(self.fee_estimate());
+            return Ok(Allowance { rate, most, is_live_swap: false });
+        };
+        let own_fee = swap.made.as_ref().map_or(0, |made| made.fee);
+        let quote = item.quote.and_then(|quote| self.postings.get(quote));
+        // A new version takes the place of a lost one, whose fee is then never paid.
+        let budget = |quote| self.fee_budget_left(quote) + self.dearest_cancellation(item);
+        Ok(Allowance {
+            rate: self.fee_estimate().max(own_fee * 1000 / swap.tx.vsize() as u64),
+            most: quote
+                .map_or(own_fee, budget)
+                .min(whole_fee(&self.graph, swap).unwrap_or(u64::MAX)),
+            is_live_swap: true,
+        })
+    }
+
+    /// The rate of a cancellation that is on its way, for which this answer stands in if it loses.
+    fn rate_ordered(&self, item: &Activity, threat: Threat) -> Option<u64> {
+        let own = item.versions(&self.graph, Role::Cancel).map(|(txid, _)| txid);
+        let above = self.view().get(threat.txid).into_iter().flat_map(|open| &open.replacements);
+        let sent = own.chain(above.copied()).filter(|&txid| {
+            let known = &self.graph.txs[&txid];
+            matches!(self.activities.purpose(txid, known), Some((_, Role::Cancel)))
+                && known.made.is_some()
+                && self.view().is_leading(txid)
+        });
+        let (least, most) = FEE_RATE_KVB.into_inner();
+        sent.map(|txid| self.graph.rate_of(&[txid]).clamp(least, most)).max()
+    }
+
+    /// The allowance of any other item, once its owner has also agreed to `fee`. It is in proportion to
+    /// the fees that were agreed, or to the price. Ending an offer is worth up to its whole price.
+    pub(crate) fn most_for_renewal(&self, id: u64, fee: u64) -> Result<u64, Error> {
+        let item = self.activities.get(id)?;
+        let deals = item.versions(&self.graph, Role::Deal);
+        let fees = deals.filter_map(|(_, known)| Some(known.made.as_ref()?.fee));
+        let agreed = fees.fold(self.dearest_cancellation(item).max(fee), u64::max);
+        let price = self.figures(id)?.coin.map_or(0, |coin| coin.0.unsigned_abs() as u64);
+        let worth = if item.offers.is_empty() { price / BUDGET_SHARE } else { price };
+        Ok((RENEWAL_FEE_FACTOR * agreed).max(worth))
+    }
+
+    /// The most that this wallet has offered to pay for cancelling an item.
+    pub(crate) fn dearest_cancellation(&self, item: &Activity) -> u64 {
+        let cancellations = item.versions(&self.graph, Role::Cancel);
+        let made = cancellations.filter_map(|(_, known)| known.made.as_ref());
+        made.map(|made| made.fee).max().unwrap_or(0)
+    }
+}
