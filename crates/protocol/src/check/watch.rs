@@ -282,13 +282,15 @@ impl Watch {
 
     /// Takes `tip` for the block of its latest statement, unless that may be older than a note on it.
     pub(super) fn place(&mut self, tip: &Chain) -> bool {
+        // The header is known, so what may still be missing is the answer to a nonce.
+        self.failed_to_prove = false;
         let mut objections = self.objections.iter().zip(&self.latest);
         if objections.any(|(objections, latest)| objections.may_follow(&latest.claim, tip)) {
             return false;
         }
         let has_moved = self.last_tip().is_none_or(|(last, _)| last != tip.id());
         (self.tip, self.early_tip, self.kept_tip) = (Some(tip.clone()), None, None);
-        (self.unresolved_since, self.failed_to_prove) = (None, false);
+        self.unresolved_since = None;
         self.deep_fork.take_if(|fork| !tip.contains(fork.tip));
         if let Some(objections) = &mut self.objections {
             // An older tip would lengthen the lead over it.

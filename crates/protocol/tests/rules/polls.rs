@@ -164,6 +164,44 @@ fn a_statement_of_the_anchored_boot_erases_no_note_of_a_later_one() {
 }
 
 #[test]
+fn a_provider_that_once_withheld_a_header_is_still_sent_the_nonce_that_erases_its_note() {
+    let mut bench = Bench::synced(3);
+    bench.fork("x", "a1", 1);
+    bench.change(2..3, |it| (it.tip, it.teases) = ("x2".into(), true));
+    bench.sleep(4);
+    bench.wait(10);
+    let script = &mut bench.providers[2];
+    (script.dissent, script.restarts) = (Some("a2".into()), 1);
+    let other_boot = bench.sign(2, None).into();
+    bench.relay(2, Message::Statements(vec![other_boot]));
+    bench.wait(1);
+    bench.change(0..3, |it| {
+        (it.tip, it.dissent, it.restarts, it.teases) = ("a2".into(), None, 0, false)
+    });
+    bench.wait(20);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn a_liar_that_trails_by_two_blocks_in_an_outage_never_makes_a_node_unsynced() {
+    let mut bench = in_an_outage(Bench::new(7), 3);
+    for height in 2..10 {
+        bench.reach(0..2, &format!("a{height}"));
+        for second in 0..40 {
+            if second == 20 {
+                bench.reach(2..3, &format!("a{}", 1.max(height - 2)));
+            }
+            let shown = bench.shows().map(|name| bench.block(name).height());
+            assert!(
+                shown.is_ok_and(|it| it + 2 >= height),
+                "{shown:?} at {height}, after {second} s"
+            );
+            bench.wait(1);
+        }
+    }
+}
+
+#[test]
 fn no_replayed_statement_lengthens_a_lead_after_a_restart() {
     let mut bench = in_an_outage(Bench::new(5), 3);
     bench.fork("x", "a1", 5);
