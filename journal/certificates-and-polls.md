@@ -28,6 +28,7 @@ The rule was first checked on a model with no clock. These points came up when i
 - **A provider that has missed a poll is silent at once.** A provider that signs just before it dies is heard for 19 s more. It would otherwise be a no against the block that had just won without it.
 - **A refusal closes a poll only for a provider that is silent.** One that sheds its callers may still be bringing its no through relays.
 - **A new backer gets a new poll.** In an outage the poll opens at the first backer's statement. The others then answer that they lack the block, and sign it a moment later.
+- **A poll does not wait for the lead.** At first a poll opened only if the block would then pass. In an outage, one provider that trailed by 2 blocks then made the node unsynced for a whole poll at every block. The poll now settles the count, and the lead is judged afresh in each verdict. A liar that reveals three blocks at once always had that outcome, so it gains nothing.
 - **A poll that fails only through late dials is repeated at once.** The estimate of a dial's time rises by a quarter a dial. With the growing pause, a backer that is 2.5 s away would have counted after about 17 minutes, and not 3.
 - **An erased dissent is remembered.** A relay could otherwise bring the dead provider's last statement again after a restart, and stop the node for 102 blocks.
 - **The count towards a bar ignores the expiry at 102.** A node that starts 102 blocks into a conflict must bar the liars too, or they would move their tips and hold it for another 100.

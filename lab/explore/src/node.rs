@@ -86,7 +86,7 @@ pub struct Node {
     /// A tip round has ended since the last start or wake.
     pub knows_tip: bool,
     shown: Block,
-    passed: Option<Block>,
+    won: Option<Block>,
     /// The block that it confirms.
     pub synced: Option<Block>,
     /// The highest ancestor of that block which it calls certified.
@@ -115,7 +115,7 @@ impl Node {
             headers: bit(ROOT),
             knows_tip: false,
             shown: ROOT,
-            passed: None,
+            won: None,
             synced: None,
             certified: None,
             wants_poll: false,
@@ -218,7 +218,7 @@ impl Rule {
     }
 
     pub fn wake(&self, mut node: Node) -> Node {
-        (node.knows_tip, node.passed) = (false, None);
+        (node.knows_tip, node.won) = (false, None);
         node.providers_mut()
             .iter_mut()
             .for_each(|it| (it.is_heard, it.has_spoken) = (false, false));
@@ -383,7 +383,7 @@ impl Sitting<'_> {
             branches: &self.branches,
             rows: &rows,
             shown: tree.header(node.shown),
-            passed: node.passed.map(|it| tree.header(it)),
+            won: node.won.map(|it| tree.header(it)),
             poll: None,
             expiry: Expiry { lead, ..EXPIRY },
         })
@@ -395,7 +395,7 @@ impl Sitting<'_> {
         let find = |block: &Option<Chain>| block.as_ref().map(|it| tree.find(it.hash()));
         let knows_tip = self.node.knows_tip;
         let mut chosen = find(&verdict.chosen).filter(|_| knows_tip);
-        self.node.passed = find(&verdict.passed).filter(|_| knows_tip);
+        self.node.won = find(&verdict.won).filter(|_| knows_tip);
         self.node.wants_poll = knows_tip && verdict.to_poll.is_some();
         if rule.has(Fault::BrakeMayUnsync) {
             let dissents = self.notes.iter().flat_map(Notes::dissents);
@@ -426,7 +426,7 @@ impl Sitting<'_> {
     fn tend_notes(&mut self, stands: bool) {
         let noted = (0..).zip(&self.notes).filter(|(_, notes)| !notes.is_empty());
         let changes = self.read(|facts| {
-            let facts = Facts { passed: None, ..facts };
+            let facts = Facts { won: None, ..facts };
             let settled = |provider| if stands { facts.settled(provider) } else { Vec::new() };
             Vec::from_iter(noted.map(|(id, _)| (id, facts.sides(id), settled(id))))
         });

@@ -18,7 +18,7 @@ use crate::{Ground, ProviderId};
 pub(super) struct Dossier<'a> {
     pub tree: &'a Tree,
     pub shown: &'a Chain,
-    pub passed: Option<&'a Chain>,
+    pub won: Option<&'a Chain>,
     /// As [`Roster::voting`].
     pub heard: ProviderSet,
 }
@@ -61,9 +61,9 @@ impl Dossier<'_> {
 
     pub fn read<T>(&self, roster: &Roster, read: impl FnOnce(Facts) -> T) -> T {
         let rows = Vec::from_iter(roster.iter().map(|(provider, watch)| self.row(provider, watch)));
-        let Self { tree, shown, passed, .. } = *self;
+        let Self { tree, shown, won, .. } = *self;
         let (branches, expiry) = (tree.tips(), Expiry::RULE);
-        read(Facts { branches, rows: &rows, shown, passed, poll: None, expiry })
+        read(Facts { branches, rows: &rows, shown, won, poll: None, expiry })
     }
 
     pub fn verdict(&self, roster: &Roster, poll: Option<&Ballots>) -> Verdict {

@@ -141,8 +141,8 @@ pub(crate) struct CrossCheck {
     pub roster: Roster,
     audit: Audit,
     polls: Polls,
-    /// As [`Verdict::passed`]. A tip round voids it.
-    passed: Option<Chain>,
+    /// As [`Verdict::won`]. A tip round voids it.
+    won: Option<Chain>,
     certified: Option<BlockId>,
     contact: Contact,
     reports: Reports,
@@ -177,7 +177,7 @@ impl CrossCheck {
         Self {
             audit: Audit::new(tip.id(), ledger),
             polls: Polls::starting(now.elapsed, &roster, Schedule::new(rules.poll_window, salt)),
-            passed: None,
+            won: None,
             certified: None,
             contact: Contact::default(),
             reports: Reports::default(),
@@ -683,9 +683,9 @@ impl CrossCheck {
         let mut ballots = None;
         loop {
             let knows_tip = self.polls.knows_tip();
-            let (shown, passed) = (self.showing.block(), self.passed.take().filter(|_| knows_tip));
+            let (shown, won) = (self.showing.block(), self.won.take().filter(|_| knows_tip));
             let heard = self.roster.voting(now, &mut self.alarm);
-            let dossier = Dossier { tree, shown, passed: passed.as_ref(), heard };
+            let dossier = Dossier { tree, shown, won: won.as_ref(), heard };
             let roster = &mut self.roster;
             dossier.note_lacks(now, roster, self.polls.answered());
             if knows_tip {
@@ -701,8 +701,8 @@ impl CrossCheck {
             let confirmed = self.showing.confirmed();
             let choice = Choice::new(now, tree, roster, &verdict, applied, confirmed);
             roster.assess(now, &mut self.alarm, &choice, applied);
-            self.passed = verdict.passed.clone().filter(|_| knows_tip);
-            let dossier = Dossier { passed: self.passed.as_ref(), ..dossier };
+            self.won = verdict.won.clone().filter(|_| knows_tip);
+            let dossier = Dossier { won: self.won.as_ref(), ..dossier };
             let at = Situation { now, roster, dossier, verdict: &verdict, target: &choice.target };
             let progress = self.polls.advance(&at, &mut self.alarm);
             self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
@@ -721,7 +721,7 @@ impl CrossCheck {
     fn review_shown(&mut self, view: &View, stands: bool) {
         let (tree, shown) = (view.tree, self.showing.block());
         let heard = self.roster.voting(view.now.elapsed, &mut self.alarm);
-        let dossier = Dossier { tree, shown, passed: None, heard };
+        let dossier = Dossier { tree, shown, won: None, heard };
         let certified = dossier.read(&self.roster, |facts| facts.certified(shown));
         self.certified = certified.and_then(|height| shown.ancestor(height)).map(Chain::id);
         dossier.tend_notes(&mut self.roster, stands);

@@ -18,7 +18,7 @@ use crate::sync::tree::distance;
 use crate::timing::Alarm;
 
 struct Poll {
-    /// The block that it is to pass, and its backers when it opened. `None` in a tip round, which finds out where
+    /// The block that it is about, and its backers when it opened. `None` in a tip round, which finds out where
     /// the chain stands after a start, a wake or a time with no provider.
     subject: Option<(Chain, ProviderSet)>,
     /// A statement answers it if it was provably signed at this time or later.
@@ -61,9 +61,9 @@ pub(super) struct Closed {
 }
 
 impl Situation<'_> {
-    fn passes(&self, block: &Chain, ballots: &Ballots) -> bool {
-        let passed = self.dossier.verdict(self.roster, Some(ballots)).passed;
-        passed.is_some_and(|passed| passed.contains(block.id()))
+    fn wins(&self, block: &Chain, ballots: &Ballots) -> bool {
+        let won = self.dossier.verdict(self.roster, Some(ballots)).won;
+        won.is_some_and(|won| won.contains(block.id()))
     }
 }
 
@@ -98,17 +98,17 @@ impl Poll {
         Ballots { answers: answers.collect(), spoke: self.round.answered().with(proving) }
     }
 
-    /// Whether `block` would pass if the poll closed now.
-    fn passes(&self, block: &Chain, at: &Situation) -> bool {
-        at.passes(block, &self.ballots(at.now, &at.dossier))
+    /// Whether `block` would win if the poll closed now.
+    fn wins(&self, block: &Chain, at: &Situation) -> bool {
+        at.wins(block, &self.ballots(at.now, &at.dossier))
     }
 
-    /// Whether only dials that connected late keep `block` from passing. Their providers may just be far away,
+    /// Whether only dials that connected late keep `block` from winning. Their providers may just be far away,
     /// which the node learns only by dialling them again.
     fn lacks_only_promptness(&self, block: &Chain, at: &Situation) -> bool {
         let mut ballots = self.ballots(at.now, &at.dossier);
         ballots.answers.iter_mut().for_each(|answer| answer.is_late = false);
-        !self.passes(block, at) && at.passes(block, &ballots)
+        !self.wins(block, at) && at.wins(block, &ballots)
     }
 
     /// Whether it makes another poll about `block` needless. A new backer can't be a yes in it.
@@ -116,7 +116,7 @@ impl Poll {
         let Some((own, backers)) = &self.subject else { return false };
         own.contains(block.id())
             && (at.roster.signers(block.id()).without(*backers).is_empty()
-                || self.passes(block, at)
+                || self.wins(block, at)
                 || !alarm.reached(at.now, self.since + SLOW_DIAL))
     }
 
@@ -158,7 +158,7 @@ impl Poll {
         }
         let block = self.subject.as_ref().map(|(block, _)| block).or(at.verdict.to_poll.as_ref());
         let awaits_backers = block.zip(self.round.first_sending()).and_then(|(block, call)| {
-            call.awaits(now, roster.signers(block.id())).filter(|_| !self.passes(block, at))
+            call.awaits(now, roster.signers(block.id())).filter(|_| !self.wins(block, at))
         });
         // In a tip round such a provider is a no, so that nobody can make a start take longer.
         let awaits_headers =
@@ -289,8 +289,8 @@ impl Polls {
     }
 
     fn open_for_block(&mut self, at: &Situation, alarm: &mut Alarm) {
-        let (now, roster, passed) = (at.now, at.roster, at.verdict.passed.as_ref());
-        let is_needed = |block: &Chain| passed.is_none_or(|passed| passed.work() < block.work());
+        let (now, roster, won) = (at.now, at.roster, at.verdict.won.as_ref());
+        let is_needed = |block: &Chain| won.is_none_or(|won| won.work() < block.work());
         self.open.retain(|open| open.subject.as_ref().is_some_and(|(block, _)| is_needed(block)));
         let Some(block) = &at.verdict.to_poll else { return };
         if self.open.iter().any(|open| open.covers(block, at, alarm)) {
@@ -302,7 +302,7 @@ impl Polls {
         let mut subjects = self.open.iter().filter_map(|open| open.subject.as_ref());
         let is_polled = subjects.any(|(polled, _)| polled.contains(block.id()));
         let awaits_relays = roster.is_majority(relayed.len()) && !is_polled;
-        let due = self.schedule.due(now, (block, backers), passed, awaits_relays);
+        let due = self.schedule.due(now, (block, backers), won, awaits_relays);
         // A node that waits for more blocks than this is unsynced anyway, so it spares the providers.
         if self.open.len() <= MAX_LAG as usize && alarm.reached(now, due) {
             let round = Round::listening(now, roster.ids().collect());

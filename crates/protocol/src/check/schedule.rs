@@ -54,11 +54,11 @@ impl Schedule {
         &mut self,
         now: Duration,
         (block, backers): (&Chain, ProviderSet),
-        passed: Option<&Chain>,
+        won: Option<&Chain>,
         awaits_relays: bool,
     ) -> Duration {
         self.waiting.take_if(|(oldest, _)| {
-            !block.contains(oldest.id()) || passed.is_some_and(|it| it.work() >= oldest.work())
+            !block.contains(oldest.id()) || won.is_some_and(|it| it.work() >= oldest.work())
         });
         let (oldest, since) = self.waiting.get_or_insert_with(|| (block.clone(), now));
         let first = *since + if awaits_relays { LATE_AFTER } else { Duration::ZERO };

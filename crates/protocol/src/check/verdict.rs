@@ -111,8 +111,8 @@ pub struct Facts<'a> {
     pub rows: &'a [Row<'a>],
     /// The block that the node shows, or last verified.
     pub shown: &'a Chain,
-    /// [`Verdict::passed`] of the verdict before, unless a tip round has opened since.
-    pub passed: Option<&'a Chain>,
+    /// [`Verdict::won`] of the verdict before, unless a tip round has opened since.
+    pub won: Option<&'a Chain>,
     /// The poll that closes at this instant.
     pub poll: Option<&'a Ballots>,
     pub expiry: Expiry,
@@ -129,15 +129,17 @@ pub enum Fate {
 
 #[derive(Clone, Debug)]
 pub struct Verdict {
-    /// The heaviest passing block that a heard provider backs.
-    pub passed: Option<Chain>,
-    /// The same after the brake. A node is synced only on this block, and only if it is near.
+    /// The heaviest block that has won its vote, whether or not its branch leads yet. A poll takes time, so one that
+    /// waited for the lead would let a provider that trails by 2 make the node unsynced at every block.
+    pub won: Option<Chain>,
+    /// The heaviest passing block that a heard provider backs, after the brake. A node is synced only on this block,
+    /// and only if it is near.
     pub chosen: Option<Chain>,
     pub is_near: bool,
     /// The chosen block is not near, and the dissenters from a heavier branch are as many as its backers.
     pub is_conflict: bool,
     pub shown: Fate,
-    /// A heavier block, whose heard backers would beat the notes.
+    /// A heavier block, whose heard backers outnumber the notes.
     pub to_poll: Option<Chain>,
     /// The blocks that noes keep the ledger off.
     pub holds: Vec<Hold>,
@@ -191,7 +193,7 @@ struct Tally<'a> {
     branch: &'a Chain,
     stances: Vec<Stance<'a>>,
     certified: u32,
-    /// The blocks up to this height had passed before.
+    /// The blocks up to this height had won before.
     carried: Option<u32>,
     poll: Option<&'a Ballots>,
 }
@@ -209,33 +211,35 @@ impl Tally<'_> {
         together.max(yeses.take(1).count())
     }
 
-    fn wins(&self, block: &Chain, count: Count) -> bool {
-        let mut noes = 0;
-        for (provider, Stance { row, backed, has_expired, .. }) in (0..).zip(&self.stances) {
-            if *backed >= Some(block.height()) {
-                continue;
-            }
+    fn noes(&self, block: &Chain, count: Count) -> impl Iterator<Item = &Row<'_>> {
+        let others = (0..).zip(&self.stances).filter(|(_, it)| it.backed < Some(block.height()));
+        let noes = others.filter(move |&(provider, &Stance { row, has_expired, .. })| {
             let opposes =
                 |is_present: bool| is_present && !row.waives || row.notes.covers(block.id());
-            let is_no = match count {
+            match count {
                 Count::Outright => !row.is_heard || opposes(true) && !has_expired,
                 Count::Standing => opposes(row.is_heard) && !has_expired,
                 Count::Polled(poll) => opposes(poll.spoke.contains(provider)) && !has_expired,
                 Count::Hoped => opposes(false) && !has_expired,
-                Count::Unexpired => opposes(false) && !(*has_expired && row.is_barred),
-            };
-            if is_no && !row.is_led_by(self.branch, block.parent()) {
-                return false;
+                Count::Unexpired => opposes(false) && !(has_expired && row.is_barred),
             }
-            noes += usize::from(is_no);
-        }
-        self.yeses(block, count) > noes
+        });
+        noes.map(|(_, stance)| stance.row)
     }
 
-    fn passes(&self, block: &Chain) -> bool {
-        Some(block.height()) <= self.carried && self.wins(block, Count::Standing)
-            || self.poll.is_some_and(|poll| self.wins(block, Count::Polled(poll)))
-            || self.wins(block, Count::Outright)
+    fn wins(&self, block: &Chain, count: Count) -> bool {
+        self.yeses(block, count) > self.noes(block, count).count()
+    }
+
+    fn passes(&self, block: &Chain, count: Count) -> bool {
+        self.wins(block, count)
+            && self.noes(block, count).all(|row| row.is_led_by(self.branch, block.parent()))
+    }
+
+    /// The counts by which a block may win now.
+    fn counts(&self, block: &Chain) -> impl Iterator<Item = Count<'_>> {
+        let standing = (Some(block.height()) <= self.carried).then_some(Count::Standing);
+        standing.into_iter().chain(self.poll.map(Count::Polled)).chain([Count::Outright])
     }
 
     /// The height up to which every block above `from` meets the test.
@@ -292,18 +296,22 @@ impl<'a> Facts<'a> {
     pub fn verdict(&self) -> Verdict {
         let tallies = Vec::from_iter(self.branches.iter().map(|branch| {
             let tally = self.tally(branch);
-            let passing = tally.reach(tally.certified, |block| tally.passes(block));
+            let passes = |block: &Chain| tally.counts(block).any(|it| tally.passes(block, it));
+            let passing = tally.reach(tally.certified, passes);
             (tally, passing)
         }));
         let rank = |block: &Chain| (block.work(), block.contains(self.shown.id()));
-        let passed = tallies.iter().filter_map(|(tally, passing)| tally.heard_up_to(*passing));
-        let passed = passed.max_by_key(rank);
-        let hoped = tallies.iter().filter_map(|(tally, passing)| {
-            let hoped = tally.reach(*passing, |block| tally.wins(block, Count::Hoped));
-            tally.branch.ancestor(hoped).filter(|_| hoped > *passing).cloned()
-        });
-        let is_heavier = |block: &Chain| passed.as_ref().is_none_or(|it| it.work() < block.work());
-        let to_poll = hoped.filter(is_heavier).max_by_key(rank);
+        let (mut passed, mut won, mut hoped) = (Vec::new(), Vec::new(), Vec::new());
+        for (tally, passing) in &tallies {
+            let wins = |block: &Chain| tally.counts(block).any(|it| tally.wins(block, it));
+            let winning = tally.reach(*passing, wins);
+            let hoping = tally.reach(winning, |block| tally.wins(block, Count::Hoped));
+            passed.extend(tally.heard_up_to(*passing));
+            won.extend(tally.heard_up_to(winning));
+            hoped.extend(tally.branch.ancestor(hoping).filter(|_| hoping > winning).cloned());
+        }
+        let [passed, won, hoped] = [passed, won, hoped].map(|it| it.into_iter().max_by_key(rank));
+        let to_poll = hoped.filter(|block| won.as_ref().is_none_or(|it| it.work() < block.work()));
         let chosen = passed.as_ref().map(|block| self.brake(block).clone());
         let is_conflict = chosen.as_ref().is_some_and(|chosen| {
             tallies.iter().any(|(tally, _)| {
@@ -319,7 +327,7 @@ impl<'a> Facts<'a> {
             to_poll,
             holds: tallies.iter().flat_map(|(it, _)| self.holds(it, chosen.as_ref())).collect(),
             obstructions: self.obstructions(&tallies[0].0),
-            passed,
+            won,
             chosen,
         }
     }
@@ -391,7 +399,7 @@ impl<'a> Facts<'a> {
         // A branch starts at a block of the ledger's own chain, far below its tip.
         let certified = self.most_back(stances.iter().map(|it| it.backed));
         let certified = certified.unwrap_or(branch.root_height());
-        let carried = self.passed.and_then(|it| branch.fork_point(it)).map(Chain::height);
+        let carried = self.won.and_then(|it| branch.fork_point(it)).map(Chain::height);
         Tally { branch, stances, certified, carried, poll: self.poll }
     }
 
@@ -501,7 +509,7 @@ impl<'a> Facts<'a> {
             Some(Obstruction { provider, block, side: self.side(row, branch) })
         }));
         if !found.is_empty() {
-            let reach = tally.reach(certified, |block| tally.wins(block, Count::Unexpired));
+            let reach = tally.reach(certified, |block| tally.passes(block, Count::Unexpired));
             found.retain(|_| reach + MAX_LAG < branch.height());
         }
         found
