@@ -8,13 +8,11 @@
 mod placed;
 mod versions;
 
-use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
 pub(crate) use self::placed::{Batch, Batches};
-use self::versions::Version;
+use self::versions::Versions;
 use crate::api::{Kind, Payee};
-use crate::check::Net;
 use crate::coins::Spendable;
 use crate::draft::{Draft, Fee, value_of};
 use crate::graph::spends;
@@ -23,22 +21,53 @@ use crate::limits::{
     MAX_CLUSTER, MAX_COIN, MAX_PAYEES, MAX_PAYLOAD_BYTES, MAX_RELAYED_CHAIN_VBYTES,
 };
 use crate::order::amount;
+use crate::order::series::Series;
 use crate::pending::cluster;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Action, Destination, Error, Ledger, Wallet};
+use crate::rehearsal::made_up;
+use crate::{Destination, Error, Ledger, Wallet};
+
+/// The transactions that follow a plan's own. They spend its change, and so are planned once it has its txid.
+#[derive(Default)]
+pub(crate) enum Later {
+    #[default]
+    None,
+    Parts(Parts),
+    /// For a higher fee: the parts that are signed anew.
+    Versions(Versions),
+}
 
 /// A batch's transactions after its first.
-#[derive(Clone, Default)]
-pub(crate) struct Later {
+pub(crate) struct Parts {
+    /// How many payees the first has.
+    first: usize,
     /// Each has its payments, and nothing else yet.
     drafts: Vec<Draft>,
-    /// For a higher fee: the parts that are signed anew, in order.
-    versions: Vec<Version>,
-    /// What they do to the wallet, before their fees.
-    pub net: Net,
-    pub fee: u64,
-    vbytes: u64,
+}
+
+impl Parts {
+    pub fn append_to(
+        self,
+        series: &mut Series,
+        wallet: &Wallet,
+        ledger: &dyn Ledger,
+        key: Option<&str>,
+    ) -> Result<(), Error> {
+        let (rate, mut payees, mut tokens) = (series.first().plan.funded.rate, self.first, None);
+        for draft in self.drafts {
+            // A part's token change follows its payments.
+            tokens = series.last().output(wallet, payees).filter(|it| it.tokens > 0).or(tokens);
+            let coin = series.last().change(wallet).expect("every part has change");
+            let (mut plan, _) = plan_later_part(wallet, &draft, (tokens, coin), rate)?;
+            let psbt = &mut plan.funded.psbt;
+            wallet.put_tag(psbt, &wallet.continuation(), Some(coin.outpoint))?;
+            key.map_or(Ok(()), |key| wallet.put_tag(psbt, &wallet.tagger(key), None))?;
+            series.push(wallet, ledger, plan)?;
+            payees = draft.outputs.len();
+        }
+        Ok(())
+    }
 }
 
 fn tokens_in(draft: &Draft) -> u64 {
@@ -115,11 +144,12 @@ impl Wallet {
         }
         let chosen = self.choose_tokens(&funds.tokens, tokens, fee.key_coin)?;
         let left = chosen.iter().map(|output| output.tokens).sum::<u64>() - tokens_in(&first);
-        let (later, reserve) = self.rehearse_parts(drafts, left, fee.rate)?;
-        let (plan, vbytes) = self.plan_part(first, (&chosen, None), funds.coin, reserve, fee)?;
+        let (reserve, later_vbytes) = needs_of(self, &drafts, left, fee.rate)?;
+        let later = Later::Parts(Parts { first: first.outputs.len(), drafts });
+        let (plan, vbytes) = plan_part(self, first, (&chosen, None), funds.coin, reserve, fee)?;
 
         let kin = cluster(&self.graph, spends(&plan.funded.psbt.unsigned_tx).map(|from| from.txid));
-        let vbytes = vbytes + later.vbytes + self.graph.weigh(&kin).1;
+        let vbytes = vbytes + later_vbytes + self.graph.weigh(&kin).1;
         if count > 1 && (kin.len() + count > MAX_CLUSTER || vbytes > MAX_RELAYED_CHAIN_VBYTES) {
             let or_wait = if kin.is_empty() { "" } else { ", or wait for a block" };
             return Err(Error::WrongState(format!(
@@ -132,123 +162,71 @@ impl Wallet {
         Ok(Plan { later, warnings, ..plan })
     }
 
-    /// Funds one transaction from `tokens`, from `change` and from as many of `coins` as it takes to
-    /// leave `reserve` in its own change. It also gives the transaction's size.
-    fn plan_part(
-        &self,
-        mut draft: Draft,
-        (tokens, change): (&[Spendable], Option<Spendable>),
-        coins: Vec<Spendable>,
-        reserve: u64,
-        fee: Fee,
-    ) -> Result<(Plan, u64), Error> {
-        let (paid_tokens, paid_coin) = (tokens_in(&draft), value_of(&draft.outputs));
-        self.give_tokens(&mut draft, tokens, paid_tokens);
-        self.spend(&mut draft, change.as_slice());
-        // Every part has change, which carries the key's line on and can pay a higher fee.
-        let (funded, vbytes) = self.fund_leaving(draft, coins, reserve, fee)?;
-        let plan =
-            Plan::new(Kind::Send, None, funded, -i128::from(paid_tokens), -i128::from(paid_coin));
-        Ok((plan, vbytes))
-    }
-
-    /// The same for a later transaction, which has only the newest change of each asset.
-    fn plan_later_part(
-        &self,
-        draft: &Draft,
-        (tokens, coin): (Option<Spendable>, Spendable),
-        rate: u64,
-    ) -> Result<(Plan, u64), Error> {
-        let tokens = tokens.filter(|_| tokens_in(draft) > 0);
-        self.plan_part(draft.clone(), (tokens.as_slice(), Some(coin)), Vec::new(), 0, Fee::at(rate))
-    }
-
-    /// Plans the later transactions on made-up change. It also gives the base coin that they need.
-    fn rehearse_parts(
-        &self,
-        drafts: Vec<Draft>,
-        mut tokens: u64,
-        rate: u64,
-    ) -> Result<(Later, u64), Error> {
-        let (mut later, mut needed, dust) = (Later::default(), 0, self.network.dust);
-        for draft in &drafts {
-            let made_up = |vout, branch, value, tokens| {
-                Spendable::unconfirmed(
-                    crate::rehearsal::made_up(vout),
-                    self.keys.next(branch),
-                    value,
-                    tokens,
-                )
-            };
-            let held = made_up(0, Branch::TokenChange, dust, tokens);
-            let coin = made_up(1, Branch::CoinChange, MAX_COIN, 0);
-            let (plan, vbytes) = self.plan_later_part(draft, (Some(held), coin), rate)?;
-            tokens -= tokens_in(draft);
-            needed += value_of(&draft.outputs) + plan.funded.fee;
-            (later.fee, later.vbytes) = (later.fee + plan.funded.fee, later.vbytes + vbytes);
-            for (to, amount) in
-                draft.payments().filter(|(to, _)| self.keys.owner(&to.script_pubkey).is_none())
-            {
-                later.net.tokens -= i128::from(amount.0);
-                later.net.coin -= i128::from(to.value.to_sat());
-            }
+    /// Records whom the items of a new batch pay.
+    pub(crate) fn record_payees(&mut self, ids: &[u64], mut payees: &[Payee]) {
+        if self.batches.of(ids[0]).is_some() {
+            return;
         }
-        // Funding a transfer asks for this much more than it uses.
-        let slack = if drafts.is_empty() { 0 } else { dust };
-        Ok((Later { drafts, ..later }, needed + slack))
-    }
-
-    /// Signs the transactions that follow item `first`, and records the batch.
-    pub(crate) fn complete_batch(
-        &mut self,
-        ledger: &dyn Ledger,
-        (time, key): (u64, Option<&str>),
-        first: u64,
-        payees: &[Payee],
-        (later, rate): (Later, u64),
-    ) -> Result<(), Error> {
-        let later_payees: usize = later.drafts.iter().map(|draft| draft.outputs.len()).sum();
-        let (own, mut rest) = payees.split_at(payees.len() - later_payees);
-        let mut parts = vec![(first, own.to_vec())];
-        let (mut last, mut tokens, mut budget) = ((first, own.len()), None, later.fee);
-        for draft in &later.drafts {
-            let (token_change, coin) = self.change_of_part(last);
-            tokens = token_change.or(tokens);
-            let (mut plan, _) = self.plan_later_part(draft, (tokens, coin), rate)?;
-            budget = (budget.checked_sub(plan.funded.fee))
-                .ok_or_else(|| Error::Changed("the fee would be more than the preview's".into()))?;
-            self.put_tag(&mut plan.funded.psbt, &self.continuation(), Some(coin.outpoint))?;
-            self.tag_plan(&mut plan, key, None)?;
-            last = (self.carry_out(ledger, time, plan)?, draft.outputs.len());
-            let own = rest.split_off(..last.1).expect("the drafts are of these payees");
-            parts.push((last.0, own.to_vec()));
-        }
+        let drafts = self.pack(payees).into_iter().flatten().take(ids.len() - 1);
+        let mut parts = Vec::from_iter(drafts.flat_map(|it| payees.split_off(..it.outputs.len())));
+        parts.push(payees);
+        let parts = ids.iter().copied().zip(parts.into_iter().map(Vec::from)).collect();
         self.record(Record::Batched(Batch { parts, cut_short: None }));
-        Ok(())
     }
+}
 
-    /// Records whom an item pays, if `action` is a batch that fits in that one item.
-    pub(crate) fn record_payees(&mut self, id: u64, action: &Action) {
-        if let (Action::SendMany(payees), None) = (action, self.batches.of(id)) {
-            let parts = vec![(id, payees.clone())];
-            self.record(Record::Batched(Batch { parts, cut_short: None }));
-        }
-    }
+/// Funds one transaction from `tokens`, from `change` and from as many of `coins` as it takes to
+/// leave `reserve` in its own change. It also gives the transaction's size.
+fn plan_part(
+    wallet: &Wallet,
+    mut draft: Draft,
+    (tokens, change): (&[Spendable], Option<Spendable>),
+    coins: Vec<Spendable>,
+    reserve: u64,
+    fee: Fee,
+) -> Result<(Plan, u64), Error> {
+    let (paid_tokens, paid_coin) = (tokens_in(&draft), value_of(&draft.outputs));
+    wallet.give_tokens(&mut draft, tokens, paid_tokens);
+    wallet.spend(&mut draft, change.as_slice());
+    // Every part has change, which carries the key's line on and can pay a higher fee.
+    let (funded, vbytes) = wallet.fund_leaving(draft, coins, reserve, fee)?;
+    let plan =
+        Plan::new(Kind::Send, None, funded, -i128::from(paid_tokens), -i128::from(paid_coin));
+    Ok((plan, vbytes))
+}
 
-    /// The token change, if any, and the coin change of a part that has just been signed for `payees` payees.
-    fn change_of_part(&self, (id, payees): (u64, usize)) -> (Option<Spendable>, Spendable) {
-        let (txid, _) = self.activities.get(id).expect("it has just been opened").txs[0];
-        let known = &self.graph.txs[&txid];
-        let own = |vout: usize| {
-            let (output, vout) = (&known.tx.output[vout], vout as u32);
-            let (key, tokens) = (self.keys.owner(&output.script_pubkey)?, known.created(vout)?);
-            Some(Spendable::unconfirmed(
-                OutPoint::new(txid, vout),
-                key,
-                output.value.to_sat(),
-                tokens.0,
-            ))
-        };
-        (own(payees), own(known.tx.output.len() - 1).expect("every part has change"))
+/// The same for a later transaction, which has only the newest change of each asset.
+fn plan_later_part(
+    wallet: &Wallet,
+    draft: &Draft,
+    (tokens, coin): (Option<Spendable>, Spendable),
+    rate: u64,
+) -> Result<(Plan, u64), Error> {
+    let tokens = tokens.filter(|_| tokens_in(draft) > 0);
+    plan_part(wallet, draft.clone(), (tokens.as_slice(), Some(coin)), Vec::new(), 0, Fee::at(rate))
+}
+
+/// The base coin that the later transactions need of the first one's change, and their size. They are
+/// funded for this from made-up change, which has `tokens`.
+fn needs_of(
+    wallet: &Wallet,
+    drafts: &[Draft],
+    mut tokens: u64,
+    rate: u64,
+) -> Result<(u64, u64), Error> {
+    let dust = wallet.network.dust;
+    let change = |vout, branch, value, tokens| {
+        Spendable::unconfirmed(made_up(vout), wallet.keys.next(branch), value, tokens)
+    };
+    // Funding a transfer asks for this much more than it uses.
+    let (mut needed, mut all_vbytes) = (if drafts.is_empty() { 0 } else { dust }, 0);
+    for draft in drafts {
+        let held = change(0, Branch::TokenChange, dust, tokens);
+        let coin = change(1, Branch::CoinChange, MAX_COIN, 0);
+        let (plan, vbytes) = plan_later_part(wallet, draft, (Some(held), coin), rate)?;
+        tokens -= tokens_in(draft);
+        needed += value_of(&draft.outputs) + plan.funded.fee;
+        all_vbytes += vbytes;
     }
+    Ok((needed, all_vbytes))
 }

@@ -6,19 +6,22 @@ use std::collections::BTreeSet;
 use bitcoin::absolute::LockTime;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
-use bitcoin::{OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, XOnlyPublicKey, taproot};
+use bitcoin::{
+    OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, Witness, XOnlyPublicKey, taproot,
+};
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 use kestrel_messages::Ending;
 
 use crate::activity::Role;
 use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
-use crate::keys::{SECP, owner};
+use crate::keys::{KeyId, Keychain, SECP, owner};
 use crate::limits::{MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
 use crate::lineage::{Lineage, WithPending, too_long_chain};
 use crate::pending::{ancestry, cluster, progeny};
-use crate::signing::Unsigned;
-use crate::tags::tag_in;
+use crate::plan::Plan;
+use crate::signing::{Sign, Unsigned};
+use crate::tags::{may_tag_lock_time, tag_in};
 use crate::{Error, Ledger, Wallet};
 
 /// A change in the wallet's holdings, fee included.
@@ -37,6 +40,7 @@ impl Net {
 /// A transaction that has passed the gate. Nothing else can be signed.
 pub(crate) struct Checked {
     psbt: Psbt,
+    pub txid: Txid,
     pub prevouts: Vec<TxOut>,
     pub moved: Moved,
     pub net: Net,
@@ -46,6 +50,22 @@ pub(crate) struct Checked {
 impl Checked {
     pub fn psbt(&self) -> &Psbt {
         &self.psbt
+    }
+
+    pub fn signed_by(&self, keys: &Keychain, signer: &dyn Sign) -> Result<Transaction, Error> {
+        sign_inputs(keys, signer, &self.psbt, &self.prevouts)
+    }
+
+    /// What one of the wallet's outputs will hold.
+    pub fn tokens_on(&self, vout: u32) -> Tokens {
+        self.moved.created.iter().find(|(at, _)| *at == vout).map_or(Tokens::ZERO, |it| it.1)
+    }
+
+    /// Its transaction, as large as it will be once it is signed.
+    fn sized(&self) -> Transaction {
+        let mut tx = self.psbt.unsigned_tx.clone();
+        tx.input.iter_mut().for_each(|input| input.witness = Witness::from_slice(&[[0; 64]]));
+        tx
     }
 
     /// The record of it for a wallet that pays `fee`, and whose `change` is the last output.
@@ -58,12 +78,67 @@ pub(crate) fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::unsafe_because(otherwise)) }
 }
 
-impl Wallet {
+pub(crate) struct Gate<'a> {
+    wallet: &'a Wallet,
+    ledger: &'a dyn Ledger,
+    /// They are not yet signed, and so not in the wallet.
+    earlier: Vec<&'a Checked>,
+}
+
+impl<'a> Gate<'a> {
+    pub fn new(wallet: &'a Wallet, ledger: &'a dyn Ledger) -> Self {
+        Self::after(wallet, ledger, [])
+    }
+
+    /// The gate for a transaction that may rest on `earlier` ones of the same order.
+    pub fn after(
+        wallet: &'a Wallet,
+        ledger: &'a dyn Ledger,
+        earlier: impl IntoIterator<Item = &'a Checked>,
+    ) -> Self {
+        Self { wallet, ledger, earlier: Vec::from_iter(earlier) }
+    }
+
+    pub fn check_plan(&self, plan: &Plan) -> Result<Checked, Error> {
+        let least = plan.least.after_fee(plan.funded.fee);
+        self.check(plan.funded.psbt.clone(), Vec::new(), |_| true, least)
+    }
+
+    /// Passes a cancellation or an ending that costs only its fee. It is not sent now, so its chain need
+    /// have no room for it.
+    pub fn check_kept_back(&self, psbt: Psbt) -> Result<Checked, Error> {
+        let least = Net::default().after_fee(psbt.fee().map_err(Error::unsafe_because)?.to_sat());
+        self.check_signed(psbt, Vec::new(), |_| true, least)
+    }
+
+    /// The unconfirmed transactions that the wallet does not hold: the other side's, and the earlier ones.
+    fn parents(&self, foreign: &[Parent]) -> Vec<Parent> {
+        let earlier = self.earlier.iter().map(|it| Parent { txid: it.txid, tx: it.sized() });
+        foreign.iter().cloned().chain(earlier).collect()
+    }
+
+    fn planned(&self, txid: Txid) -> Option<&'a Checked> {
+        self.earlier.iter().copied().find(|it| it.txid == txid)
+    }
+
+    fn planned_tokens(&self, at: &OutPoint) -> Option<Tokens> {
+        Some(self.planned(at.txid)?.tokens_on(at.vout))
+    }
+
+    fn output(&self, at: &OutPoint) -> Option<&'a TxOut> {
+        let planned = || self.planned(at.txid)?.psbt.unsigned_tx.output.get(at.vout as usize);
+        self.wallet.graph.output(at).or_else(planned)
+    }
+
+    fn own_key(&self, at: &OutPoint) -> Option<KeyId> {
+        self.wallet.keys.owner(&self.output(at)?.script_pubkey)
+    }
+
     /// Says why an unconfirmed output's tokens can't be replayed from the ledger.
     fn why_tokens_are_missing(&self, outpoint: &OutPoint) -> Error {
-        let ancestors = ancestry(&self.graph, [outpoint.txid]);
-        let known = || ancestors.iter().map(|txid| &self.graph.txs[txid]);
-        if known().any(|it| it.was_mined) && known().any(|it| !self.is_all_own(it)) {
+        let ancestors = ancestry(&self.wallet.graph, [outpoint.txid]);
+        let known = || ancestors.iter().map(|txid| &self.wallet.graph.txs[txid]);
+        if known().any(|it| it.was_mined) && known().any(|it| !self.wallet.is_all_own(it)) {
             let why = "these tokens come from a transaction that a reorganisation removed; try \
                 again once that is mined again";
             return Error::WrongState(why.into());
@@ -75,27 +150,21 @@ impl Wallet {
     fn keeps_all(&self, tx: &Transaction) -> bool {
         let mut paid = tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
         spends(tx).all(|from| self.own_key(&from).is_some())
-            && paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
-    }
-
-    /// What an offer's output held before a mined transaction spent it.
-    pub(crate) fn tokens_of_ended_offer(&self, lot: OutPoint) -> Option<Tokens> {
-        self.activities.listed.get(&lot).and(self.graph.mined_spender(&lot))?;
-        self.amount_on(&lot)
+            && paid.all(|output| self.wallet.keys.owner(&output.script_pubkey).is_some())
     }
 
     /// The entry that an unconfirmed output or an ended offer had, or was to have.
     fn recorded_entry(&self, outpoint: OutPoint) -> Option<(OutPoint, Entry)> {
-        let tokens =
-            self.unconfirmed_tokens(outpoint).or_else(|| self.tokens_of_ended_offer(outpoint));
+        let tokens = self.planned_tokens(&outpoint).or_else(|| self.unconfirmed_tokens(outpoint));
+        let tokens = tokens.or_else(|| self.wallet.tokens_of_ended_offer(outpoint));
         let tokens = tokens.filter(|&tokens| tokens > Tokens::ZERO)?;
-        Some((outpoint, Entry::new(tokens, owner(&self.graph.output(&outpoint)?.script_pubkey))))
+        Some((outpoint, Entry::new(tokens, owner(&self.output(&outpoint)?.script_pubkey))))
     }
 
     fn unconfirmed_tokens(&self, outpoint: OutPoint) -> Option<Tokens> {
-        let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
+        let parent = self.wallet.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
         // A deposit that only the search found was never replayed, but what spends it was.
-        let spenders = self.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
+        let spenders = self.wallet.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
         let spent = spenders.flat_map(|moved| &moved.spent).find(|(from, _)| *from == outpoint);
         parent.created(outpoint.vout).or(spent.map(|(_, tokens)| *tokens))
     }
@@ -103,37 +172,37 @@ impl Wallet {
     /// Passes `psbt` only if, on any fork that mines it, the wallet changes by `least` or better.
     /// Of the wallet's outputs it may spend only those that `may_spend`. `foreign` has the
     /// unconfirmed ancestors that the other side has shown.
-    pub(crate) fn check(
+    pub fn check(
         &self,
-        ledger: &dyn Ledger,
         psbt: Psbt,
         foreign: Vec<Parent>,
         may_spend: impl Fn(&OutPoint) -> bool,
         least: Net,
     ) -> Result<Checked, Error> {
-        self.check_chain(&psbt.unsigned_tx, &foreign)?;
-        self.check_signed(ledger, psbt, foreign, may_spend, least)
+        let parents = self.parents(&foreign);
+        check_chain(self.wallet, &psbt.unsigned_tx, &parents, &self.earlier)?;
+        self.check_signed(psbt, foreign, may_spend, least)
     }
 
     /// The same for a swap that its taker has signed, which passes even if its chain has since been
     /// filled by other descendants, or lengthened by a fork. The taker could not see that, and would pay to
     /// cancel a swap that only has to wait for a block. Refusing would not protect the maker either, since
     /// a taker can fill a chain with transactions that the maker never sees.
-    pub(crate) fn check_signed(
+    pub fn check_signed(
         &self,
-        ledger: &dyn Ledger,
         psbt: Psbt,
         foreign: Vec<Parent>,
         may_spend: impl Fn(&OutPoint) -> bool,
         least: Net,
     ) -> Result<Checked, Error> {
-        let tx = &psbt.unsigned_tx;
+        let (tx, wallet, ledger) = (&psbt.unsigned_tx, self.wallet, self.ledger);
         let is_ending = Ending::is_form_of(tx) && self.keeps_all(tx);
         require(
             tx.version == Version::TWO
                 && (tx.lock_time == LockTime::ZERO
                     || is_ending
-                    || tag_in(tx.lock_time).is_some() && self.may_tag_lock_time(tx)),
+                    || tag_in(tx.lock_time).is_some()
+                        && may_tag_lock_time(tx, |from| self.own_key(from).is_some())),
             "it has a time lock or an odd version",
         )?;
         let prevouts: Option<Vec<TxOut>> =
@@ -147,7 +216,8 @@ impl Wallet {
         )?;
         let distinct: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
-        let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
+        let parents = self.parents(&foreign);
+        let lineage = Lineage::of(&wallet.graph, spends(tx), &parents);
         if !is_ending {
             self.check_new(tx)?;
         }
@@ -156,7 +226,7 @@ impl Wallet {
             return Err(Error::BadOffer("it rests on transactions that exclude each other"));
         }
 
-        let mut view = WithPending::new(self, ledger, &lineage)?;
+        let mut view = WithPending::new(wallet, ledger, &lineage)?;
         if self.keeps_all(tx) && !lineage.transactions().any(|(_, tx)| is_recovery(tx)) {
             // If the record of a removed deposit proved wrong, the tokens would at worst be detached.
             spends(tx).filter_map(|from| self.recorded_entry(from)).for_each(|it| view.assume(it));
@@ -170,7 +240,8 @@ impl Wallet {
                 "an input is not native segwit with taproot",
             )?;
             let outpoint = &input.previous_output;
-            if self.own_key(outpoint).is_some() || self.keys.owner(&prevout.script_pubkey).is_some()
+            if self.own_key(outpoint).is_some()
+                || self.wallet.keys.owner(&prevout.script_pubkey).is_some()
             {
                 // An offer's input needs no new signature, and its payout would pass for payment.
                 require(
@@ -178,22 +249,25 @@ impl Wallet {
                     "it spends more of this wallet's coins than was agreed",
                 )?;
                 require(
-                    self.graph.output(outpoint) == Some(prevout),
+                    self.output(outpoint) == Some(prevout),
                     "it misstates one of this wallet's coins",
                 )?;
-                let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
+                let parent =
+                    self.wallet.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
                 let has_tokens = |parent: &Known| match parent.created(outpoint.vout) {
                     Some(tokens) => tokens > Tokens::ZERO,
                     None => self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin()),
                 };
-                if parent.is_some_and(has_tokens) && view.entry(outpoint).is_none() {
+                let is_planned = self.planned_tokens(outpoint) > Some(Tokens::ZERO);
+                if (is_planned || parent.is_some_and(has_tokens)) && view.entry(outpoint).is_none()
+                {
                     return Err(self.why_tokens_are_missing(outpoint));
                 }
                 net.coin -= i128::from(prevout.value.to_sat());
             } else {
                 require(
                     !input.sequence.is_relative_lock_time()
-                        || input.sequence == self.input(*outpoint).sequence,
+                        || input.sequence == self.wallet.input(*outpoint).sequence,
                     "the other side's input has a time lock",
                 )?;
                 let entry = view.entry(outpoint);
@@ -211,10 +285,10 @@ impl Wallet {
         for output in tx.output.iter().filter(|output| !output.script_pubkey.is_op_return()) {
             let value = output.value.to_sat();
             require(
-                value >= self.network.dust_for(&output.script_pubkey),
+                value >= self.wallet.network.dust_for(&output.script_pubkey),
                 "an output is too small for full nodes to relay",
             )?;
-            if self.keys.owner(&output.script_pubkey).is_some() {
+            if self.wallet.keys.owner(&output.script_pubkey).is_some() {
                 net.coin += i128::from(value);
             }
         }
@@ -230,7 +304,7 @@ impl Wallet {
                 net.tokens, net.coin, least.tokens, least.coin
             )));
         }
-        Ok(Checked { psbt, prevouts, moved, net, foreign })
+        Ok(Checked { txid: tx.compute_txid(), psbt, prevouts, moved, net, foreign })
     }
 
     /// Refuses a repeat.
@@ -238,34 +312,21 @@ impl Wallet {
         // Another copy's cancellation comes from the chain unsigned, and may be signed again.
         let is_unsigned_cancellation = |it: &Known| {
             it.made.is_none()
-                && matches!(self.activities.purpose(tx.compute_txid(), it), Some((_, Role::Cancel)))
+                && matches!(
+                    self.wallet.activities.purpose(tx.compute_txid(), it),
+                    Some((_, Role::Cancel))
+                )
         };
-        if self.graph.txs.get(&tx.compute_txid()).is_some_and(|it| !is_unsigned_cancellation(it)) {
+        if self
+            .wallet
+            .graph
+            .txs
+            .get(&tx.compute_txid())
+            .is_some_and(|it| !is_unsigned_cancellation(it))
+        {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
         Ok(())
-    }
-
-    /// Refuses a transaction whose unconfirmed relatives are too many for full nodes.
-    pub(crate) fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<(), Error> {
-        let lineage = Lineage::of(&self.graph, spends(tx), foreign);
-        check_ancestors(tx, &lineage)?;
-        self.check_kin(tx, &lineage)
-    }
-
-    /// Refuses one more descendant, or one more in a cluster, than full nodes would take.
-    fn check_kin(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
-        let evicted = self.graph.evicted_by(spends(tx));
-        let staying = |mut kin: Vec<Txid>| {
-            kin.retain(|txid| !evicted.contains(txid) && !self.view().is_outranked(*txid));
-            kin
-        };
-        let own_fit = |kin: Vec<Txid>, most| fits(tx, kin.len(), most, self.graph.weigh(&kin).1);
-        let ancestors = || lineage.transactions().map(|(txid, _)| txid);
-        let is_relayed = own_fit(staying(cluster(&self.graph, ancestors())), MAX_RELAYED_CLUSTER)
-            && ancestors()
-                .all(|it| own_fit(staying(progeny(&self.graph, [it])), MAX_RELAYED_CHAIN));
-        is_relayed.then_some(()).ok_or_else(too_long_chain)
     }
 
     fn run_rules(
@@ -276,7 +337,7 @@ impl Wallet {
     ) -> Result<Moved, Error> {
         let mut inputs = tx.input.iter().map(|input| input.previous_output);
         let has_payload = tx.output.iter().any(|output| output.script_pubkey.is_op_return());
-        let delta = match preview(view, height, Some(self.network.mark), tx)
+        let delta = match preview(view, height, Some(self.wallet.network.mark), tx)
             .map_err(Error::unsafe_because)?
         {
             Ok(delta) => delta,
@@ -287,34 +348,71 @@ impl Wallet {
             view.entry(&from).is_none() || delta.spent.iter().any(|(spent, _)| *spent == from)
         };
         require(inputs.all(moves), "it would spend a token output as plain coin")?;
-        let (spent, created) = (self.keys.amounts(&delta.spent), self.keys.amounts(&delta.created));
+        let (spent, created) =
+            (self.wallet.keys.amounts(&delta.spent), self.wallet.keys.amounts(&delta.created));
         Ok(Moved::of(tx, tx.compute_txid(), &spent, &created))
     }
+}
 
-    /// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses.
+impl Wallet {
+    /// What an offer's output held before a mined transaction spent it.
+    pub(crate) fn tokens_of_ended_offer(&self, lot: OutPoint) -> Option<Tokens> {
+        self.activities.listed.get(&lot).and(self.graph.mined_spender(&lot))?;
+        self.amount_on(&lot)
+    }
+
+    /// Refuses a transaction whose unconfirmed relatives are too many for full nodes.
+    pub(crate) fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<(), Error> {
+        check_chain(self, tx, foreign, &[])
+    }
+
     /// An order asks [`Wallet::ready_to_sign`] once for all of its signatures, so it never stops halfway.
     pub(crate) fn sign(&self, checked: &Checked) -> Result<Transaction, Error> {
-        self.sign_inputs(&checked.psbt, &checked.prevouts)
+        checked.signed_by(&self.keys, self.custody.signer()?)
     }
+}
 
-    /// The same without the gate, for a transaction that a block has held, and so is signed already.
-    pub(crate) fn sign_inputs(
-        &self,
-        psbt: &Psbt,
-        prevouts: &[TxOut],
-    ) -> Result<Transaction, Error> {
-        let signer = self.custody.signer()?;
-        let keys = prevouts.iter().map(|prevout| self.keys.owner(&prevout.script_pubkey));
-        let inputs = keys.enumerate().filter_map(|(index, key)| Some((index, key?))).collect();
-        let (tx, sighash) = (&psbt.unsigned_tx, TapSighashType::Default);
-        let mut signed = Unsigned { tx, prevouts, inputs, sighash }.signed_by(signer)?;
-        for ((input, given), prevout) in signed.input.iter_mut().zip(&psbt.inputs).zip(prevouts) {
-            if self.keys.owner(&prevout.script_pubkey).is_none() {
-                input.witness = given.final_script_witness.clone().unwrap_or_default();
-            }
+/// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses. Only a
+/// transaction that a block has held may come here without passing the gate.
+pub(crate) fn sign_inputs(
+    keys: &Keychain,
+    signer: &dyn Sign,
+    psbt: &Psbt,
+    prevouts: &[TxOut],
+) -> Result<Transaction, Error> {
+    let owners = prevouts.iter().map(|prevout| keys.owner(&prevout.script_pubkey));
+    let inputs = owners.enumerate().filter_map(|(index, key)| Some((index, key?))).collect();
+    let (tx, sighash) = (&psbt.unsigned_tx, TapSighashType::Default);
+    let mut signed = Unsigned { tx, prevouts, inputs, sighash }.signed_by(signer)?;
+    for ((input, given), prevout) in signed.input.iter_mut().zip(&psbt.inputs).zip(prevouts) {
+        if keys.owner(&prevout.script_pubkey).is_none() {
+            input.witness = given.final_script_witness.clone().unwrap_or_default();
         }
-        Ok(signed)
     }
+    Ok(signed)
+}
+
+/// Refuses one more ancestor, descendant or member of a cluster than full nodes would take. The `earlier`
+/// transactions of its order count as relatives of all its ancestors.
+fn check_chain(
+    wallet: &Wallet,
+    tx: &Transaction,
+    parents: &[Parent],
+    earlier: &[&Checked],
+) -> Result<(), Error> {
+    let (graph, lineage) = (&wallet.graph, Lineage::of(&wallet.graph, spends(tx), parents));
+    check_ancestors(tx, &lineage)?;
+    let planned = earlier.iter().map(|it| &it.psbt.unsigned_tx).chain([tx]);
+    let evicted = graph.evicted_by(planned.flat_map(spends));
+    let earlier_vbytes: u64 = earlier.iter().map(|it| it.sized().vsize() as u64).sum();
+    let fit = |mut kin: Vec<Txid>, most| {
+        kin.retain(|txid| !evicted.contains(txid) && !wallet.view().is_outranked(*txid));
+        fits(tx, kin.len() + earlier.len(), most, graph.weigh(&kin).1 + earlier_vbytes)
+    };
+    let ancestors = || lineage.transactions().map(|(txid, _)| txid);
+    let is_relayed = fit(cluster(graph, ancestors()), MAX_RELAYED_CLUSTER)
+        && ancestors().all(|it| fit(progeny(graph, [it]), MAX_RELAYED_CHAIN));
+    is_relayed.then_some(()).ok_or_else(too_long_chain)
 }
 
 /// Refuses a transaction with more unconfirmed ancestors than full nodes would take.

@@ -1,13 +1,11 @@
 //! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
 
-use crate::outside::Signatures;
 use crate::signing::{Blank, Sign};
 use crate::{Error, Signer, Vault};
 
 pub(crate) struct Custody {
     vault: Option<Vault>,
     signer: Option<Signer>,
-    lent: Option<Signatures>,
     /// A [dry run](crate::Wallet::dry_run) is under way, whose signatures are blank.
     pub is_dry_run: bool,
     words_backed_up: bool,
@@ -17,8 +15,8 @@ pub(crate) struct Custody {
 impl Custody {
     /// It starts locked.
     pub fn new(vault: Option<Vault>) -> Self {
-        let (signer, lent, is_dry_run, words_backed_up, has_extension) = Default::default();
-        Self { vault, signer, lent, is_dry_run, words_backed_up, has_extension }
+        let (signer, is_dry_run, words_backed_up, has_extension) = Default::default();
+        Self { vault, signer, is_dry_run, words_backed_up, has_extension }
     }
 
     pub fn vault(&self) -> Result<&Vault, Error> {
@@ -33,16 +31,8 @@ impl Custody {
         if self.is_dry_run {
             return Ok(&Blank);
         }
-        if let Some(signatures) = &self.lent {
-            return Ok(signatures);
-        }
         self.vault()?;
         Ok(self.signer.as_ref().ok_or(Error::Locked)?)
-    }
-
-    /// Has an outside signer's signatures stand in for the keys, or ends that.
-    pub fn lend(&mut self, signatures: Option<Signatures>) {
-        self.lent = signatures;
     }
 
     pub fn is_locked(&self) -> bool {

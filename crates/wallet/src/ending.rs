@@ -23,11 +23,10 @@ use kestrel_messages::{Cause, Ending};
 
 use crate::activity::{Activity, Role, is_on_offer};
 use crate::api::State;
-use crate::check::{Net, is_signed};
+use crate::check::{Gate, is_signed};
 use crate::draft::value_of;
 use crate::error::coin;
 use crate::graph::Made;
-use crate::keys::Branch;
 use crate::limits::{CLOCK_TOLERANCE_SECONDS, OFFER_SECONDS, SPARE_BACKDATING_SECONDS};
 use crate::record::Record;
 use crate::reserve::Presigned;
@@ -243,17 +242,10 @@ impl Wallet {
         self.offer_output().value.to_sat() - 2 * self.network.dust
     }
 
-    /// The ending of a new offer, whose `opening` the wallet need not hold yet.
-    pub(crate) fn draft_ending(
-        &self,
-        opening: &Transaction,
-        offer: &Offer,
-        end: u64,
-    ) -> Result<Psbt, Error> {
-        let mut draft =
+    /// The ending of a new offer, whose opening the wallet need not hold yet.
+    pub(crate) fn draft_ending(&self, offer: &Offer, end: u64) -> Result<Psbt, Error> {
+        let draft =
             self.draft_to_self(vec![(self.input(offer.outpoint), offer.prevout())], offer.tokens.0);
-        let carrier = self.keys.script(self.keys.next_after(Branch::TokenChange, opening));
-        draft.outputs.iter_mut().for_each(|output| output.script_pubkey = carrier.clone());
         let paid = self.pay_from_reserve_to(offer.payout().script_pubkey.clone(), draft, u64::MAX);
         let (psbt, _) = paid.ok_or(Error::BadOffer("it has no reserve"))?;
         self.locked_until(psbt, end.try_into().map_err(Error::unsafe_because)?)
@@ -328,13 +320,11 @@ impl Wallet {
     }
 
     /// Checks, signs and keeps an ending.
-    pub(crate) fn enter_ending(&mut self, ledger: &dyn Ledger, psbt: Psbt) -> Result<(), Error> {
-        let fee = psbt.fee().map_err(Error::unsafe_because)?.to_sat();
-        let least = Net::default().after_fee(fee);
-        let checked = self.check_signed(ledger, psbt, Vec::new(), |_| true, least)?;
-        let (tx, made) = (self.sign(&checked)?, checked.made(fee, true));
-        self.issue_paid_keys(&tx);
-        self.record(Record::Ending(Presigned { tx, made, moved: checked.moved }.into()));
+    fn enter_ending(&mut self, ledger: &dyn Ledger, psbt: Psbt) -> Result<(), Error> {
+        let checked = Gate::new(self, ledger).check_kept_back(psbt)?;
+        let ending = Presigned::of(checked, &self.keys, self.custody.signer()?)?;
+        self.issue_paid_keys(&ending.tx);
+        self.record(Record::Ending(ending.into()));
         Ok(())
     }
 }

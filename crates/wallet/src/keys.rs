@@ -248,9 +248,10 @@ impl Keychain {
         KeyId { branch, index: self.ring(branch).next(|_| false) }
     }
 
-    /// The same for what is planned together with `earlier`, whose keys are yet to be handed out.
-    pub fn next_after(&self, branch: Branch, earlier: &Transaction) -> KeyId {
-        let is_taken = |index| self.paid_by(earlier).any(|key| key == KeyId { branch, index });
+    /// The same for what is planned together with transactions whose scripts are yet to be handed out.
+    pub fn next_after(&self, branch: Branch, paid: &[ScriptBuf]) -> KeyId {
+        let is_taken =
+            |index| paid.iter().any(|it| self.owner(it) == Some(KeyId { branch, index }));
         KeyId { branch, index: self.ring(branch).next(is_taken) }
     }
 

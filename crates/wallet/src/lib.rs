@@ -2,7 +2,7 @@
 //!
 //! A driver feeds a [`Wallet`] blocks ([`Wallet::observe`]), the node's confirmed view
 //! ([`Wallet::follow`]), what its [search](searcher) turns up and the trader's orders
-//! ([`Wallet::place`]). After each call it makes [`Wallet::save`] succeed before it replies to
+//! ([`Proposal`]). After each call it makes [`Wallet::save`] succeed before it replies to
 //! anyone. Only then does [`Wallet::poll_send`] release a transaction.
 
 mod activity;
@@ -108,7 +108,7 @@ pub use keys::DerivedKeys;
 pub use limit_order::{Mandate, RestCost, Unplaced};
 pub use network::{Destination, Network};
 pub use offer::Offer;
-pub use order::{Action, Order};
+pub use order::{Action, Order, Proposal};
 pub use outbox::Parcel;
 pub use outside::{Paid, Returned, Review, read_psbts};
 pub use postings::{Quota, QuoteSession};

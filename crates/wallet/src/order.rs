@@ -1,27 +1,24 @@
-//! What a trader can order: plan it, check it, and only then sign and record it.
+//! What a trader can order. A [`Proposal`] takes each order from its key to its signatures.
 
-use std::collections::BTreeSet;
+pub(crate) mod preview;
+mod proposal;
+pub(crate) mod series;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
+pub use self::proposal::Proposal;
+use self::series::Series;
 use crate::activity::Role;
-use crate::api::{
-    Activity, Advice, Agreed, Holding, Kind, Outcome, Payee, Preview, Purpose, State, Units,
-};
+use crate::api::{Agreed, Holding, Kind, Payee, Purpose, State, Units};
 use crate::check::Checked;
-use crate::draft::Funded;
-use crate::error::items;
 use crate::graph::{Made, Moved, spends};
-use crate::keys::{Branch, KeyId};
 use crate::limits::FEE_RATE_KVB;
 use crate::naming::Funding;
 use crate::network::tidy_address;
-use crate::pending::{ancestry, txid_of};
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Asset, Destination, Error, Ledger, Offer, PreviewKey, Wallet};
+use crate::{Destination, Error, Ledger, Offer, PreviewKey, Wallet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
@@ -67,20 +64,6 @@ pub enum Action {
 }
 
 impl Action {
-    /// The tokens and the price of the offer that it makes.
-    pub fn offer(&self) -> Option<(Units, Units)> {
-        match *self {
-            Self::Sell { tokens, price, .. } | Self::Resell { tokens, price, .. } => {
-                Some((tokens, price))
-            }
-            _ => None,
-        }
-    }
-
-    pub fn is_trade(&self) -> bool {
-        self.offer().is_some() || matches!(self, Self::Take(_))
-    }
-
     /// The same however its address was pasted.
     pub(crate) fn tidied(&self) -> Self {
         match self {
@@ -118,6 +101,20 @@ impl Action {
         matches!(self, Self::Send { .. } | Self::SendMany(_)) || self.is_trade()
     }
 
+    /// The tokens and the price of the offer that it makes.
+    pub fn offer(&self) -> Option<(Units, Units)> {
+        match *self {
+            Self::Sell { tokens, price, .. } | Self::Resell { tokens, price, .. } => {
+                Some((tokens, price))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn is_trade(&self) -> bool {
+        self.offer().is_some() || matches!(self, Self::Take(_))
+    }
+
     /// Whether it acts on an earlier item, whose coins decide what it spends.
     pub fn is_amendment(&self) -> bool {
         matches!(self, Self::Cancel(_) | Self::Bump(_))
@@ -147,6 +144,35 @@ impl From<Action> for Order {
     }
 }
 
+impl Order {
+    /// Records what the chain will not tell of its items, of which the first may be new.
+    pub(crate) fn describe(&self, wallet: &mut Wallet, ids: &[u64], is_new: bool) {
+        if let Some((purpose, raises)) = self.action.purpose().filter(|_| is_new) {
+            wallet.record(Record::Purposed { id: ids[0], purpose, raises });
+        }
+        if let Action::SendMany(payees) = self.action.tidied() {
+            wallet.record_payees(ids, &payees);
+        }
+    }
+
+    /// Makes its key give item `id` from now on.
+    pub(crate) fn bind_key(&self, wallet: &mut Wallet, id: u64) -> u64 {
+        let (key, action) = (self.key.as_deref(), &self.action.tidied());
+        let request = wallet.request_under(key, (action, self.fee_rate), (action, None));
+        wallet.remember(key, &request, id);
+        id
+    }
+
+    /// The last step of an order that has made or changed item `id`.
+    pub(crate) fn conclude(&self, wallet: &mut Wallet, id: u64) -> u64 {
+        if let Action::Cancel(_) = self.action {
+            wallet.stop_orders_of(&[id]);
+        }
+        wallet.restate();
+        self.bind_key(wallet, id)
+    }
+}
+
 /// The item that a transaction will belong to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Item {
@@ -155,33 +181,8 @@ pub(crate) enum Item {
 }
 
 impl Wallet {
-    /// Carries out an order, or previews it. `time` is in Unix seconds, for the history.
-    pub fn place(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        order: &Order,
-    ) -> Result<Outcome, Error> {
-        let (key, action) = (order.key.as_deref(), order.action.tidied());
-        if let Some(id) = self.item_of_key(order)? {
-            if let Some((batch, key)) = self.batch_elsewhere(order)?.zip(key)
-                && !self.batches.contains(&batch)
-            {
-                self.adopt_batch(batch, key);
-            }
-            self.batches.require_whole(id)?;
-            return self.repeat(ledger, id, order);
-        }
-        let outcome = self.place_tagged(ledger, time, order, key)?;
-        if let Outcome::Placed(item) = &outcome {
-            let request = self.request_under(key, (&action, order.fee_rate), (&action, None));
-            self.remember(key, &request, item.id);
-        }
-        Ok(outcome)
-    }
-
     /// The item that an order's key has already made, in this copy of the wallet or another.
-    pub fn item_of_key(&self, order: &Order) -> Result<Option<u64>, Error> {
+    pub(crate) fn item_of_key(&self, order: &Order) -> Result<Option<u64>, Error> {
         let (key, action) = (order.key.as_deref(), order.action.tidied());
         // The key of an offer's second taking names no coin, but is a preview's, and so holds at any fee rate.
         if let (Action::Take(offer), Some(key)) = (&action, key)
@@ -214,107 +215,6 @@ impl Wallet {
             return Err(self.refusal_of_failed_list(id));
         }
         Ok(elsewhere.first().copied().or(own))
-    }
-
-    /// The outcome of an order that item `id` has already carried out. Its preview shows that item's
-    /// figures, since those are what the order gives.
-    fn repeat(&self, ledger: &dyn Ledger, id: u64, order: &Order) -> Result<Outcome, Error> {
-        let item = self.activity(id)?;
-        if !order.dry_run {
-            return Ok(Outcome::Placed(item));
-        }
-        if self.sums_of(&item).contains(&None) {
-            return Err(Error::WrongState(format!(
-                "this order is already placed, as item {id}, and the wallet does not know all of its figures"
-            )));
-        }
-        let mut advice = Advice::default();
-        advice.warn_of_repeat(&[id]);
-        Ok(Outcome::Preview(Preview {
-            fee_rate: self.fee_rate(order.fee_rate)? as f64 / 1000.0,
-            advice,
-            key: Some(self.preview_key(order.key.as_deref(), None, &())),
-            ..self.figures_of(ledger, id)?
-        }))
-    }
-
-    fn figures_of(&self, ledger: &dyn Ledger, id: u64) -> Result<Preview, Error> {
-        let item = self.activity(id)?;
-        let [tokens, coin, fee] = self.sums_of(&item).map(Option::unwrap_or_default);
-        Ok(Preview { to: item.to, ..Preview::new(ledger.block(), tokens, coin, fee) })
-    }
-
-    /// The tokens, coin and fee of an item and of the rest of its batch.
-    fn sums_of(&self, first: &Activity) -> [Option<Units>; 3] {
-        let rest = Vec::from_iter(first.batch.iter().skip(1).flat_map(|&id| self.activity(id)));
-        let sum = |figure: &dyn Fn(&Activity) -> Option<Units>| {
-            let figures = rest.iter().chain([first]).map(|item| Some(figure(item)?.0));
-            figures.sum::<Option<_>>().map(Units)
-        };
-        let tokens = sum(&|item| item.tokens.or(item.claimed_tokens));
-        [tokens, sum(&|item| item.coin), sum(&|item| self.fee_if_mined(item))]
-    }
-
-    /// As [`Wallet::place`], for a caller that recalls and remembers `key` itself. It ignores the order's own.
-    pub fn place_tagged(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        order: &Order,
-        key: Option<&str>,
-    ) -> Result<Outcome, Error> {
-        if let Action::Cancel(id) = order.action
-            && self.limit_orders.contains(id)
-        {
-            return self.cancel_order(ledger, time, id, order);
-        }
-        let rate = order.fee_rate.map(fee_rate).transpose()?;
-        let id = match self.without_transaction(ledger, order)? {
-            Some(Outcome::Placed(activity)) => activity.id,
-            Some(preview) => return Ok(preview),
-            None => {
-                self.ready_to_sign(ledger)?;
-                let fund = |wallet: &Self, wanted| {
-                    wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
-                };
-                let is_unbound =
-                    !order.action.is_amendment() && PreviewKey::binding_of(key).is_none();
-                let Funding { order: plan, coin, .. } = match is_unbound {
-                    true if order.dry_run => self.fund_for_new_key(&order.action.tidied(), fund)?,
-                    true => self.fund_anew(&order.action.tidied(), fund)?,
-                    false => fund(self, None)?,
-                };
-                let checked = self.check_plan(ledger, &plan)?;
-                let mut preview = self.preview(ledger, &order.action, &plan, &checked);
-                if order.dry_run {
-                    preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
-                    let key = self.preview_key(key, coin, &order.action.tidied());
-                    preview.key = Some(key.amending(self.hash_amended(&order.action)));
-                    return Ok(Outcome::Preview(preview));
-                }
-                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
-                order.agreed.allows(&preview, is_sweep)?;
-                let purpose =
-                    order.action.purpose().filter(|_| matches!(plan.item, Item::New { .. }));
-                let id = self.sign_order(ledger, (time, key), &order.action, plan, &checked)?;
-                if let Some((purpose, raises)) = purpose {
-                    self.record(Record::Purposed { id, purpose, raises });
-                }
-                let stands_for =
-                    |quote: &u64| self.postings.get(*quote).is_some_and(|it| it.item == id);
-                let quote = self.postings.of_item(id).filter(stands_for);
-                if let (Action::Cancel(_), Some(quote)) = (&order.action, quote) {
-                    // The swap was the quote's last fill, and its failure must not bring that back.
-                    self.end_quote(quote);
-                }
-                id
-            }
-        };
-        if let Action::Cancel(_) = order.action {
-            self.stop_orders_of(&[id]);
-        }
-        self.restate();
-        self.activity(id).map(Outcome::Placed)
     }
 
     /// A plan that spends the coin of `key`, and has its tag. If the key has no coin, the plan spends the
@@ -398,124 +298,8 @@ impl Wallet {
         time: u64,
         plan: Plan,
     ) -> Result<u64, Error> {
-        let checked = self.check_plan(ledger, &plan)?;
-        self.sign_plan(ledger, time, plan, &checked)
-    }
-
-    pub(crate) fn check_plan(&self, ledger: &dyn Ledger, plan: &Plan) -> Result<Checked, Error> {
-        let least = plan.least.after_fee(plan.funded.fee);
-        self.check(ledger, plan.funded.psbt.clone(), Vec::new(), |_| true, least)
-    }
-
-    pub(crate) fn preview(
-        &self,
-        ledger: &dyn Ledger,
-        action: &Action,
-        plan: &Plan,
-        checked: &Checked,
-    ) -> Preview {
-        let Funded { fee, rate, .. } = plan.funded;
-        let (tokens, coin) = match plan.offer {
-            Some((tokens, price)) => (-i128::from(tokens.0), price.into()),
-            None => (checked.net.tokens, checked.net.coin + i128::from(fee)),
-        };
-        let (later, fee) = (plan.later.net, fee + plan.later.fee);
-        let (tokens, coin) = (Units(tokens + later.tokens), Units(coin + later.coin));
-        let is_trade = action.is_trade();
-        let mut preview = Preview {
-            fee_rate: rate as f64 / 1000.0,
-            to: if let Item::New { to, .. } = &plan.item { to.clone() } else { None },
-            advice: Advice::new(is_trade.then_some((tokens, coin)), plan.warnings.clone()),
-            ..Preview::new(ledger.block(), tokens, coin, fee.into())
-        };
-        if let Item::Old(id) = plan.item {
-            let (graph, tx) = (&self.graph, &plan.funded.psbt.unsigned_tx);
-            let counted = self.activities.get(id).into_iter().flat_map(|item| self.counted(item));
-            // A child brings back what the wallet no longer expects, such as another copy's removed opening.
-            let revived = ancestry(graph, spends(tx).map(|from| from.txid)).into_iter();
-            let revived = revived.filter(|txid| graph.txs[txid].activity == Some(id));
-            let mut kept = BTreeSet::from_iter(counted.map(|it| txid_of(graph, it)).chain(revived));
-            graph.evicted_by(spends(tx)).iter().for_each(|txid| _ = kept.remove(txid));
-            let kept = kept.iter().map(|txid| self.fee(&graph.txs[txid])).sum::<Option<i128>>();
-            preview.total_fee = kept.map(|kept| Units(kept + i128::from(fee)));
-        }
-        preview.agreed.total_fee = preview.total_fee;
-        if let (Action::Bump(id), Item::New { .. }) = (action, &plan.item) {
-            preview.total_fee =
-                self.fees_with_children(*id).map(|paid| Units(paid + i128::from(fee)));
-        }
-        if let Action::Sell { seconds: Some(_), .. } = action {
-            preview.agreed.ending_fee = Some(self.ending_fee().into());
-        }
-        if let Action::SendMany(payees) = action.tidied() {
-            preview.payees = payees;
-        }
-        preview.carriers = self.carriers_for(&action.addresses());
-        preview.agreed.stops.clone_from(&plan.stops);
-        for order in self.orders_ended_by(&plan.funded.psbt.unsigned_tx) {
-            preview.advice.warn(format!(
-                "This takes away the coin that limit order {order} trades from, which ends any quote of \
-                 that order. Order again what you still want."
-            ));
-        }
-        preview
-    }
-
-    /// Signs an order's transaction, and any that follow it.
-    pub(crate) fn sign_order(
-        &mut self,
-        ledger: &dyn Ledger,
-        (time, key): (u64, Option<&str>),
-        action: &Action,
-        plan: Plan,
-        checked: &Checked,
-    ) -> Result<u64, Error> {
-        let (stops, later) = (plan.stops.clone(), (plan.later.clone(), plan.funded.rate));
-        let ended = self.orders_ended_by(&plan.funded.psbt.unsigned_tx);
-        let has_later = matches!(action, Action::SendMany(_)) || later.0.items().next().is_some();
-        let sign = |wallet: &mut Self| {
-            let id = wallet.sign_plan(ledger, time, plan, checked)?;
-            match action.tidied() {
-                Action::SendMany(payees) => {
-                    wallet.complete_batch(ledger, (time, key), id, &payees, later)?
-                }
-                _ => wallet.sign_later_versions(ledger, time, id, later)?,
-            }
-            Ok(id)
-        };
-        let id = if has_later { self.atomically(sign) } else { sign(self) }?;
-        self.leave_to_owner(&stops);
-        ended.into_iter().for_each(|order| self.end_order(order));
-        Ok(id)
-    }
-
-    pub(crate) fn sign_plan(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        Plan { item, role, funded, offer, ends, is_sweep, stops, .. }: Plan,
-        checked: &Checked,
-    ) -> Result<u64, Error> {
-        let made = checked.made(funded.fee, funded.change);
-        let id = self.commit(time, item, role, checked, made)?;
-        if let Some(terms @ (tokens, _)) = offer {
-            assert!(checked.moved.created.contains(&(0, tokens)), "a split pays its offer first");
-            let payee = self.keys.next(Branch::CoinChange);
-            let offer = self.offer_on(&checked.psbt().unsigned_tx, terms, payee);
-            let ending = ends.map_or(Ok(()), |end| {
-                self.enter_ending(
-                    ledger,
-                    self.draft_ending(&checked.psbt().unsigned_tx, &offer, end)?,
-                )
-            });
-            self.list(id, offer, ending.is_ok());
-        }
-        if is_sweep {
-            self.record(Record::Swept { id });
-        }
-        stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
-        self.reconcile_with(ledger, &[id]);
-        Ok(id)
+        let signed = Series::of(self, ledger, plan, None)?.sign(self, self.custody.signer()?)?;
+        Ok(signed.record(self, ledger, time)[0])
     }
 
     /// Also refuses while the node shows an older block than the wallet has followed.
@@ -549,33 +333,6 @@ impl Wallet {
         takes.find_map(|(_, known)| known.activity)
     }
 
-    /// The outcome of an order that needs nothing signed.
-    fn without_transaction(
-        &mut self,
-        ledger: &dyn Ledger,
-        order: &Order,
-    ) -> Result<Option<Outcome>, Error> {
-        match &order.action {
-            Action::Take(offer) if let Some(id) = self.purchase_of(offer) => {
-                order.agreed.allows(&self.figures_of(ledger, id)?, false).map_err(|_| {
-                    Error::Changed(format!(
-                        "item {id} has already taken this offer, for more than was agreed"
-                    ))
-                })?;
-                self.repeat(ledger, id, order).map(Some)
-            }
-            Action::Cancel(id) if self.activities.get(*id)?.txs.is_empty() => {
-                if order.dry_run {
-                    let free = Preview::new(ledger.block(), Units(0), Units(0), Units(0));
-                    return Ok(Some(Outcome::Preview(free)));
-                }
-                self.withdraw(*id)?;
-                self.activity(*id).map(Outcome::Placed).map(Some)
-            }
-            _ => Ok(None),
-        }
-    }
-
     /// Signs a checked transaction, records it with its item, and queues it for after the save.
     pub(crate) fn commit(
         &mut self,
@@ -586,14 +343,7 @@ impl Wallet {
         made: Made,
     ) -> Result<u64, Error> {
         let tx = self.sign(checked)?;
-        let id = match item {
-            Item::New { kind, to } => self.open_activity(Some(kind), time, to),
-            Item::Old(id) if self.is_negotiating(id) => {
-                self.record(Record::Dated { id, time });
-                id
-            }
-            Item::Old(id) => id,
-        };
+        let id = self.item_for(time, &item);
         let txid = self.enter(id, role, tx, made, checked.moved.clone());
         if !checked.foreign.is_empty() {
             let parents = checked.foreign.iter().map(|parent| parent.tx.clone()).collect();
@@ -602,7 +352,19 @@ impl Wallet {
         Ok(id)
     }
 
-    /// The same for one that is already signed.
+    /// The id of the item for a transaction that has just been signed.
+    pub(crate) fn item_for(&mut self, time: u64, item: &Item) -> u64 {
+        match *item {
+            Item::New { kind, ref to } => self.open_activity(Some(kind), time, to.clone()),
+            Item::Old(id) if self.is_negotiating(id) => {
+                self.record(Record::Dated { id, time });
+                id
+            }
+            Item::Old(id) => id,
+        }
+    }
+
+    /// Records a signed transaction with its item, and queues it for after the save.
     pub(crate) fn enter(
         &mut self,
         id: u64,
@@ -627,73 +389,6 @@ impl Wallet {
             if let Some(key) = self.keys.owner(&output.script_pubkey) {
                 self.issue(key);
             }
-        }
-    }
-
-    /// The offer of a split's first output, still without its signature.
-    pub(crate) fn offer_on(
-        &self,
-        split: &Transaction,
-        (tokens, price): (Tokens, u64),
-        payee: KeyId,
-    ) -> Offer {
-        let lot = (OutPoint::new(split.compute_txid(), 0), &split.output[0]);
-        Offer::new(&self.network, lot, tokens, price, &self.keys.script(payee))
-    }
-
-    /// Signs an offer, and gives it to its item. One that is to end is never signed without its ending.
-    pub(crate) fn list(&mut self, id: u64, offer: Offer, may_sign: bool) {
-        let outpoint = offer.outpoint;
-        self.keys
-            .owner(&offer.payout().script_pubkey)
-            .into_iter()
-            .for_each(|payee| self.issue(payee));
-        let key = self.own_key(&outpoint).zip(self.custody.signer().ok()).filter(|_| may_sign);
-        let offer = key.and_then(|(key, signer)| offer.signed_by(&self.network, signer, key));
-        self.record(Record::Listed { id, outpoint, offer });
-        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
-        self.announce_again(id);
-    }
-}
-
-impl Agreed {
-    /// Refuses an order that would now be worse for the trader than what was agreed. A sweep names no
-    /// amount, so it must also pay no less than its preview did.
-    pub(crate) fn allows(&self, now: &Preview, is_sweep: bool) -> Result<(), Error> {
-        let changed = |what: &str, is: Units, was: Units, asset| {
-            let (is, was) = (is.named(asset), was.named(asset));
-            Err(Error::Changed(format!("{what} would now be {is}, and {was} was agreed")))
-        };
-        if let Some(fee) = self.fee.filter(|&fee| now.fee > fee) {
-            return changed("the fee", now.fee, fee, Asset::COIN);
-        }
-        if let Some((is, was)) = now.agreed.ending_fee.zip(self.ending_fee)
-            && is > was
-        {
-            return changed("the fee of the offer's ending", is, was, Asset::COIN);
-        }
-        match (now.agreed.total_fee, self.total_fee) {
-            (Some(is), Some(was)) if is > was => {
-                return changed("the item's fees", is, was, Asset::COIN);
-            }
-            (None, Some(_)) => {
-                let why = "the fee would now come on top of the item's, and not in its place";
-                return Err(Error::Changed(why.into()));
-            }
-            _ => {}
-        }
-        for (is, was, asset) in
-            [(now.tokens, self.tokens, Asset::TOKEN), (now.coin, self.coin, Asset::COIN)]
-        {
-            if let Some(was) = was.filter(|&was| is < was || is_sweep && is != was) {
-                return changed("the amount", is, was, asset);
-            }
-        }
-        let more: Vec<_> =
-            now.agreed.stops.iter().copied().filter(|id| !self.stops.contains(id)).collect();
-        match more.is_empty() {
-            true => Ok(()),
-            false => Err(Error::Changed(format!("this would also stop {}", items(&more)))),
         }
     }
 }

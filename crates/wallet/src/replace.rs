@@ -90,7 +90,7 @@ impl Wallet {
         let children = children.filter_map(|txid| self.graph.txs[&txid].activity);
         let children =
             children.filter(|&it| self.activities.get(it).is_ok_and(|it| it.raises.is_some()));
-        let spared = Vec::from_iter(later.items().chain(children));
+        let spared = Vec::from_iter(later.items().into_iter().chain(children));
         let (stops, mut warnings) = match progeny(&self.graph, [txid]).len() {
             1 => Default::default(),
             _ => self.side_effects(id, &draft, &spared, "new version"),

@@ -12,16 +12,17 @@ use kestrel_ledger::Payload;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Role};
-use crate::check::Net;
+use crate::check::{Checked, Gate};
 use crate::coins::{Coins, Funds};
 use crate::draft::{Draft, Fee, Funded, output, value_of};
 use crate::graph::{Made, Moved, spends};
-use crate::keys::Branch;
+use crate::keys::{Branch, Keychain};
 use crate::limits::{
     FEE_RATE_KVB, PRESIGNED_COINS, RESERVE_ESTIMATES, RESERVE_RATE_KVB, TRACED_FORK_BLOCKS,
 };
 use crate::pending::ancestry;
 use crate::record::Record;
+use crate::signing::Sign;
 use crate::{Error, Ledger, Wallet};
 
 /// The most that a cancellation with one input counts for: its token output, payload and change.
@@ -34,6 +35,15 @@ pub(crate) struct Presigned {
     pub tx: Transaction,
     pub made: Made,
     pub moved: Moved,
+}
+
+impl Presigned {
+    /// Signs an ending, whose last output is its change.
+    pub fn of(checked: Checked, keys: &Keychain, signer: &dyn Sign) -> Result<Self, Error> {
+        let fee = checked.psbt().fee().map_err(Error::unsafe_because)?.to_sat();
+        let (tx, made) = (checked.signed_by(keys, signer)?, checked.made(fee, true));
+        Ok(Self { tx, made, moved: checked.moved })
+    }
 }
 
 impl Wallet {
@@ -252,9 +262,7 @@ impl Wallet {
         if self.activities.get(id)?.presigned.iter().any(serves) {
             return Ok(());
         }
-        // It may wait for a block, so its chain need have no room for it now.
-        let least = Net::default().after_fee(fee);
-        let checked = self.check_signed(ledger, psbt, Vec::new(), |_| true, least)?;
+        let checked = Gate::new(self, ledger).check_kept_back(psbt)?;
         let made = checked.made(fee, change);
         let tx = self.sign(&checked)?;
         self.issue_paid_keys(&tx);

@@ -24,7 +24,7 @@ use kestrel_ledger::{Tokens, View};
 
 use crate::activity::{Negotiation, Role};
 use crate::api::State;
-use crate::check::{Checked, is_signed, require};
+use crate::check::{Checked, Gate, is_signed, require};
 use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Draft, Fee, OUTPUT_VBYTES, output, value_of};
 use crate::graph::spends;
@@ -285,7 +285,8 @@ impl Wallet {
         let own = spends(&funded.psbt.unsigned_tx).filter(|from| !theirs.spends(from));
         let own_parents = Lineage::of(&self.graph, own, &[]).to_show()?;
         let foreign = read_parents(&self.graph, theirs.outpoints(), &theirs.parents)?;
-        let checked = self.check(ledger, funded.psbt, foreign, |it| !theirs.spends(it), least)?;
+        let checked =
+            Gate::new(self, ledger).check(funded.psbt, foreign, |it| !theirs.spends(it), least)?;
         // Without an input of its own, the taker would sign nothing and the maker could change anything.
         require(
             checked.prevouts.len() > theirs.inputs.len(),
@@ -374,8 +375,12 @@ impl Wallet {
         let is_behind = theirs.is_some_and(|block| ledger.contains(block) != Some(true));
         let parents = detach_parents(&mut proposal);
         let foreign = read_parents(&self.graph, spends(&proposal.unsigned_tx), &parents)?;
-        let checked =
-            self.check_signed(ledger, proposal, foreign, |it| share.spends(it), terms.net()?);
+        let checked = Gate::new(self, ledger).check_signed(
+            proposal,
+            foreign,
+            |it| share.spends(it),
+            terms.net()?,
+        );
         // The taker's tokens may have come in a block that this node has yet to see.
         let checked = checked.map_err(|error| if is_behind { Error::Unsynced } else { error })?;
         self.check_shape(share, &checked)?;

@@ -4,6 +4,8 @@
 //! The hash is of the order's idempotency key, so a copy whose file lacks the key still recognises the
 //! order. An order with no key is named by the node's run and its place in that run.
 
+use std::collections::BTreeSet;
+
 use bitcoin::absolute::LockTime;
 use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, TxOut, Txid};
 use kestrel_ledger::{Payload, find_nonce};
@@ -34,6 +36,11 @@ impl Tagger {
     pub fn has_tagged(&self, txid: Txid, tx: &Transaction) -> bool {
         Tagged::inputs(txid, tx).any(|input| self.matches(&input))
     }
+}
+
+/// Another party would refuse a lock time, and it is only for a second tag.
+pub(crate) fn may_tag_lock_time(tx: &Transaction, is_own: impl Fn(&OutPoint) -> bool) -> bool {
+    Tagged::is_in(tx) && spends(tx).all(|from| is_own(&from))
 }
 
 impl Wallet {
@@ -91,10 +98,16 @@ impl Wallet {
         tagger: &Tagger,
         coin: Option<OutPoint>,
     ) -> Result<(), Error> {
+        // An input may spend an earlier transaction of the same order, which the wallet does not hold yet.
+        let spent = spends(&psbt.unsigned_tx).zip(&psbt.inputs);
+        let own = BTreeSet::from_iter(spent.filter_map(|(from, input)| {
+            self.keys.owner(&input.witness_utxo.as_ref()?.script_pubkey).and(Some(from))
+        }));
         let tx = &mut psbt.unsigned_tx;
-        let may_use_lock_time = self.may_tag_lock_time(tx);
-        let places = spends(tx).enumerate().filter(|&(at, _)| self.can_tag(&tx.input[at]));
-        let places = Vec::from_iter(places);
+        let may_use_lock_time = may_tag_lock_time(tx, |from| own.contains(from));
+        let places = Vec::from_iter(spends(tx).enumerate().filter(|&(at, from)| {
+            own.contains(&from) && tx.input[at].sequence == self.input(from).sequence
+        }));
         if coin.is_some_and(|coin| places.iter().all(|&(_, from)| from != coin)) {
             return Err(COIN_IS_BUSY);
         }
@@ -118,11 +131,6 @@ impl Wallet {
     pub(crate) fn tagged_input(&self, tx: &Transaction) -> Option<OutPoint> {
         let tagged = tx.input.iter().filter(|input| is_tag(input.sequence));
         tagged.map(|input| input.previous_output).find(|from| self.own_key(from).is_some())
-    }
-
-    /// Another party would refuse a lock time, and providers list only what has a tagged input.
-    pub(crate) fn may_tag_lock_time(&self, tx: &Transaction) -> bool {
-        Tagged::is_in(tx) && spends(tx).all(|from| self.own_key(&from).is_some())
     }
 
     /// The tag for a swap in which a quote spends these outputs. A quote has no transaction of its own.

@@ -11,7 +11,7 @@ use kestrel_market::BestRows;
 use kestrel_wallet::api::{
     Merge, Options, Outcome, Payee, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
 };
-use kestrel_wallet::{Action, Order, Side, Terms};
+use kestrel_wallet::{Action, Order, Proposal, Side, Terms};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -93,30 +93,29 @@ impl Desk {
         let heard = if dry_run { Ok(()) } else { market.may_sign(&order.action).await };
         let (is_unheard, time) = (heard.is_err(), purse.time());
         let place = purse.reply_to_order(key, move |wallet, ledger| {
-            let is_new = (is_unheard || rows.is_some()) && wallet.item_of_key(&order)?.is_none();
-            // A new order that may not be signed is only tried, so that a fault of its own is named first.
-            let order = Order { dry_run: dry_run || is_new && is_unheard, ..order };
-            let (Some(rows), Some((tokens, price)), true) = (&rows, order.action.offer(), is_new)
-            else {
-                return wallet.place_or_prepare(ledger, time, &order, rows.is_none());
+            let mut proposal = Proposal::new(wallet, ledger, time, &order)?;
+            let compared = match (&rows, order.action.offer()) {
+                (Some(rows), Some((tokens, price))) if !proposal.is_repeat() => {
+                    let terms = Terms::new(Side::Sell, tokens, price)?;
+                    Some((rows, proposal.wallet().listed_by_adding(terms)))
+                }
+                _ => None,
             };
-            let listed = wallet.listed_by_adding(Terms::new(Side::Sell, tokens, price)?);
-            if !order.dry_run {
-                rows.check(wallet, &listed)?;
+            if dry_run {
+                let mut preview = proposal.preview()?;
+                if let Some((rows, listed)) = compared {
+                    rows.advise(proposal.wallet(), &listed, &mut preview);
+                }
+                return Ok(Outcome::Preview(preview).into());
             }
-            let mut placed = wallet.place_or_prepare(ledger, time, &order, false)?;
-            if let Placement::Done(outcome) = &mut placed
-                && let Outcome::Preview(preview) = &mut **outcome
-            {
-                rows.advise(wallet, &listed, preview);
+            if is_unheard && !proposal.is_repeat() {
+                return Err(kestrel_wallet::Error::Unsynced);
             }
-            Ok(placed)
+            compared.map_or(Ok(()), |(rows, listed)| rows.check(proposal.wallet(), &listed))?;
+            proposal.place(rows.is_none())
         });
         let placement = match place.await?.0 {
-            Placement::Done(outcome) if matches!(*outcome, Outcome::Preview(_)) => {
-                heard?;
-                market.advised(*outcome).await.into()
-            }
+            Placement::Done(outcome) => market.advised(*outcome).await.into(),
             placed => placed,
         };
         Ok(Placed(placement, given))

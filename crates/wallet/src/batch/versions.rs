@@ -13,12 +13,12 @@ use crate::check::Net;
 use crate::draft::{Draft, Fee, Funded, OUTPUT_VBYTES, output, value_of};
 use crate::keys::Branch;
 use crate::order::Item;
+use crate::order::series::Series;
 use crate::plan::Plan;
 use crate::{Error, Ledger, Wallet};
 
 /// A later part, still on the inputs of its old version.
-#[derive(Clone)]
-pub(super) struct Version {
+struct Version {
     id: u64,
     old: Txid,
     /// The change of the old part before it.
@@ -28,10 +28,58 @@ pub(super) struct Version {
     fee: u64,
 }
 
+/// In the order of their list.
+pub(crate) struct Versions(Vec<Version>);
+
 impl Later {
     /// The items that get a new version.
-    pub fn items(&self) -> impl Iterator<Item = u64> {
-        self.versions.iter().map(|version| version.id)
+    pub fn items(&self) -> Vec<u64> {
+        match self {
+            Self::Versions(Versions(versions)) => versions.iter().map(|it| it.id).collect(),
+            Self::None | Self::Parts(_) => Vec::new(),
+        }
+    }
+}
+
+impl Versions {
+    /// Moves each onto the new version of the part before it.
+    pub fn append_to(
+        self,
+        series: &mut Series,
+        wallet: &Wallet,
+        ledger: &dyn Ledger,
+    ) -> Result<(), Error> {
+        // The place in the series of each old part's new version.
+        let (rate, mut renewed) = (series.first().plan.funded.rate, BTreeMap::new());
+        for Version { id, old, line, mut draft, least, fee } in self.0 {
+            let change = series.last().change(wallet).expect("every part has change");
+            renewed.insert(line.txid, series.steps().len() - 1);
+            for (input, prevout) in &mut draft.inputs {
+                let from = match input.previous_output {
+                    from if from == line => change,
+                    OutPoint { txid, vout } if let Some(&new) = renewed.get(&txid) => series
+                        .steps()[new]
+                        .output(wallet, vout as usize)
+                        .expect("versions pay alike"),
+                    _ => continue,
+                };
+                *input = wallet.input(from.outpoint);
+                *prevout = output(from.value, wallet.keys.script(from.key));
+            }
+            let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
+            let left = brought - value_of(&draft.outputs) - fee;
+            let left = output(left, wallet.next_script(Branch::CoinChange));
+            let mut psbt = draft.finish(Some(left), wallet.network.mark)?;
+            wallet.put_tag(&mut psbt, &wallet.continuation(), Some(change.outpoint))?;
+            wallet.keep_key_of_list(&mut psbt, id, old)?;
+            let funded = Funded { psbt, fee, rate, change: true };
+            series.push(
+                wallet,
+                ledger,
+                Plan { least, ..Plan::of(Item::Old(id), Role::Deal, funded) },
+            )?;
+        }
+        Ok(())
     }
 }
 
@@ -45,7 +93,7 @@ impl Wallet {
         rate: u64,
     ) -> Result<(Later, Option<u64>), Error> {
         let (_, batch) = self.batches.of(id).unwrap_or_default();
-        let mut later = Later::default();
+        let mut versions = Vec::new();
         for &id in batch.iter().skip_while(|&&part| part != id).skip(1) {
             let Some(line) = self.coin_change(txid, &self.graph.txs[&txid]) else { break };
             let item = self.activities.get(id)?;
@@ -57,55 +105,17 @@ impl Wallet {
             let draft = self.redraft(ledger, known, made)?;
             let fee = Fee::at(rate).of(draft.vbytes() + OUTPUT_VBYTES);
             let least = self.net_before_fee(old, made);
-            later.versions.push(Version { id, old, line, draft, least, fee });
-            (later.fee, txid) = (later.fee + fee, old);
+            versions.push(Version { id, old, line, draft, least, fee });
+            txid = old;
         }
-        let reserve = later.versions.iter().rev().fold(0, |reserve, version| {
+        let reserve = versions.iter().rev().fold(0, |reserve, version| {
             let Version { draft, line, fee, .. } = version;
             let others = draft.inputs.iter().filter(|(input, _)| input.previous_output != *line);
             let needed = value_of(&draft.outputs) + fee + reserve;
             needed.saturating_sub(value_of(others.map(|(_, prevout)| prevout)))
         });
-        let reserve = (!later.versions.is_empty()).then_some(reserve);
-        Ok((later, reserve))
-    }
-
-    /// Signs the parts that follow the new version of item `first`.
-    pub(crate) fn sign_later_versions(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        first: u64,
-        (later, rate): (Later, u64),
-    ) -> Result<(), Error> {
-        let (mut before, mut renewed) = (first, BTreeMap::new());
-        for Version { id, old, line, mut draft, least, fee } in later.versions {
-            let (parent, _) = *self.activities.get(before)?.txs.last().expect("it was just signed");
-            let change = self.coin_change(parent, &self.graph.txs[&parent]);
-            let change = change.expect("every part has change");
-            renewed.insert(line.txid, parent);
-            for (input, prevout) in &mut draft.inputs {
-                let from = match input.previous_output {
-                    from if from == line => change,
-                    OutPoint { txid, vout } if let Some(&new) = renewed.get(&txid) => {
-                        OutPoint::new(new, vout)
-                    }
-                    _ => continue,
-                };
-                *input = self.input(from);
-                *prevout = self.graph.output(&from).expect("versions pay alike").clone();
-            }
-            let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
-            let left = brought - value_of(&draft.outputs) - fee;
-            let left = output(left, self.next_script(Branch::CoinChange));
-            let mut psbt = draft.finish(Some(left), self.network.mark)?;
-            self.put_tag(&mut psbt, &self.continuation(), Some(change))?;
-            self.keep_key_of_list(&mut psbt, id, old)?;
-            let plan =
-                Plan::of(Item::Old(id), Role::Deal, Funded { psbt, fee, rate, change: true });
-            before = self.carry_out(ledger, time, Plan { least, ..plan })?;
-        }
-        Ok(())
+        let reserve = (!versions.is_empty()).then_some(reserve);
+        Ok((Later::Versions(Versions(versions)), reserve))
     }
 
     /// Gives a part's new version the tag of the list's key, if the `old` one has it and the new one lacks it.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bitcoin::Txid;
 
 use crate::activity::{Activity, Role};
+use crate::check::Gate;
 use crate::draft::{Draft, Fee, Funded};
 use crate::limits::{BUDGET_SHARE, FEE_RATE_KVB, FEE_REDUCTIONS, RENEWAL_FEE_FACTOR};
 use crate::order::Item;
@@ -129,7 +130,7 @@ impl Wallet {
     }
 
     fn sign_answer(&mut self, ledger: &dyn Ledger, id: u64, plan: Plan) -> Result<(), Error> {
-        let checked = self.check_plan(ledger, &plan)?;
+        let checked = Gate::new(self, ledger).check_plan(&plan)?;
         let made = checked.made(plan.funded.fee, plan.funded.change);
         self.commit(0, plan.item, plan.role, &checked, made)?;
         plan.stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));

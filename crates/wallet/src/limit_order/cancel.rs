@@ -9,6 +9,7 @@ use bitcoin::OutPoint;
 
 use crate::activity::{Activity, Role};
 use crate::api::{Advice, Kind, Outcome, Preview, Units};
+use crate::check::Gate;
 use crate::error::coin;
 use crate::error::items;
 use crate::plan::Plan;
@@ -149,7 +150,7 @@ impl Wallet {
             Err(Error::BadAmount(_)) => self.plan_cancel(id, None),
             plan => plan,
         };
-        let passes = |plan: &Plan| self.check_plan(ledger, plan).is_ok();
+        let passes = |plan: &Plan| Gate::new(self, ledger).check_plan(plan).is_ok();
         plan.ok().filter(passes).or_else(|| self.plan_cancel_from_reserve(id).filter(passes))
     }
 }

@@ -17,17 +17,15 @@ use bitcoin::{OutPoint, Psbt};
 
 pub(crate) use self::prepared::Prepared;
 pub use self::review::{Paid, Review};
-pub(crate) use self::signatures::Signatures;
+use self::signatures::Signatures;
 pub use self::text::read_psbts;
 pub(crate) use self::waiting::Waiting;
-use crate::api::{Outcome, Placement, UnsignedOrder, UnsignedOrders};
+use crate::api::{Outcome, UnsignedOrder, UnsignedOrders};
 use crate::graph::spends;
-use crate::keys::Branch;
 use crate::limits::MAX_UNSIGNED_ORDERS;
-use crate::order::{Item, fee_rate};
-use crate::plan::Plan;
+use crate::order::series::Series;
 use crate::record::Record;
-use crate::{Action, Error, Ledger, Offer, Order, Wallet};
+use crate::{Action, Error, Ledger, Order, Wallet};
 
 /// What returned PSBTs belong to.
 pub enum Returned {
@@ -41,34 +39,17 @@ pub enum Returned {
 }
 
 impl Wallet {
-    /// As [`Wallet::place`], but a watch-only wallet saves the order for its signer. `may_cross` is kept
-    /// for the caller, which compares an offer with the book.
-    pub fn place_or_prepare(
+    /// Saves an order for its signer, and gives its number.
+    pub(crate) fn prepare(
         &mut self,
-        ledger: &dyn Ledger,
         time: u64,
-        order: &Order,
-        may_cross: bool,
-    ) -> Result<Placement, Error> {
-        let key = order.key.as_deref();
-        self.waiting.require_same_action(key, &order.action)?;
-        if let Some((number, prepared)) = self.waiting.under(key)
-            && self.item_of_key(order)?.is_none()
-        {
-            prepared.is_for(order).then_some(()).ok_or(Error::KeyReused)?;
-            self.ready_to_sign(ledger)?;
-            if let Some(placement) = self.repeat_unsigned(ledger, time, number, order)? {
-                return Ok(placement);
-            }
-        }
-        // This refusal comes last, so the order has passed every other check.
-        match self.place(ledger, time, order) {
-            Err(Error::WatchOnly) => {}
-            outcome => return outcome.map(Placement::from),
-        }
-        let prepared = self.prepare(ledger, time, order, may_cross)?;
+        (order, may_cross): (&Order, bool),
+        series: &Series,
+    ) -> Result<u64, Error> {
+        let [step] = series.steps() else { return Err(Error::WatchOnly) };
+        let footing = self.footing(&step.checked.psbt().unsigned_tx);
         self.forget_carried_out();
-        if let Some((stale, _)) = self.waiting.under(key) {
+        if let Some((stale, _)) = self.waiting.under(order.key.as_deref()) {
             self.record(Record::Unprepared(stale));
         } else if self.unsigned_numbers().len() >= MAX_UNSIGNED_ORDERS
             && !self.is_first_cancellation(&order.action)
@@ -77,65 +58,13 @@ impl Wallet {
                 "{MAX_UNSIGNED_ORDERS} orders already wait for their signatures; submit or discard some"
             )));
         }
-        self.issue_paid_keys(prepared.transaction());
-        prepared.ending().iter().for_each(|ending| self.issue_paid_keys(&ending.unsigned_tx));
-        if let Some(payee) =
-            prepared.offer.as_ref().and_then(|it| self.keys.owner(&it.payout().script_pubkey))
-        {
-            self.issue(payee);
+        for script in step.paid_scripts() {
+            self.keys.owner(&script).into_iter().for_each(|key| self.issue(key));
         }
-        self.record(Record::Prepared(prepared.into()));
-        self.unsigned_order(ledger, time, self.waiting.newest()).map(Placement::Unsigned)
-    }
-
-    /// The reply to a repeat of unsigned order `number`, or None if that is stale. A repeat gives the same
-    /// PSBTs at any fee rate, so their figures are what it previews, and what must have been agreed.
-    fn repeat_unsigned(
-        &self,
-        ledger: &dyn Ledger,
-        time: u64,
-        number: u64,
-        order: &Order,
-    ) -> Result<Option<Placement>, Error> {
-        let prepared = self.waiting.get(number)?;
-        let Ok(checked) = self.check_again(ledger, time, prepared) else { return Ok(None) };
-        let plan = Plan {
-            offer: prepared.offer.as_ref().map(|offer| (offer.tokens, offer.price)),
-            warnings: vec![format!(
-                "This order already waits for its signature, as unsigned order {number}. To change its fee, discard that first."
-            )],
-            ..prepared.plan()
-        };
-        let mut preview = self.preview(ledger, &order.action, &plan, &checked);
-        if order.dry_run {
-            preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
-            preview.key = Some(self.preview_key(order.key.as_deref(), None, &()));
-            return Ok(Some(Outcome::Preview(preview).into()));
-        }
-        order.agreed.allows(&preview, plan.is_sweep)?;
-        self.unsigned_order(ledger, time, number).map(Placement::Unsigned).map(Some)
-    }
-
-    fn prepare(
-        &self,
-        ledger: &dyn Ledger,
-        time: u64,
-        order: &Order,
-        may_cross: bool,
-    ) -> Result<Prepared, Error> {
-        let (key, rate) = (order.key.as_deref(), order.fee_rate.map(fee_rate).transpose()?);
-        let fund = |wallet: &Self, wanted| {
-            wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
-        };
-        let plan = self.fund_anew(&order.action.tidied(), fund)?.order;
-        let preview = self.preview(ledger, &order.action, &plan, &self.check_plan(ledger, &plan)?);
-        let tx = &plan.funded.psbt.unsigned_tx;
-        let payee = self.keys.next_after(Branch::CoinChange, tx);
-        let offer = plan.offer.map(|terms| self.offer_on(tx, terms, payee));
-        let ending =
-            offer.as_ref().zip(plan.ends).map(|(offer, end)| self.draft_ending(tx, offer, end));
-        let (ending, footing) = (ending.transpose()?, self.footing(tx));
-        Ok(Prepared::new((time, order, may_cross), (plan, &preview, footing), offer, ending))
+        self.record(Record::Prepared(
+            Prepared::new(time, (order, may_cross), step, footing).into(),
+        ));
+        Ok(self.waiting.newest())
     }
 
     /// The coin that a bare key's next order must spend, since the signer may have signed its last one.
@@ -170,7 +99,7 @@ impl Wallet {
         Ok(UnsignedOrders { orders: orders.collect::<Result<_, _>>()? })
     }
 
-    fn unsigned_order(
+    pub(crate) fn unsigned_order(
         &self,
         ledger: &dyn Ledger,
         time: u64,
@@ -286,63 +215,22 @@ impl Wallet {
         let prepared = self.waiting.get(number)?.clone();
         let signatures = Signatures::verified(&self.keys, &prepared.psbts(&self.network), psbts)?;
         self.ready_to_sign(ledger)?;
-        self.custody.lend(Some(signatures));
-        let placed = self.place_prepared(ledger, time, &prepared);
-        self.custody.lend(None);
-        let (id, Order { action, fee_rate, key, .. }) = (placed?, prepared.order());
-        self.remember(key.as_deref(), &(action, fee_rate), id);
+        let (order, stale) = (prepared.order(), |cause: Error| Error::StalePsbt(cause.to_string()));
+        let id = match self.item_that_placed(prepared.transaction().compute_txid()) {
+            Some(id) => {
+                prepared.require_unexpired(time).map_err(stale)?;
+                self.save_signatures(ledger, id, &prepared, &signatures)?;
+                order.describe(self, &[id], false);
+                order.bind_key(self, id)
+            }
+            None if let Some(id) = self.item_of_key(&order)? => order.bind_key(self, id),
+            None => {
+                let series = self.check_again(ledger, time, &prepared).map_err(stale)?;
+                series.sign(self, &signatures)?.place(self, ledger, time, &order)
+            }
+        };
         self.record(Record::Unprepared(number));
         self.restate();
         self.activity(id).map(Outcome::Placed)
-    }
-
-    fn place_prepared(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        prepared: &Prepared,
-    ) -> Result<u64, Error> {
-        let (order, plan) = (prepared.order(), prepared.plan());
-        let id = match self.item_that_placed(prepared.transaction().compute_txid()) {
-            Some(id) => {
-                prepared.require_unexpired(time).map_err(|it| Error::StalePsbt(it.to_string()))?;
-                self.save_signatures(prepared)?;
-                self.record_payees(id, &order.action);
-                id
-            }
-            None if let Some(id) = self.item_of_key(&order)? => return Ok(id),
-            None => {
-                let checked = self
-                    .check_again(ledger, time, prepared)
-                    .map_err(|cause| Error::StalePsbt(cause.to_string()))?;
-                let purpose = order
-                    .action
-                    .purpose()
-                    .filter(|_| matches!(plan, Plan { item: Item::New { .. }, .. }));
-                let id = self.sign_order(
-                    ledger,
-                    (time, order.key.as_deref()),
-                    &order.action,
-                    plan,
-                    &checked,
-                )?;
-                if let Some((purpose, raises)) = purpose {
-                    self.record(Record::Purposed { id, purpose, raises });
-                }
-                id
-            }
-        };
-        if let Some(offer) = &prepared.offer
-            && !self.is_listed(id, offer)
-        {
-            let ending = prepared.ending().map_or(Ok(()), |psbt| self.enter_ending(ledger, psbt));
-            self.list(id, offer.clone(), ending.is_ok());
-        }
-        Ok(id)
-    }
-
-    fn is_listed(&self, id: u64, offer: &Offer) -> bool {
-        let mut offers = self.activities.get(id).into_iter().flat_map(|item| &item.offers);
-        offers.any(|(lot, signed)| *lot == offer.outpoint && signed.is_some())
     }
 }

@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 
 use super::stale::Footing;
 use crate::activity::Role;
-use crate::api::{Preview, Units, UnsignedOrder};
+use crate::api::{Units, UnsignedOrder};
 use crate::check::Net;
 use crate::draft::Funded;
 use crate::order::Item;
+use crate::order::series::Step;
 use crate::plan::Plan;
 use crate::{Action, Network, Offer, Order, PreviewKey};
 
@@ -38,39 +39,33 @@ pub(crate) struct Prepared {
 
 impl Prepared {
     pub(super) fn new(
-        (time, order, may_cross): (u64, &Order, bool),
-        (plan, preview, footing): (Plan, &Preview, Footing),
-        offer: Option<Offer>,
-        ending: Option<Psbt>,
+        time: u64,
+        (order, may_cross): (&Order, bool),
+        step: &Step,
+        footing: Footing,
     ) -> Self {
-        let Plan {
-            item,
-            role,
-            funded: Funded { psbt, fee, rate, change },
-            least,
-            is_sweep,
-            stops,
-            ..
-        } = plan;
+        let (Step { plan, checked, listing }, legs) = (step, step.legs());
+        let Plan { role, funded: Funded { fee, rate, change, .. }, least, is_sweep, .. } = *plan;
+        let ending = listing.as_ref().and_then(|listing| listing.ending.as_ref());
         Self {
             time,
             action: SavedAction(order.action.tidied()),
             fee_rate: order.fee_rate,
             key: order.key.clone(),
             may_cross,
-            legs: [preview.tokens, preview.coin],
-            item,
+            legs: [legs.tokens, legs.coin].map(Units),
+            item: plan.item.clone(),
             role,
-            psbt: SavedPsbt(psbt),
+            psbt: SavedPsbt(checked.psbt().clone()),
             fee,
             rate,
             change,
             least,
             is_sweep,
-            stops,
+            stops: plan.stops.clone(),
             footing,
-            offer,
-            ending: ending.map(SavedPsbt),
+            offer: listing.as_ref().map(|listing| listing.offer.clone()),
+            ending: ending.map(|ending| SavedPsbt(ending.psbt().clone())),
         }
     }
 
@@ -79,7 +74,7 @@ impl Prepared {
     }
 
     /// Whether an order with its key is a repeat. A key that names a coin holds at any fee.
-    pub(super) fn is_for(&self, order: &Order) -> bool {
+    pub(crate) fn is_for(&self, order: &Order) -> bool {
         self.subject() == subject(&order.action)
             && (self.fee_rate == order.fee_rate
                 || PreviewKey::binding_of(self.key.as_deref()).is_some())

@@ -6,15 +6,15 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use kestrel_ledger::{Payload, Tokens};
 
-use super::Prepared;
+use super::{Prepared, Signatures};
 use crate::amounts::Amounts;
+use crate::check::{Gate, sign_inputs};
 use crate::graph::{Made, Moved};
 use crate::idempotency::is_bare;
-use crate::order::Item;
-use crate::plan::Plan;
+use crate::order::series::Listing;
 use crate::record::Record;
 use crate::versions::amounts;
-use crate::{Error, Offer, Order, Wallet};
+use crate::{Error, Ledger, Offer, Wallet};
 
 impl Wallet {
     /// If a transaction from the chain is a waiting order's, records that order as placed, and says so.
@@ -23,29 +23,14 @@ impl Wallet {
         let Some(prepared) = numbers.find_map(|&number| self.waiting.get(number).ok()) else {
             return false;
         };
-        let (Order { action, fee_rate, key, .. }, time) = (prepared.order(), prepared.time);
-        let Plan { item, role, is_sweep, stops, .. } = prepared.plan();
-        let id = match item {
-            Item::Old(id) => id,
-            // Another copy's version of the order may have been mined first, on another branch.
-            Item::New { .. } if let Some((id, _)) = self.item_of_rival(&self.graph.txs[&txid]) => {
-                id
-            }
-            Item::New { kind, to } => {
-                let id = self.open_activity(Some(kind), time, to);
-                if let Some((purpose, raises)) = action.purpose() {
-                    self.record(Record::Purposed { id, purpose, raises });
-                }
-                id
-            }
-        };
-        self.link_unsigned(id, txid, role);
-        self.record_payees(id, &action);
-        if is_sweep {
-            self.record(Record::Swept { id });
-        }
-        stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
-        self.remember(key.as_deref(), &(action, fee_rate), id);
+        let (order, plan, time) = (prepared.order(), prepared.plan(), prepared.time);
+        // Another copy's version of the order may have been mined first, on another branch.
+        let rival = self.item_of_rival(&self.graph.txs[&txid]).filter(|_| plan.opens_item());
+        let id = rival.map_or_else(|| self.item_for(time, &plan.item), |(id, _)| id);
+        self.link_unsigned(id, txid, plan.role);
+        order.describe(self, &[id], plan.opens_item() && rival.is_none());
+        plan.record_effects(self, id);
+        order.bind_key(self, id);
         true
     }
 
@@ -57,8 +42,33 @@ impl Wallet {
         known.block.and(known.activity)
     }
 
-    /// Saves the signatures of such an order, so that the wallet can send it again after a fork.
-    pub(super) fn save_signatures(&mut self, prepared: &Prepared) -> Result<(), Error> {
+    /// Saves the signatures of such an order in its item, so that the wallet can list its offer.
+    pub(super) fn save_signatures(
+        &mut self,
+        ledger: &dyn Ledger,
+        id: u64,
+        prepared: &Prepared,
+        signatures: &Signatures,
+    ) -> Result<(), Error> {
+        self.save_signed_transaction(prepared, signatures)?;
+        let signed = self.activities.get(id)?.offers.iter().filter(|(_, offer)| offer.is_some());
+        let is_new = |offer: &Offer| signed.clone().all(|(lot, _)| *lot != offer.outpoint);
+        let Some(offer) = prepared.offer.clone().filter(is_new) else { return Ok(()) };
+        let outpoint = offer.outpoint;
+        match Listing::new(&Gate::new(self, ledger), offer, prepared.ending()) {
+            Ok(listing) => listing.sign(self, signatures)?.record(self, id),
+            // The offer must not stand without its ending.
+            Err(_) => self.record(Record::Listed { id, outpoint, offer: None }),
+        }
+        Ok(())
+    }
+
+    /// The wallet can then send it again after a fork.
+    fn save_signed_transaction(
+        &mut self,
+        prepared: &Prepared,
+        signatures: &Signatures,
+    ) -> Result<(), Error> {
         let (txid, funded) = (prepared.transaction().compute_txid(), prepared.plan().funded);
         let known = &self.graph.txs[&txid];
         if known.made.is_some() {
@@ -66,7 +76,7 @@ impl Wallet {
         }
         let prevouts = funded.psbt.inputs.iter().filter_map(|input| input.witness_utxo.clone());
         let made = Made { prevouts: prevouts.collect(), fee: funded.fee, change: funded.change };
-        let tx = self.sign_inputs(&funded.psbt, &made.prevouts)?;
+        let tx = sign_inputs(&self.keys, signatures, &funded.psbt, &made.prevouts)?;
         if known.moved.is_none() {
             // Without its amounts, no balance could count it after a fork.
             let Some(moved) = self.moved_as_planned(txid) else { return Ok(()) };

@@ -12,7 +12,7 @@ use crate::graph::spends;
 use crate::keys::{KeyId, Keychain};
 use crate::signing::{Sign, Unsigned};
 
-/// By transaction and input. It stands in for the wallet's keys while one order is placed.
+/// By transaction and input. They stand in for the wallet's keys for one order.
 pub(crate) struct Signatures(BTreeMap<(Txid, usize), taproot::Signature>);
 
 impl Signatures {

@@ -7,9 +7,9 @@ use bitcoin::{Transaction, Txid};
 use serde::{Deserialize, Serialize};
 
 use super::Prepared;
-use crate::check::Checked;
 use crate::coins::{Coins, Line};
 use crate::graph::spends;
+use crate::order::series::Series;
 use crate::recovery::recovered_by;
 use crate::{Action, Error, Ledger, Wallet, utc};
 
@@ -39,12 +39,12 @@ impl Wallet {
     }
 
     /// Passes a saved transaction through the gate at the present block, if its order could still be placed.
-    pub(super) fn check_again(
+    pub(crate) fn check_again(
         &self,
         ledger: &dyn Ledger,
         time: u64,
         prepared: &Prepared,
-    ) -> Result<Checked, Error> {
+    ) -> Result<Series, Error> {
         let order = prepared.order();
         self.check_footing(prepared, &order.action).map_err(Error::WrongState)?;
         prepared.require_unexpired(time)?;
@@ -56,7 +56,8 @@ impl Wallet {
             Action::Cancel(id) => drop(self.threat_to_cancel(*id)?),
             _ => {}
         }
-        self.check_plan(ledger, &prepared.plan())
+        let listing = prepared.offer.clone().map(|offer| (offer, prepared.ending()));
+        Series::of_saved(self, ledger, prepared.plan(), listing)
     }
 
     fn check_footing(&self, prepared: &Prepared, action: &Action) -> Result<(), String> {

@@ -371,7 +371,7 @@ fn a_watch_only_wallet_prepares_only_a_batch_of_one_transaction() {
     let (payees, mut watcher) = (payees(&mut payer, 50, |_| true), payer.watched(&mut world));
     let mut prepare = |payees: &[Payee]| {
         let order = Action::SendMany(payees.into()).into();
-        watcher.wallet.place_or_prepare(&world.shown(), 0, &order, true)
+        kestrel_wallet::Proposal::new(&mut watcher.wallet, &world.shown(), 0, &order)?.place(true)
     };
     let refusal = prepare(&payees).unwrap_err().to_string();
     assert!(refusal.contains("only the first 20"), "{refusal}");

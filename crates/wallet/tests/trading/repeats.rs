@@ -91,7 +91,8 @@ fn a_key_holds_before_the_search_has_found_the_coin_that_paid_for_its_purchase()
     let mut copy = buyer.copied(&world);
     seller.place(&mut world, send(&buyer.wallet.receive(false).coin_address, 50_000));
     wait(&mut world, &mut buyer, 1);
-    buyer.wallet.place_tagged(&world.shown(), 0, &Action::Take(offer).into(), Some("k")).unwrap();
+    let ties = kestrel_wallet::Ties { key: Some("k".into()), ..Default::default() };
+    buyer.wallet.take(&world.shown(), (0, &ties), &offer, None.into()).unwrap();
     buyer.flush(&mut world);
     world.mine(1);
     copy.observe(&world, &world.shown());

@@ -24,7 +24,12 @@ fn watched_market() -> (World, Trader, Trader, Trader) {
 
 impl Trader {
     pub fn ask(&mut self, world: &World, order: impl Into<Order>) -> Result<Placement, Error> {
-        let placement = self.wallet.place_or_prepare(&world.shown(), NOW, &order.into(), true);
+        let (order, shown): (Order, _) = (order.into(), world.shown());
+        let proposal = kestrel_wallet::Proposal::new(&mut self.wallet, &shown, NOW, &order);
+        let placement = proposal.and_then(|mut proposal| match order.dry_run {
+            true => Ok(Outcome::Preview(proposal.preview()?).into()),
+            false => proposal.place(true),
+        });
         self.save();
         placement
     }

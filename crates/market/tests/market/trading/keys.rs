@@ -41,9 +41,10 @@ fn a_repeat_by_another_copy_shuts_out_every_swap_of_the_first_attempt() {
     floor.world.mine(1);
     floor.nodes[TAKER].trader.sync(&mut floor.world);
     let offer = floor.nodes[MAKER].trader.items().into_iter().find_map(|item| item.offer?.text);
-    let take = kestrel_wallet::Action::Take(offer.unwrap().parse().unwrap()).into();
+    let (offer, ties) =
+        (offer.unwrap().parse().unwrap(), kestrel_wallet::Ties { key, ..Default::default() });
     let taker = &mut floor.nodes[TAKER].trader;
-    taker.wallet.place_tagged(&floor.world.shown(), 0, &take, key.as_deref()).unwrap();
+    taker.wallet.take(&floor.world.shown(), (0, &ties), &offer, None.into()).unwrap();
     taker.flush(&mut floor.world);
     assert_eq!(floor.world.inputs(taker.items()[0].txid.unwrap()), floor.world.inputs(first));
 }

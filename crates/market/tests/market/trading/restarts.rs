@@ -227,8 +227,8 @@ fn an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_t
     let (taker, shown) = (&mut floor.nodes[TAKER].trader, floor.world.shown());
     // Every swap of an order has the tag of the order's key.
     let folder = taker.folder();
-    let take = kestrel_wallet::Action::Take(offer).into();
-    taker.wallet.place_tagged(&shown, 0, &take, Some("key")).unwrap();
+    let ties = kestrel_wallet::Ties { key: Some("key".into()), ..Default::default() };
+    taker.wallet.take(&shown, (0, &ties), &offer, None.into()).unwrap();
     taker.flush(&mut floor.world);
     taker.put_back(&floor.world, &folder);
     floor.mine();

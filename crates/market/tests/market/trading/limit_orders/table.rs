@@ -2,7 +2,7 @@
 //! cancellation, which may come in mid-order. Every cell of that table must keep all the rules in [`Cell::check`].
 
 use kestrel_wallet::api::{Ladder, Payee, Placement, Rung};
-use kestrel_wallet::{PreviewKey, Signer, read_psbts};
+use kestrel_wallet::{PreviewKey, Proposal, Signer, read_psbts};
 
 use super::*;
 
@@ -179,7 +179,7 @@ impl Cell {
     fn place(&mut self, order: &kestrel_wallet::Order) {
         let (time, shown) = (self.time(), self.floor.world.shown());
         let wallet = &mut self.floor.nodes[TAKER].trader.wallet;
-        let placement = wallet.place_or_prepare(&shown, time, order, true).unwrap();
+        let placement = Proposal::new(wallet, &shown, time, order).unwrap().place(true).unwrap();
         if let (Placement::Unsigned(waiting), false) = (placement, self.is_signer_away) {
             let mut psbts = read_psbts(&waiting.psbts.join("\n")).unwrap();
             for psbt in &mut psbts {

@@ -1,0 +1,247 @@
+//! The one path of the wallet's orders: look up the key, plan, check, and then preview or sign.
+
+use bitcoin::OutPoint;
+
+use super::series::{Series, Signed};
+use super::{Action, Order, fee_rate, preview};
+use crate::api::{Outcome, Placement, Preview, Units};
+use crate::naming::Funding;
+use crate::{Error, Ledger, PreviewKey, Wallet};
+
+/// All that an order would do, checked and unsigned. It holds the wallet, so nothing can change between
+/// its plan and its signatures, and dropping it leaves the order undone.
+pub struct Proposal<'a> {
+    wallet: &'a mut Wallet,
+    ledger: &'a dyn Ledger,
+    /// Unix seconds, for the history.
+    time: u64,
+    order: &'a Order,
+    work: Work,
+}
+
+enum Work {
+    /// The order's key has made this item, in this copy of the wallet or another.
+    Repeat(u64),
+    /// This item has taken the order's offer, under another key or none.
+    Taken(u64),
+    /// The key's order already waits for its signer, under this number.
+    Waiting(u64, Series),
+    /// It ends a live quote, which takes no transaction.
+    Withdrawal(u64),
+    /// It cancels a limit order.
+    Stop(u64),
+    /// With the coin that the order's key names, or should.
+    New(Series, Option<OutPoint>),
+}
+
+impl<'a> Proposal<'a> {
+    /// It refuses as the order would, except for a lock and for what was `agreed`.
+    pub fn new(
+        wallet: &'a mut Wallet,
+        ledger: &'a dyn Ledger,
+        time: u64,
+        order: &'a Order,
+    ) -> Result<Self, Error> {
+        let work = match Work::found_by_key(wallet, ledger, time, order)? {
+            Some(work) => work,
+            None => Work::planned(wallet, ledger, time, order)?,
+        };
+        Ok(Self { wallet, ledger, time, order, work })
+    }
+
+    pub fn wallet(&mut self) -> &mut Wallet {
+        self.wallet
+    }
+
+    /// Whether its key has placed it before.
+    pub fn is_repeat(&self) -> bool {
+        matches!(self.work, Work::Repeat(_))
+    }
+
+    pub fn preview(&mut self) -> Result<Preview, Error> {
+        let Self { wallet, ledger, time, order, work } = self;
+        let (ledger, key, action) = (*ledger, order.key.as_deref(), order.action.tidied());
+        let (series, coin) = match &*work {
+            Work::Repeat(id) | Work::Taken(id) => {
+                return preview::of_repeat(wallet, ledger, *id, order);
+            }
+            Work::Withdrawal(_) => {
+                return Ok(Preview::new(ledger.block(), Units(0), Units(0), Units(0)));
+            }
+            Work::Stop(id) => {
+                let dry_run = Order { dry_run: true, ..order.clone() };
+                return match wallet.cancel_order(ledger, *time, *id, &dry_run)? {
+                    Outcome::Preview(preview) => Ok(preview),
+                    Outcome::Placed(_) => unreachable!("a dry run places nothing"),
+                };
+            }
+            Work::Waiting(_, series) => (series, None),
+            Work::New(series, coin) => (series, *coin),
+        };
+        let key = wallet.preview_key(key, coin, &action).amending(wallet.hash_amended(&action));
+        let psbt = wallet.with_key_origins(series.first().checked.psbt().clone()).to_string();
+        let mut preview = preview::of_series(wallet, ledger, &action, series);
+        if let Work::Waiting(number, _) = work {
+            preview.advice.warn(format!(
+                "This order already waits for its signature, as unsigned order {number}. To change its fee, discard that first."
+            ));
+        }
+        Ok(Preview { key: Some(key), psbt: Some(psbt), ..preview })
+    }
+
+    /// Signs the order, or in a watch-only wallet saves it for its signer. `may_cross` is saved with it
+    /// for the caller, which compares an offer with the book.
+    pub fn place(self, may_cross: bool) -> Result<Placement, Error> {
+        self.require_agreed()?;
+        let Self { wallet, ledger, time, order, work } = self;
+        let id = match work {
+            Work::Repeat(id) => id,
+            Work::Taken(id) => order.bind_key(wallet, id),
+            Work::Waiting(number, _) => {
+                return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
+            }
+            Work::Withdrawal(id) => {
+                wallet.withdraw(id)?;
+                order.conclude(wallet, id)
+            }
+            Work::Stop(id) => {
+                wallet.cancel_order(ledger, time, id, order)?;
+                order.bind_key(wallet, id)
+            }
+            Work::New(series, _) if wallet.vault().is_err() => {
+                let number = wallet.prepare(time, (order, may_cross), &series)?;
+                return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
+            }
+            Work::New(series, _) => {
+                series.sign(wallet, wallet.custody.signer()?)?.place(wallet, ledger, time, order)
+            }
+        };
+        Ok(Outcome::Placed(wallet.activity(id)?).into())
+    }
+
+    fn require_agreed(&self) -> Result<(), Error> {
+        let Self { wallet, ledger, order, .. } = self;
+        match &self.work {
+            Work::New(series, _) | Work::Waiting(_, series) => {
+                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
+                let preview = preview::of_series(wallet, *ledger, &order.action.tidied(), series);
+                order.agreed.allows(&preview, is_sweep)
+            }
+            Work::Repeat(_) | Work::Taken(_) | Work::Withdrawal(_) | Work::Stop(_) => Ok(()),
+        }
+    }
+}
+
+impl Work {
+    /// What the order's key has done already, if anything.
+    fn found_by_key(
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> Result<Option<Self>, Error> {
+        let key = order.key.as_deref();
+        wallet.waiting.require_same_action(key, &order.action)?;
+        if let Some(id) = wallet.item_of_key(order)? {
+            if let Some((batch, key)) = wallet.batch_elsewhere(order)?.zip(key)
+                && !wallet.batches.contains(&batch)
+            {
+                wallet.adopt_batch(batch, key);
+            }
+            wallet.batches.require_whole(id)?;
+            return Ok(Some(Self::Repeat(id)));
+        }
+        let Some((number, prepared)) = wallet.waiting.under(key) else { return Ok(None) };
+        prepared.is_for(order).then_some(()).ok_or(Error::KeyReused)?;
+        wallet.ready_to_sign(ledger)?;
+        // A repeat gives the same PSBTs at any fee rate, unless those are stale.
+        let series = wallet.check_again(ledger, time, wallet.waiting.get(number)?);
+        Ok(series.ok().map(|series| Self::Waiting(number, series)))
+    }
+
+    fn planned(
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> Result<Self, Error> {
+        let (key, rate) = (order.key.as_deref(), order.fee_rate.map(fee_rate).transpose()?);
+        match &order.action {
+            &Action::Cancel(id) if wallet.limit_orders.contains(id) => return Ok(Self::Stop(id)),
+            &Action::Cancel(id) if wallet.activities.get(id)?.txs.is_empty() => {
+                return Ok(Self::Withdrawal(id));
+            }
+            Action::Take(offer) if let Some(id) = wallet.purchase_of(offer) => {
+                let figures = preview::of_item(wallet, ledger, id)?;
+                return order.agreed.allows(&figures, false).map(|()| Self::Taken(id)).map_err(
+                    |_| {
+                        Error::Changed(format!(
+                            "item {id} has already taken this offer, for more than was agreed"
+                        ))
+                    },
+                );
+            }
+            _ => {}
+        }
+        wallet.ready_to_sign(ledger)?;
+        let fund = |wallet: &Wallet, wanted| {
+            wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
+        };
+        let is_unbound = !order.action.is_amendment() && PreviewKey::binding_of(key).is_none();
+        let Funding { order: plan, coin, .. } = match is_unbound {
+            true if order.dry_run => wallet.fund_for_new_key(&order.action.tidied(), fund)?,
+            true => wallet.fund_anew(&order.action.tidied(), fund)?,
+            false => fund(wallet, None)?,
+        };
+        Ok(Self::New(Series::of(wallet, ledger, plan, key)?, coin))
+    }
+}
+
+impl Signed {
+    /// Records it as all that `order` does, whoever has signed it. It gives the first item.
+    pub(crate) fn place(
+        self,
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> u64 {
+        let first = self.first();
+        let (stops, is_new) = (first.stops.clone(), first.opens_item());
+        let ended = wallet.orders_ended_by(&first.funded.psbt.unsigned_tx);
+        let ids = self.record(wallet, ledger, time);
+        order.describe(wallet, &ids, is_new);
+        wallet.leave_to_owner(&stops);
+        ended.into_iter().for_each(|order| wallet.end_order(order));
+        let stands_for = |it: &u64| wallet.postings.get(*it).is_some_and(|it| it.item == ids[0]);
+        let quote = wallet.postings.of_item(ids[0]).filter(stands_for);
+        if let (Action::Cancel(_), Some(quote)) = (&order.action, quote) {
+            // The swap was the quote's last fill, and its failure must not bring that back.
+            wallet.end_quote(quote);
+        }
+        order.conclude(wallet, ids[0])
+    }
+}
+
+impl Wallet {
+    /// Previews an order or carries it out, for a caller that has no book to compare it with and no
+    /// outside signer. `time` is in Unix seconds.
+    pub fn place(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> Result<Outcome, Error> {
+        let mut proposal = Proposal::new(self, ledger, time, order)?;
+        if order.dry_run {
+            return proposal.preview().map(Outcome::Preview);
+        }
+        if matches!(proposal.work, Work::New(..) | Work::Waiting(..)) {
+            proposal.wallet.vault()?;
+        }
+        match proposal.place(false)? {
+            Placement::Done(outcome) => Ok(*outcome),
+            Placement::Unsigned(_) => Err(Error::WatchOnly),
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! All that one order signs: its transactions, each planned and checked on top of the earlier ones.
+//!
+//! Planning a series changes nothing in the wallet, signing it changes nothing either, and recording it
+//! can't fail. So an order is saved whole or not at all, and its preview needs nothing undone.
+
+use bitcoin::{OutPoint, Psbt, ScriptBuf, Transaction};
+use kestrel_ledger::{Payload, find_nonce};
+
+use crate::batch::Later;
+use crate::check::{Checked, Gate, Net};
+use crate::coins::Spendable;
+use crate::keys::{Branch, KeyId};
+use crate::order::Item;
+use crate::plan::Plan;
+use crate::record::Record;
+use crate::reserve::Presigned;
+use crate::signing::Sign;
+use crate::{Error, Ledger, Offer, Wallet};
+
+/// One transaction that has passed the gate, and the offer on its first output if it opens one.
+pub(crate) struct Step {
+    pub plan: Plan,
+    pub checked: Checked,
+    pub listing: Option<Listing>,
+}
+
+/// An offer without its signature. One that is to end is never signed without its ending.
+pub(crate) struct Listing {
+    pub offer: Offer,
+    pub ending: Option<Checked>,
+}
+
+#[derive(Default)]
+pub(crate) struct Series(Vec<Step>);
+
+impl Series {
+    /// A plan, and the transactions that it says are to follow. Those get the tag of `key`.
+    pub fn of(
+        wallet: &Wallet,
+        ledger: &dyn Ledger,
+        mut plan: Plan,
+        key: Option<&str>,
+    ) -> Result<Self, Error> {
+        let (later, mut series) = (std::mem::take(&mut plan.later), Self::default());
+        series.push(wallet, ledger, plan)?;
+        match later {
+            Later::None => {}
+            Later::Parts(parts) => parts.append_to(&mut series, wallet, ledger, key)?,
+            Later::Versions(versions) => versions.append_to(&mut series, wallet, ledger)?,
+        }
+        Ok(series)
+    }
+
+    /// A saved plan with its saved offer and ending, checked again at the present block.
+    pub fn of_saved(
+        wallet: &Wallet,
+        ledger: &dyn Ledger,
+        plan: Plan,
+        listing: Option<(Offer, Option<Psbt>)>,
+    ) -> Result<Self, Error> {
+        let checked = Gate::new(wallet, ledger).check_plan(&plan)?;
+        let gate = Gate::after(wallet, ledger, [&checked]);
+        let listing = listing.map(|(offer, ending)| Listing::new(&gate, offer, ending));
+        Ok(Self(vec![Step { plan, listing: listing.transpose()?, checked }]))
+    }
+
+    pub fn steps(&self) -> &[Step] {
+        &self.0
+    }
+
+    pub fn first(&self) -> &Step {
+        &self.0[0]
+    }
+
+    pub fn last(&self) -> &Step {
+        &self.0[self.0.len() - 1]
+    }
+
+    pub fn fee(&self) -> u64 {
+        self.0.iter().map(|step| step.plan.funded.fee).sum()
+    }
+
+    /// Adds a transaction, which may spend the outputs of the earlier ones.
+    pub fn push(
+        &mut self,
+        wallet: &Wallet,
+        ledger: &dyn Ledger,
+        mut plan: Plan,
+    ) -> Result<(), Error> {
+        self.give_own_keys(wallet, &mut plan.funded.psbt)?;
+        let checked = self.gate(wallet, ledger).check_plan(&plan)?;
+        self.0.push(Step { plan, checked, listing: None });
+        let Step { plan, checked, .. } = self.last();
+        let Some((tokens, price)) = plan.offer else { return Ok(()) };
+        assert!(checked.moved.created.contains(&(0, tokens)), "an opening pays its offer first");
+        let lot = (OutPoint::new(checked.txid, 0), &checked.psbt().unsigned_tx.output[0]);
+        let payout = self.unused_script(wallet, Branch::CoinChange);
+        let offer = Offer::new(&wallet.network, lot, tokens, price, &payout);
+        // No chain holds both the sale and the ending, so those two may pay one key.
+        let mut ending = plan.ends.map(|end| wallet.draft_ending(&offer, end)).transpose()?;
+        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(wallet, psbt))?;
+        let listing = Listing::new(&self.gate(wallet, ledger), offer, ending)?;
+        self.0.last_mut().expect("it was just added").listing = Some(listing);
+        Ok(())
+    }
+
+    fn gate<'a>(&'a self, wallet: &'a Wallet, ledger: &'a dyn Ledger) -> Gate<'a> {
+        Gate::after(wallet, ledger, self.0.iter().map(|step| &step.checked))
+    }
+
+    /// Every planner takes the wallet's next keys, which stay the next until the series is recorded. So
+    /// this moves an output on to a later key if an earlier step pays that one.
+    fn give_own_keys(&self, wallet: &Wallet, psbt: &mut Psbt) -> Result<(), Error> {
+        let (tx, mut has_moved) = (&mut psbt.unsigned_tx, false);
+        for branch in [Branch::CoinChange, Branch::TokenChange, Branch::Offer] {
+            let (next, unused) = (wallet.next_script(branch), self.unused_script(wallet, branch));
+            for output in tx.output.iter_mut().filter(|it| it.script_pubkey == next) {
+                has_moved |= next != unused;
+                output.script_pubkey = unused.clone();
+            }
+        }
+        if has_moved && Payload::from_transaction(tx).is_ok() {
+            find_nonce(tx, wallet.network.mark).map_err(Error::unsafe_because)?;
+        }
+        Ok(())
+    }
+
+    /// The script of the first free key on `branch` that no step pays.
+    fn unused_script(&self, wallet: &Wallet, branch: Branch) -> ScriptBuf {
+        let paid = Vec::from_iter(self.0.iter().flat_map(Step::paid_scripts));
+        wallet.keys.script(wallet.keys.next_after(branch, &paid))
+    }
+
+    pub fn sign(self, wallet: &Wallet, signer: &dyn Sign) -> Result<Signed, Error> {
+        let sign = |Step { plan, checked, listing }| {
+            let tx = checked.signed_by(&wallet.keys, signer)?;
+            let listing = listing.map(|it| it.sign(wallet, signer)).transpose()?;
+            Ok(SignedStep { plan, checked, tx, listing })
+        };
+        self.0.into_iter().map(sign).collect::<Result<_, _>>().map(Signed)
+    }
+}
+
+impl Step {
+    /// One of its outputs, as the next step would spend it. None unless that is the wallet's.
+    pub fn output(&self, wallet: &Wallet, vout: usize) -> Option<Spendable> {
+        let output = self.checked.psbt().unsigned_tx.output.get(vout)?;
+        let key: KeyId = wallet.keys.owner(&output.script_pubkey)?;
+        let outpoint = OutPoint::new(self.checked.txid, vout as u32);
+        let tokens = self.checked.tokens_on(outpoint.vout).0;
+        Some(Spendable::unconfirmed(outpoint, key, output.value.to_sat(), tokens))
+    }
+
+    /// Its last output, if that is its change in base coin.
+    pub fn change(&self, wallet: &Wallet) -> Option<Spendable> {
+        let last = self.checked.psbt().unsigned_tx.output.len() - 1;
+        self.output(wallet, last).filter(|_| self.plan.funded.change)
+    }
+
+    /// What its preview shows, before the fee. For an opening, that is what the offer trades.
+    pub fn legs(&self) -> Net {
+        let Net { tokens, coin } = self.checked.net;
+        match &self.listing {
+            Some(Listing { offer, .. }) => {
+                Net { tokens: -i128::from(offer.tokens.0), coin: offer.price.into() }
+            }
+            None => Net { tokens, coin: coin + i128::from(self.plan.funded.fee) },
+        }
+    }
+
+    /// Those that its transaction, its offer and its ending pay.
+    pub fn paid_scripts(&self) -> impl Iterator<Item = ScriptBuf> {
+        let ending = self.listing.iter().flat_map(|listing| &listing.ending);
+        let transactions = [&self.checked].into_iter().chain(ending);
+        let outputs = transactions.flat_map(|it| it.psbt().unsigned_tx.output.iter().cloned());
+        let payout = self.listing.iter().map(|listing| listing.offer.payout());
+        outputs.chain(payout).map(|output| output.script_pubkey)
+    }
+}
+
+impl Listing {
+    pub fn new(gate: &Gate, offer: Offer, ending: Option<Psbt>) -> Result<Self, Error> {
+        Ok(Self { offer, ending: ending.map(|psbt| gate.check_kept_back(psbt)).transpose()? })
+    }
+
+    pub fn sign(self, wallet: &Wallet, signer: &dyn Sign) -> Result<SignedListing, Error> {
+        let key = wallet.keys.owner(&self.offer.prevout().script_pubkey);
+        let offer = key.and_then(|key| self.offer.signed_by(&wallet.network, signer, key));
+        let sign = |checked| Presigned::of(checked, &wallet.keys, signer);
+        Ok(SignedListing {
+            offer: offer.ok_or_else(|| Error::unsafe_because("the offer has no signature"))?,
+            ending: self.ending.map(sign).transpose()?,
+        })
+    }
+}
+
+pub(crate) struct SignedListing {
+    offer: Offer,
+    ending: Option<Presigned>,
+}
+
+impl SignedListing {
+    /// Gives the offer to its item.
+    pub fn record(self, wallet: &mut Wallet, id: u64) {
+        let Self { offer, ending } = self;
+        if let Some(ending) = ending {
+            wallet.issue_paid_keys(&ending.tx);
+            wallet.record(Record::Ending(ending.into()));
+        }
+        let payee = wallet.keys.owner(&offer.payout().script_pubkey);
+        payee.into_iter().for_each(|key| wallet.issue(key));
+        wallet.record(Record::Listed { id, outpoint: offer.outpoint, offer: Some(offer) });
+        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
+        wallet.announce_again(id);
+    }
+}
+
+struct SignedStep {
+    plan: Plan,
+    checked: Checked,
+    tx: Transaction,
+    listing: Option<SignedListing>,
+}
+
+pub(crate) struct Signed(Vec<SignedStep>);
+
+impl Signed {
+    pub fn first(&self) -> &Plan {
+        &self.0[0].plan
+    }
+
+    /// Records every step and queues it for after the save. It gives their items.
+    pub fn record(self, wallet: &mut Wallet, ledger: &dyn Ledger, time: u64) -> Vec<u64> {
+        let mut ids = Vec::new();
+        for SignedStep { plan, checked, tx, listing } in self.0 {
+            let made = checked.made(plan.funded.fee, plan.funded.change);
+            let id = wallet.item_for(time, &plan.item);
+            wallet.enter(id, plan.role, tx, made, checked.moved);
+            listing.into_iter().for_each(|listing| listing.record(wallet, id));
+            plan.record_effects(wallet, id);
+            ids.push(id);
+        }
+        wallet.reconcile_with(ledger, &ids);
+        ids
+    }
+}
+
+impl Plan {
+    /// Records what it means beyond its transaction, which item `id` has.
+    pub(crate) fn record_effects(&self, wallet: &mut Wallet, id: u64) {
+        if self.is_sweep {
+            wallet.record(Record::Swept { id });
+        }
+        self.stops.iter().for_each(|&id| wallet.record(Record::Abandoned { id }));
+    }
+
+    pub(crate) fn opens_item(&self) -> bool {
+        matches!(self.item, Item::New { .. })
+    }
+}
