@@ -1,5 +1,6 @@
 //! What a trader can order. A [`Proposal`] takes each order from its key to its signatures.
 
+pub(crate) mod overlay;
 pub(crate) mod preview;
 mod proposal;
 pub(crate) mod series;

@@ -10,6 +10,8 @@ use crate::activity::{Activity, Role, is_on_offer};
 use crate::coins::Coins;
 use crate::draft::Fee;
 use crate::order::Item;
+use crate::order::overlay::Overlay;
+use crate::order::series::Series;
 use crate::plan::Plan;
 use crate::{Error, FeeLimit, Ledger, Wallet};
 
@@ -33,18 +35,23 @@ impl Wallet {
     ) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
         let rate = self.limit_orders.get(order)?.mandate.fee_rate;
-        self.atomically(|wallet| {
-            for (id, lot) in wallet.revived_lots(order) {
-                let key_coin = Some(wallet.line_coin(order)?);
-                let fee = Fee { key_coin, ..Fee::at(wallet.fee_rate(rate)?) };
-                let coins = Coins::of(wallet).for_trade().coin;
-                let funded = wallet.fund(wallet.draft_withdrawal(lot), coins, fee)?;
-                FeeLimit { rate, most: wallet.fees_left(order) }.check(funded.fee)?;
-                wallet.check_line(Some(order), &funded.psbt.unsigned_tx, Tokens::ZERO)?;
-                wallet.carry_out(ledger, time, Plan::of(Item::Old(id), Role::Cancel, funded))?;
-                wallet.restate();
-            }
-            Ok(())
-        })
+        let lots = self.revived_lots(order);
+        if lots.is_empty() {
+            return Ok(());
+        }
+        let fee = Fee { key_coin: Some(self.line_coin(order)?), ..Fee::at(self.fee_rate(rate)?) };
+        let mut overlay = Overlay::new(Coins::of(self).for_trade(), fee);
+        let mut series = Series::default();
+        for (id, lot) in lots {
+            let (funds, fee) = overlay.next(self)?;
+            let funded = self.fund(self.draft_withdrawal(lot), funds.coin, fee)?;
+            series.push(self, ledger, Plan::of(Item::Old(id), Role::Cancel, funded))?;
+            overlay.apply(self, series.last().transaction());
+        }
+        FeeLimit { rate, most: self.fees_left(order) }.check(series.fee())?;
+        self.check_line(Some(order), series.first().transaction(), Tokens::ZERO)?;
+        series.sign(self, self.custody.signer()?)?.record(self, ledger, time);
+        self.restate();
+        Ok(())
     }
 }

@@ -1,19 +1,15 @@
 //! Leaving the rest of a limit order in the book, as a live quote or as standing lots.
 
-use std::collections::BTreeSet;
-
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
 use super::Mandate;
 use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES};
-use crate::graph::spends;
 use crate::keys::Branch;
-use crate::limits::{BUDGET_SHARE, MAX_CLUSTER, USUAL_LOTS};
-use crate::lineage::too_long_chain;
-use crate::pending::cluster;
-use crate::plan::Plan;
+use crate::limits::{BUDGET_SHARE, USUAL_LOTS};
+use crate::order::overlay::Overlay;
+use crate::order::series::Series;
 use crate::rehearsal::made_up;
 use crate::{Error, FeeLimit, Ledger, Posting, Side, Terms, Ties, Wallet};
 
@@ -111,7 +107,7 @@ impl Wallet {
         };
         let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, Coins::of(self).for_trade());
         let (lots, proceeds) = (mandate.lots_for(tokens), gain.try_into().unwrap_or(0));
-        let fee = match self.rehearse_lots(&lots, funds.clone(), proceeds, rate) {
+        let fee = match self.fees_of_lots(&lots, funds.clone(), proceeds, rate) {
             Err(Error::InsufficientCoin { needed, spendable, .. }) => {
                 let each = Fee::at(rate).of(OPENING_VBYTES) + self.offer_output().value.to_sat();
                 let all = (lots.len() as u64 * each + self.network.dust).saturating_sub(proceeds);
@@ -133,41 +129,23 @@ impl Wallet {
         Ok(RestCost { lots: lots.len() as u32, fee, ending_fee, most_fee, warning })
     }
 
-    /// Plans each opening on the change of the one before, and gives their fees.
-    fn rehearse_lots(
+    /// The fees for the openings of `lots`, which begin with the `proceeds` of swaps that are yet to be made.
+    fn fees_of_lots(
         &self,
         lots: &[Terms],
         mut funds: Funds,
         proceeds: u64,
         rate: u64,
     ) -> Result<u64, Error> {
-        let change = |vout, branch, value, tokens| {
-            Spendable::unconfirmed(made_up(vout), self.keys.next(branch), value, tokens)
-        };
-        let mut line = (proceeds > 0).then(|| change(0, Branch::CoinChange, proceeds, 0));
-        let (mut fees, mut spent) = (0, BTreeSet::new());
-        for (lot, nth) in lots.iter().zip(1..) {
-            let kin = cluster(&self.graph, spent.iter().map(|from: &OutPoint| from.txid));
-            if kin.len() + nth as usize - 1 > MAX_CLUSTER {
-                return Err(too_long_chain());
-            }
-            funds.coin.extend(line);
-            let fee = Fee { key_coin: line.map(|coin| coin.outpoint), ..Fee::at(rate) };
-            let funded =
-                self.plan_sell((lot.tokens.0, lot.price), None, funds.clone(), fee)?.funded;
-            let tx = &funded.psbt.unsigned_tx;
-            spent.extend(spends(tx));
-            let given = funds.tokens.iter().filter(|output| spent.contains(&output.outpoint));
-            let left = given.map(|output| output.tokens).sum::<u64>() - lot.tokens.0;
-            funds.retain(|output| !spent.contains(&output.outpoint));
-            let dust = self.network.dust;
-            funds
-                .tokens
-                .extend((left > 0).then(|| change(2 * nth + 1, Branch::TokenChange, dust, left)));
-            line = tx
-                .output
-                .last()
-                .map(|to| change(2 * nth, Branch::CoinChange, to.value.to_sat(), 0));
+        let key = self.keys.next(Branch::CoinChange);
+        let line = (proceeds > 0).then(|| Spendable::unconfirmed(made_up(0), key, proceeds, 0));
+        funds.coin.extend(line);
+        let fee = Fee { key_coin: line.map(|coin| coin.outpoint), ..Fee::at(rate) };
+        let (mut overlay, mut fees) = (Overlay::new(funds, fee), 0);
+        for lot in lots {
+            let (funds, fee) = overlay.next(self)?;
+            let funded = self.plan_sell((lot.tokens.0, lot.price), None, funds, fee)?.funded;
+            overlay.apply(self, &funded.psbt.unsigned_tx);
             fees += funded.fee;
         }
         Ok(fees)
@@ -213,18 +191,12 @@ impl Wallet {
             ties.order = Some(self.add_part(ties.order, mandate, root, quote)?);
             return Ok(());
         }
-        let mut tied = ties.clone();
-        self.atomically(|wallet| {
-            for lot in mandate.lots_for(tokens) {
-                let plan = wallet.plan_lot(&tied, mandate, lot)?;
-                let part = wallet.carry_out(ledger, time, plan)?;
-                tied.order = Some(wallet.add_to_order(&tied, mandate, part)?);
-            }
-            Ok(())
-        })
+        let series = self.plan_lots(ledger, ties, mandate, tokens);
         // The preview's refusal tells of all the lots.
-        .map_err(|refusal| self.rest_cost(mandate, tokens, 0).err().unwrap_or(refusal))?;
-        *ties = tied;
+        let series = series.map_err(|it| self.rest_cost(mandate, tokens, 0).err().unwrap_or(it))?;
+        for part in series.sign(self, self.custody.signer()?)?.record(self, ledger, time) {
+            ties.order = Some(self.add_to_order(ties, mandate, part)?);
+        }
         Ok(())
     }
 
@@ -240,14 +212,28 @@ impl Wallet {
         FeeLimit { rate: mandate.fee_rate, most }
     }
 
-    fn plan_lot(&self, ties: &Ties, mandate: &Mandate, lot: Terms) -> Result<Plan, Error> {
-        let fees = self.fee_limit(ties, mandate);
-        let fee = self.tied_fee(ties, fees)?;
-        let funds = Coins::of(self).for_trade();
-        let mut plan = self.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
-        fees.check(plan.funded.fee + self.fee_to_end_lot(mandate))?;
-        self.check_line(ties.order, &plan.funded.psbt.unsigned_tx, lot.tokens)?;
-        self.tag_plan(&mut plan, self.key_to_tag(ties).as_deref(), fee.key_coin)?;
-        Ok(plan)
+    /// Each opening spends the change of the one before, and so all of them lie on the order's line.
+    fn plan_lots(
+        &self,
+        ledger: &dyn Ledger,
+        ties: &Ties,
+        mandate: &Mandate,
+        tokens: Tokens,
+    ) -> Result<Series, Error> {
+        let (fees, key) = (self.fee_limit(ties, mandate), self.key_to_tag(ties));
+        let mut overlay = Overlay::new(Coins::of(self).for_trade(), self.tied_fee(ties, fees)?);
+        let (lots, mut series) = (mandate.lots_for(tokens), Series::default());
+        for lot in &lots {
+            let (funds, fee) = overlay.next(self)?;
+            let mut plan = self.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
+            if series.steps().is_empty() {
+                self.check_line(ties.order, &plan.funded.psbt.unsigned_tx, tokens)?;
+            }
+            self.tag_plan(&mut plan, key.as_deref(), fee.key_coin)?;
+            series.push(self, ledger, plan)?;
+            overlay.apply(self, series.last().transaction());
+        }
+        fees.check(series.fee() + lots.len() as u64 * self.fee_to_end_lot(mandate))?;
+        Ok(series)
     }
 }

@@ -56,7 +56,7 @@ pub(crate) fn of_series(
 
 /// What item `id` will have cost beside an amendment. None if one of those fees is unknown.
 fn fees_kept(wallet: &Wallet, id: u64, amendment: &Series) -> Option<i128> {
-    let (graph, tx) = (&wallet.graph, &amendment.first().checked.psbt().unsigned_tx);
+    let (graph, tx) = (&wallet.graph, amendment.first().transaction());
     let counted = wallet.activities.get(id).into_iter().flat_map(|item| wallet.counted(item));
     // A child brings back what the wallet no longer expects, such as another copy's removed opening.
     let revived = ancestry(graph, spends(tx).map(|from| from.txid)).into_iter();

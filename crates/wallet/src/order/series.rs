@@ -9,7 +9,7 @@ use kestrel_ledger::{Payload, find_nonce};
 use crate::batch::Later;
 use crate::check::{Checked, Gate, Net};
 use crate::coins::Spendable;
-use crate::keys::{Branch, KeyId};
+use crate::keys::Branch;
 use crate::order::Item;
 use crate::plan::Plan;
 use crate::record::Record;
@@ -142,10 +142,14 @@ impl Series {
 }
 
 impl Step {
+    pub fn transaction(&self) -> &Transaction {
+        &self.checked.psbt().unsigned_tx
+    }
+
     /// One of its outputs, as the next step would spend it. None unless that is the wallet's.
     pub fn output(&self, wallet: &Wallet, vout: usize) -> Option<Spendable> {
-        let output = self.checked.psbt().unsigned_tx.output.get(vout)?;
-        let key: KeyId = wallet.keys.owner(&output.script_pubkey)?;
+        let output = self.transaction().output.get(vout)?;
+        let key = wallet.keys.owner(&output.script_pubkey)?;
         let outpoint = OutPoint::new(self.checked.txid, vout as u32);
         let tokens = self.checked.tokens_on(outpoint.vout).0;
         Some(Spendable::unconfirmed(outpoint, key, output.value.to_sat(), tokens))
@@ -153,7 +157,7 @@ impl Step {
 
     /// Its last output, if that is its change in base coin.
     pub fn change(&self, wallet: &Wallet) -> Option<Spendable> {
-        let last = self.checked.psbt().unsigned_tx.output.len() - 1;
+        let last = self.transaction().output.len() - 1;
         self.output(wallet, last).filter(|_| self.plan.funded.change)
     }
 

@@ -47,7 +47,7 @@ impl Wallet {
         series: &Series,
     ) -> Result<u64, Error> {
         let [step] = series.steps() else { return Err(Error::WatchOnly) };
-        let footing = self.footing(&step.checked.psbt().unsigned_tx);
+        let footing = self.footing(step.transaction());
         self.forget_carried_out();
         if let Some((stale, _)) = self.waiting.under(order.key.as_deref()) {
             self.record(Record::Unprepared(stale));
