@@ -22,6 +22,7 @@ mod fees;
 mod figures;
 mod guesses;
 mod images;
+mod kinds;
 mod labels;
 mod ladders;
 mod large_blocks;
