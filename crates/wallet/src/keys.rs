@@ -245,14 +245,15 @@ impl Keychain {
 
     /// The key to hand out next.
     pub fn next(&self, branch: Branch) -> KeyId {
-        KeyId { branch, index: self.ring(branch).next(|_| false) }
+        KeyId { branch, index: self.ring(branch).next() }
     }
 
-    /// The same for what is planned together with transactions whose scripts are yet to be handed out.
-    pub fn next_after(&self, branch: Branch, paid: &[ScriptBuf]) -> KeyId {
-        let is_taken =
-            |index| paid.iter().any(|it| self.owner(it) == Some(KeyId { branch, index }));
-        KeyId { branch, index: self.ring(branch).next(is_taken) }
+    /// A ring as it will be once the keys of these scripts have been handed out.
+    pub fn ring_after(&self, branch: Branch, paid: impl Iterator<Item = ScriptBuf>) -> Ring {
+        let mut ring = self.ring(branch).clone();
+        let keys = paid.filter_map(|script| self.owner(&script));
+        keys.filter(|key| key.branch == branch).for_each(|key| ring.mark_issued(key.index));
+        ring
     }
 
     /// Keeps these scripts' keys from every new transaction, in place of those that were kept before.

@@ -36,11 +36,9 @@ impl Ring {
         (first..first + u64::from(self.size)).filter(|&it| !self.lent.contains(&self.index(it)))
     }
 
-    /// The key to hand out next, unless it `is_taken` by a transaction that is planned with this one.
-    /// Once `gap` unpaid keys are out, the last is handed out again.
-    pub fn next(&self, is_taken: impl Fn(u32) -> bool) -> u32 {
-        let last = self.paid + u64::from(self.gap) - 1;
-        let place = self.free().find(|&place| place >= last || !is_taken(self.index(place)));
+    /// The key to hand out next. Once `gap` unpaid keys are out, the last is handed out again.
+    pub fn next(&self) -> u32 {
+        let (place, last) = (self.free().next(), self.paid + u64::from(self.gap) - 1);
         self.index(place.map_or(last, |place| place.min(last)))
     }
 
@@ -52,12 +50,12 @@ impl Ring {
         let reached = reached.filter(|&place| place <= self.issued).max().unwrap_or(self.paid);
         let end = (reached + gap).min(self.paid + gap.max(half));
         let place = self.free().next().filter(|&place| place < end);
-        place.map_or_else(|| self.next(|_| false), |place| self.index(place))
+        place.map_or_else(|| self.next(), |place| self.index(place))
     }
 
     /// The key after `nth` others that one transaction pays. They are mined together, so they leave no gap.
     pub fn in_row(&self, nth: usize) -> u32 {
-        let first = self.next(|_| false);
+        let first = self.next();
         let later = self.free().map(|place| self.index(place)).filter(|&index| index != first);
         [first].into_iter().chain(later).nth(nth).unwrap_or(first)
     }
@@ -120,7 +118,7 @@ mod tests {
     fn keys_come_round_in_order_whatever_old_ones_are_paid_again() {
         let mut ring = Ring::new(100, GAP);
         for place in 0..350 {
-            assert_eq!((ring.next(|_| false), ring.is_issued(place % 100)), (place % 100, false));
+            assert_eq!((ring.next(), ring.is_issued(place % 100)), (place % 100, false));
             ring.mark_issued(place % 100);
             assert!(ring.is_issued(place % 100));
             ring.mark_paid(place % 100);
@@ -132,10 +130,10 @@ mod tests {
     fn no_key_is_handed_out_past_the_gap() {
         let mut ring = Ring::new(100, GAP);
         ring.mark_paid(89);
-        (0..3 * GAP).for_each(|_| ring.mark_issued(ring.next(|_| false)));
-        assert_eq!(ring.next(|_| false), GAP - 11);
+        (0..3 * GAP).for_each(|_| ring.mark_issued(ring.next()));
+        assert_eq!(ring.next(), GAP - 11);
         ring.mark_paid(94);
-        assert_eq!(ring.next(|_| false), GAP - 10);
+        assert_eq!(ring.next(), GAP - 10);
     }
 
     #[test]
@@ -159,6 +157,6 @@ mod tests {
             ring.mark_issued(index);
             ring.mark_paid(index);
         }
-        assert_eq!(ring.next(|_| false), 0);
+        assert_eq!(ring.next(), 0);
     }
 }

@@ -9,11 +9,12 @@ use kestrel_ledger::{Payload, find_nonce};
 use crate::batch::Later;
 use crate::check::{Checked, Gate, Net};
 use crate::coins::Spendable;
-use crate::keys::Branch;
+use crate::keys::{Branch, KeyId};
 use crate::order::Item;
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::reserve::Presigned;
+use crate::ring::Ring;
 use crate::signing::Sign;
 use crate::{Error, Ledger, Offer, Wallet};
 
@@ -80,25 +81,28 @@ impl Series {
         self.0.iter().map(|step| step.plan.funded.fee).sum()
     }
 
-    /// Adds a transaction, which may spend the outputs of the earlier ones.
+    /// Adds a transaction, which must spend the change of the one before, if there is one.
     pub fn push(
         &mut self,
         wallet: &Wallet,
         ledger: &dyn Ledger,
         mut plan: Plan,
     ) -> Result<(), Error> {
-        self.give_own_keys(wallet, &mut plan.funded.psbt)?;
+        if !self.0.is_empty() {
+            let change = plan.funded.change.then(|| self.change_script(wallet));
+            self.give_own_keys(wallet, &mut plan.funded.psbt, change)?;
+        }
         let checked = self.gate(wallet, ledger).check_plan(&plan)?;
         self.0.push(Step { plan, checked, listing: None });
         let Step { plan, checked, .. } = self.last();
         let Some((tokens, price)) = plan.offer else { return Ok(()) };
         assert!(checked.moved.created.contains(&(0, tokens)), "an opening pays its offer first");
         let lot = (OutPoint::new(checked.txid, 0), &checked.psbt().unsigned_tx.output[0]);
-        let payout = self.unused_script(wallet, Branch::CoinChange);
+        let payout = self.free_script(wallet, Branch::CoinChange);
         let offer = Offer::new(&wallet.network, lot, tokens, price, &payout);
         // No chain holds both the sale and the ending, so those two may pay one key.
         let mut ending = plan.ends.map(|end| wallet.draft_ending(&offer, end)).transpose()?;
-        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(wallet, psbt))?;
+        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(wallet, psbt, None))?;
         let listing = Listing::new(&self.gate(wallet, ledger), offer, ending)?;
         self.0.last_mut().expect("it was just added").listing = Some(listing);
         Ok(())
@@ -109,26 +113,43 @@ impl Series {
     }
 
     /// Every planner takes the wallet's next keys, which stay the next until the series is recorded. So
-    /// this moves an output on to a later key if an earlier step pays that one.
-    fn give_own_keys(&self, wallet: &Wallet, psbt: &mut Psbt) -> Result<(), Error> {
-        let (tx, mut has_moved) = (&mut psbt.unsigned_tx, false);
-        for branch in [Branch::CoinChange, Branch::TokenChange, Branch::Offer] {
-            let (next, unused) = (wallet.next_script(branch), self.unused_script(wallet, branch));
-            for output in tx.output.iter_mut().filter(|it| it.script_pubkey == next) {
-                has_moved |= next != unused;
-                output.script_pubkey = unused.clone();
-            }
+    /// this moves a transaction's new outputs past the keys that the earlier steps pay. Its last output
+    /// goes to `change`, if that is given.
+    fn give_own_keys(
+        &self,
+        wallet: &Wallet,
+        psbt: &mut Psbt,
+        change: Option<ScriptBuf>,
+    ) -> Result<(), Error> {
+        let tx = &mut psbt.unsigned_tx;
+        for branch in [Branch::TokenChange, Branch::Offer] {
+            let (next, free) = (wallet.next_script(branch), self.free_script(wallet, branch));
+            let new = tx.output.iter_mut().filter(|output| output.script_pubkey == next);
+            new.for_each(|output| output.script_pubkey = free.clone());
         }
-        if has_moved && Payload::from_transaction(tx).is_ok() {
+        if let Some((output, script)) = tx.output.last_mut().zip(change) {
+            output.script_pubkey = script;
+        }
+        if Payload::from_transaction(tx).is_ok() {
             find_nonce(tx, wallet.network.mark).map_err(Error::unsafe_because)?;
         }
         Ok(())
     }
 
-    /// The script of the first free key on `branch` that no step pays.
-    fn unused_script(&self, wallet: &Wallet, branch: Branch) -> ScriptBuf {
-        let paid = Vec::from_iter(self.0.iter().flat_map(Step::paid_scripts));
-        wallet.keys.script(wallet.keys.next_after(branch, &paid))
+    fn ring(&self, wallet: &Wallet, branch: Branch) -> Ring {
+        wallet.keys.ring_after(branch, self.0.iter().flat_map(Step::paid_scripts))
+    }
+
+    fn free_script(&self, wallet: &Wallet, branch: Branch) -> ScriptBuf {
+        wallet.keys.script(KeyId { branch, index: self.ring(wallet, branch).next() })
+    }
+
+    /// As [`Wallet::change_script`], for a transaction that rests on all of the steps.
+    fn change_script(&self, wallet: &Wallet) -> ScriptBuf {
+        let (branch, earlier) = (Branch::CoinChange, self.0.iter().map(Step::transaction));
+        let paid = earlier.flat_map(|tx| wallet.keys.paid_by(tx)).filter(|it| it.branch == branch);
+        let index = self.ring(wallet, branch).next_behind(paid.map(|key| key.index));
+        wallet.keys.script(KeyId { branch, index })
     }
 
     pub fn sign(self, wallet: &Wallet, signer: &dyn Sign) -> Result<Signed, Error> {
