@@ -506,3 +506,23 @@ fn a_swap_ends_although_a_fork_has_removed_its_unsigned_version() {
         (Trade(Sell, Completed), 0, 1),
     ]);
 }
+
+#[test]
+fn a_restore_claims_no_tokens_for_a_cancellation_beside_other_softwares_transfer() {
+    use {Ending::*, Move::*, Side::*};
+    trade(&[
+        (Trade(Sell, Completed), 1, 1),
+        (BackOut, 0, 1),
+        (MineNothing, 2, 192),
+        (Trade(Sell, Withheld), 3, 59),
+        (Trade(Buy, Completed), 3, 94),
+        (Tend, 1, 185),
+        (Mine, 0, 198),
+        (Trade(Sell, Completed), 1, 214),
+        (Reorganise, 0, 126),
+        (Trade(Sell, Completed), 2, 161),
+        (Tend, 0, 259),
+        (Mine, 3, 2),
+        (Trade(Buy, Completed), 0, 15),
+    ]);
+}

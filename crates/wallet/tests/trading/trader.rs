@@ -467,7 +467,8 @@ impl Trader {
         for item in items.iter_mut().filter(|item| item.tokens.is_none()) {
             item.tokens = original
                 .iter()
-                .find(|it| it.txid == item.txid && it.block == item.block)
+                // A cancelled item names its cancellation, and has the legs that it would have had.
+                .find(|it| (it.txid, it.block, it.state) == (item.txid, item.block, item.state))
                 .and_then(|it| it.tokens)
                 .or(item.claimed_tokens);
         }
