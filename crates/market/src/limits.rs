@@ -30,6 +30,8 @@ pub const HANDOVER_CALLS: usize = 4;
 /// A stopping node waits for so many tries, and for this long in all.
 pub(crate) const HANDOVER_TRIES_AT_STOP: usize = 4;
 pub const HANDOVER_TIME: Duration = ms(10_000);
+/// How often an unmined swap is submitted again, to learn whether a rival has outbid it.
+pub(crate) const RECHECK_INTERVAL: Duration = ms(30_000);
 /// How often a maker whose wallet is still searching looks whether it can trade again.
 pub(crate) const SEARCH_POLL: Duration = ms(1_000);
 /// How long a sheet of live quotes stays listed. Its maker renews it half-way.

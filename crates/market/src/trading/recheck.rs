@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use super::Turn;
-
-/// A purchase is submitted four times more in an average block of 150 s.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(30);
+use crate::limits::RECHECK_INTERVAL;
 
 #[derive(Default)]
 pub(super) struct Recheck {

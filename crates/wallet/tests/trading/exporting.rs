@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_ledger::Tokens;
+use kestrel_wallet::Action;
 use kestrel_wallet::api::{Payee, Receive, Units};
-use kestrel_wallet::{Action, Mandate, Side, Terms, Ties};
 
 use crate::batches::{exchange, payees};
-use crate::quotes::swap;
+use crate::revoked::partly_filled_bid;
 use crate::steps::{deposit, wait};
 use crate::trader::{Trader, market};
 use crate::truth::sums;
@@ -60,19 +59,13 @@ fn each_deposit_of_one_transaction_has_a_row_with_its_label() {
 fn every_item_has_a_row_in_the_order_of_time_and_a_limit_orders_parts_name_it() {
     let (mut world, mut maker, mut taker) = market();
     deposit(&mut world, &mut maker, 100_000);
-    let terms = Terms { side: Side::Buy, tokens: Tokens(500), price: 500_000 };
-    let (fee_rate, max_fee, lots, allow_crossing) = Default::default();
-    let mandate = Mandate { terms, fee_rate, max_fee, lots, ends: Some(60), allow_crossing };
-    let mut ties = Ties::default();
     // The order's time is before that of every block, though its item comes after the deposits.
-    maker.wallet.place_rest(&world.shown(), (0, &mut ties), &mandate, terms.tokens).unwrap();
-    let quote = maker.wallet.quote_items()[0];
-    swap(&mut world, &mut maker, &mut taker, quote, 100);
+    let id = partly_filled_bid(&mut world, &mut maker, &mut taker);
     wait(&mut world, &mut maker, 1);
 
     let (rows, items) = (cells(&maker, None, ["time", "id", "part_of"]), maker.items());
     assert!(rows.is_sorted_by_key(|[time, ..]| time) && rows.len() == items.len(), "{rows:?}");
-    let order = maker.wallet.activity(ties.order.unwrap()).unwrap();
+    let order = maker.wallet.activity(id).unwrap();
     let parts = rows.iter().filter(|[.., of]| *of == order.id.to_string());
     let parts = Vec::from_iter(parts.map(|[_, id, _]| id.parse::<u64>().unwrap()));
     assert_eq!(parts, order.order.unwrap().parts);

@@ -90,16 +90,22 @@ fn a_limit_order_counts_what_it_has_bought_and_spent_when_its_amounts_go() {
     revoke_under_limit_order(true);
 }
 
-fn revoke_under_limit_order(spends: bool) {
-    let (mut world, mut maker, mut taker) = market();
-    spends.then(|| deposit(&mut world, &mut maker, 100_000));
+/// Places a limit order for 500 tokens at time 0, has 100 of them sold to it, and gives its id.
+pub fn partly_filled_bid(world: &mut World, maker: &mut Trader, taker: &mut Trader) -> u64 {
     let terms = Terms { side: Side::Buy, tokens: Tokens(500), price: 500_000 };
     let (fee_rate, max_fee, lots, allow_crossing) = Default::default();
     let mandate = Mandate { terms, fee_rate, max_fee, lots, ends: Some(60), allow_crossing };
     let mut ties = Ties::default();
     maker.wallet.place_rest(&world.shown(), (0, &mut ties), &mandate, terms.tokens).unwrap();
     let quote = maker.wallet.quote_items()[0];
-    swap(&mut world, &mut maker, &mut taker, quote, 100);
+    swap(world, maker, taker, quote, 100);
+    ties.order.unwrap()
+}
+
+fn revoke_under_limit_order(spends: bool) {
+    let (mut world, mut maker, mut taker) = market();
+    spends.then(|| deposit(&mut world, &mut maker, 100_000));
+    let id = partly_filled_bid(&mut world, &mut maker, &mut taker);
     if spends {
         wait(&mut world, &mut maker, 1);
         maker.place(&mut world, send(&taker.wallet.receive(false).token_address, TOKENS + 100));
@@ -108,7 +114,7 @@ fn revoke_under_limit_order(spends: bool) {
     misread_payment(&mut world, &mut maker, |delta| *delta = Delta::default());
     start(&mut maker, &world, &[CORRECTED], &[FALSE]);
     maker.sync(&mut world);
-    let order = maker.wallet.activity(ties.order.unwrap()).unwrap().order.unwrap();
+    let order = maker.wallet.activity(id).unwrap().order.unwrap();
     assert_eq!((order.traded.0, order.resting.0, order.unplaced.0), (100, 400, 0));
     assert_eq!(maker.wallet.working_orders().len(), 1);
 }
