@@ -43,7 +43,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-/// A UDP socket, under QUIC. An error concerns one batch, and the socket goes on working.
+/// A UDP socket. An error concerns one batch, and the socket goes on working.
 pub trait Datagrams: Send {
     /// The node calls this whenever the waker has been woken, and until it is pending.
     fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<Batch<'_>>>;
@@ -74,8 +74,9 @@ pub trait Transport: Send + Sync {
     /// The socket is already [tuned](Tcp::tune). An error drops the caller.
     fn accepted(&self, socket: TcpStream) -> io::Result<Stream>;
 
-    /// Takes the node's one UDP socket, which has its listener's port. `None` leaves the node on
-    /// TCP alone, so that no datagram can go round a bench that knows only streams.
+    /// Takes a UDP socket. The first has the listener's port and lasts, and each later one serves a few
+    /// questions. `None` for the first leaves the node on TCP alone, so that no datagram can go round a bench
+    /// that knows only streams.
     fn datagrams(&self, _socket: Udp) -> Option<Box<dyn Datagrams>> {
         None
     }

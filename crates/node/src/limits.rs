@@ -26,6 +26,11 @@ pub const MAIL_PER_TURN: usize = 32;
 pub const CALLERS_PER_TURN: usize = 256;
 /// What it takes from the UDP socket and gives to it, and what one connection sends before the next.
 pub const DATAGRAMS_PER_TURN: usize = 256;
+/// The responder reads so many batches, and then sends so many replies. Reading costs far less than signing.
+pub(crate) const QUESTIONS_PER_TURN: usize = 128;
+pub(crate) const ANSWERS_PER_TURN: usize = 16;
+/// Its tallies that may wait for the machine.
+pub(crate) const WAITING_TALLIES: usize = 1_024;
 pub const DATAGRAMS_PER_BATCH: usize = 16;
 
 /// A dial tries TCP as well when QUIC has not connected in this time (RFC 8305, section 5).

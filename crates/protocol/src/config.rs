@@ -75,6 +75,9 @@ pub struct Config {
     /// Upload cap in bytes a second, framing included. With `None` the node measures its uplink,
     /// and history yields to other traffic on it.
     pub upload_rate: Option<u64>,
+    /// Whether the driver carries datagrams. On a provider or a monitor, it then runs a
+    /// [`Responder`](crate::Responder) too.
+    pub has_udp: bool,
     /// Cap on admitted inbound peers. `None` derives it from the role and the upload rate.
     pub max_inbound: Option<usize>,
     /// Seeds nonces and peer choice. It must be secret and new at every start.

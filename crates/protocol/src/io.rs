@@ -8,8 +8,9 @@ use kestrel_chain::{BlockId, Chain, Extent};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Annex, Blame, ClockOffset, ClockRefusal, ConflictRecord, Done, Job, Machine, Message,
-    MonitorId, Origin, ProviderId, Reach, Service, Status, VoteRecord,
+    Annex, Blame, Briefing, ClockOffset, ClockRefusal, ConflictRecord, Done, Job, Listed, Machine,
+    Message, MonitorId, Origin, ProviderId, Questioned, Reach, Service, SocketId, Status,
+    VoteRecord,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,9 +81,9 @@ pub enum Target {
     Probe(SocketAddr),
     /// As for a provider.
     Monitor(MonitorId),
-    /// A provider, as a monitor calls it. The driver uses this transport alone, and tries every address,
+    /// A provider, as a monitor calls it. The driver uses TCP alone, and tries every address,
     /// beginning with another one in each turn.
-    Sounding { provider: ProviderId, transport: Transport, turn: u8 },
+    Sounding { provider: ProviderId, turn: u8 },
     /// A provider's own full node. The driver plays this peer: there is no `Hello`. It sends `Tip`
     /// (headers may be empty) once connected, whenever the full node's tip changes, and otherwise
     /// every [`SOURCE_POLL`](crate::limits::SOURCE_POLL). It answers `GetHeaders` with `Headers`
@@ -143,6 +144,21 @@ pub enum Input {
     Flushed {
         peer: PeerId,
     },
+    /// It has come to a socket of [`Output::Datagram`].
+    Datagram {
+        socket: SocketId,
+        from: SocketAddr,
+        bytes: Bytes,
+    },
+    /// An [`Output::Datagram`] has not left within [`SAME_INSTANT`](crate::limits::SAME_INSTANT). It may wait for
+    /// a name server, or be lost for want of a socket, an address or a route.
+    HeldUp {
+        socket: SocketId,
+        to: Listed,
+        is_lost: bool,
+    },
+    /// From a provider's or a monitor's [`Responder`](crate::Responder).
+    Questioned(Box<Questioned>),
     Done(Done),
     Command(Command),
     /// The process was asleep or stopped. Give this before any other input after the gap.
@@ -188,6 +204,17 @@ pub enum Output {
     Close {
         peer: PeerId,
     },
+    /// Sends from a UDP socket that serves nothing else, and that the first of these opens.
+    Datagram {
+        socket: SocketId,
+        to: Listed,
+        /// Each further turn takes the host's next address. On one socket, a turn always takes the same one.
+        turn: u8,
+        bytes: Vec<u8>,
+    },
+    CloseSocket(SocketId),
+    /// For the [`Responder`](crate::Responder).
+    Brief(Box<Briefing>),
     Job(Job),
     /// To publish with the view at its block. That block is the previous status's, or one of the
     /// last 16 applied with no rewind under way, so take the view before running later jobs.
@@ -271,6 +298,11 @@ pub enum Event {
     },
     /// [`Machine::frontier`] has a new annex, or a provider has become stuck, lapsed or returned.
     ProvidersChanged,
+    /// A signed answer has come in a datagram from this address.
+    Replied {
+        host: Listed,
+        from: SocketAddr,
+    },
     /// This provider says that it has a later roster than the machine.
     NewerRoster(ProviderId),
     /// This provider says that it speaks only a later version of the wire.

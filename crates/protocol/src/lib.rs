@@ -6,6 +6,7 @@
 
 mod check;
 mod config;
+mod datagram;
 mod history;
 mod io;
 mod job;
@@ -37,6 +38,7 @@ pub mod vote {
 
 pub use check::{ClockOffset, ClockRefusal, ConflictRecord, FirstVoteRecord, VoteRecord};
 pub use config::*;
+pub use datagram::*;
 pub use history::HistoryPolicy;
 pub use io::*;
 pub use job::*;

@@ -69,6 +69,8 @@ pub(crate) const COUNTED_CALL_BYTES: u64 = 16_000;
 /// always at the least part. On 100 Mbit/s, it then begins to yield at 600 callers a second.
 pub(crate) const HISTORY_YIELDED_PER_CALLER: u64 = 20_000;
 pub(crate) const LEAST_HISTORY_PERCENT: u64 = 10;
+/// It yields this much for each byte of the responder's, and so from a third of the line on.
+pub(crate) const HISTORY_YIELDED_PER_REPLY_BYTE: u64 = 3;
 /// What shedding a TCP caller sends, and the part of the upload cap that this may take after a first burst.
 pub(crate) const REFUSAL_BYTES: u64 = 200;
 pub(crate) const REFUSAL_UPLINK_PERCENT: u64 = 20;
@@ -109,7 +111,7 @@ pub(crate) const OUT_OF_TOUCH: Duration = secs(19);
 /// A provider that is in reach usually answers a new visit in this time.
 pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 /// Dials that begin within this time are taken to meet the same network.
-pub(crate) const SAME_INSTANT: Duration = ms(100);
+pub const SAME_INSTANT: Duration = ms(100);
 /// Even a node's quickest dial may have met a split, so it vouches only for dials at most this much slower.
 pub(crate) const DIAL_SPREAD: Duration = ms(500);
 /// A poll closes after this time, and a provider that has not answered it is silent until it is heard again.
@@ -135,6 +137,64 @@ pub const MINER_CLOCK_SLACK: Duration = secs(60);
 pub(crate) const LONG_SLEEP: Duration = secs(60);
 /// A new expiry alone is published only once it is this much later.
 pub(crate) const EXPIRY_STEP: Duration = secs(5);
+
+// Datagrams
+
+/// The longest datagram, which passes any IPv6 path.
+pub const DATAGRAM_BYTES: usize = 1_232;
+/// A question is padded to this, so that a forged one gains little from its answer.
+pub const QUESTION_BYTES: usize = 160;
+pub(crate) const USUAL_ANSWER_BYTES: usize = 250;
+/// What UDP, IPv4 and Ethernet add.
+pub(crate) const DATAGRAM_FRAMING_BYTES: usize = 66;
+/// The part of the upload cap that the responder and visits share. Visits can always claim one part in so many.
+pub(crate) const SHARED_UPLINK_PERCENT: u64 = 70;
+pub(crate) const VISITS_CLAIM_PARTS: u64 = 3;
+/// The responder's part of that for cookies.
+pub(crate) const COOKIE_PERCENT: u32 = 5;
+/// How far replies may run ahead of their part of the line.
+pub(crate) const ANSWER_BURST: Duration = ms(20);
+/// With this much of the line's time waiting to be answered, the responder is overloaded.
+pub(crate) const LONGEST_BACKLOG: Duration = ms(100);
+/// The questions that may wait for the full node, from proven addresses and from others: what the line answers in
+/// this time, and no fewer than so many.
+pub(crate) const QUESTION_PLACES_FOR: Duration = secs(1);
+pub(crate) const LEAST_QUESTION_PLACES: usize = 32;
+/// Under overload, one network group's proven addresses get one answer in this many.
+pub(crate) const PROVEN_GROUP_PARTS: u32 = 32;
+/// One group's unproven addresses get answers of so many questions' bytes at once, and one more in each interval.
+pub const UNPROVEN_BURST: u32 = 128;
+pub const UNPROVEN_INTERVAL: Duration = ms(32);
+/// Groups share two to the power of this many allowances.
+pub(crate) const GROUP_SLOT_BITS: u32 = 14;
+/// A cookie lasts for one or two of these.
+pub const COOKIE_EPOCH: Duration = secs(600);
+/// After a first burst, a provider with a free place invites one asker in this time.
+pub const INVITATION_INTERVAL: Duration = ms(250);
+/// The responder tells the machine of its questions at most this often, and of so many registrations each time.
+pub(crate) const TALLY_INTERVAL: Duration = ms(5);
+pub(crate) const REGISTRATIONS_PER_TALLY: usize = 64;
+pub(crate) const MOST_BRIEFED_REFERRALS: usize = 256;
+/// A node repeats a question by these times. Each comes early by up to half the time since the one before.
+pub const QUESTION_REPEATS: [Duration; 4] = [ms(500), secs(2), secs(6), ms(8_500)];
+/// A node that arrives, and has had no reply in this time, dials so many providers.
+pub const FIRST_DIALS_AFTER: Duration = ms(250);
+pub const FIRST_DIALS: usize = 2;
+/// A host that has not answered in this time is dialled.
+pub const DIAL_AFTER: Duration = secs(1);
+/// The same while most of the roster are silent. It is the longest wait that leaves a dial all its time in a round.
+pub const MINORITY_DIAL_AFTER: Duration = ROUND_DEADLINE.saturating_sub(DIAL_TIMEOUT);
+/// The same for a host that has sent a cookie.
+pub const CROWDED_DIAL_AFTER: Duration = secs(8);
+/// A provider that has answered datagrams, and then gives no sign, is dialled only this often.
+pub const SILENT_DIAL_INTERVAL: Duration = secs(300);
+/// Answers to one question whose signatures a node checks.
+pub(crate) const ANSWER_TRIES: u8 = 4;
+/// A node opens so many sockets at once, and one more in each interval.
+pub const SENDING_BURST: u32 = 32;
+pub const SENDING_INTERVAL: Duration = ms(250);
+/// The providers that a node asks to call it back.
+pub const REGISTRARS: usize = 2;
 
 // Monitors
 

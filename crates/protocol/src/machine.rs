@@ -15,6 +15,7 @@ use crate::monitor::{Comeback, Monitor, Queries};
 use crate::net::admission::Members;
 use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
+use crate::net::briefing::Briefer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
@@ -31,6 +32,7 @@ use crate::net::nonces::HeldNonces;
 use crate::net::peers::Peers;
 use crate::net::proving::Turns;
 use crate::net::reach::Reachability;
+use crate::net::sendings::Sendings;
 use crate::net::stock::Stocker;
 use crate::net::upload::Uploader;
 use crate::outbox::Outbox;
@@ -70,6 +72,7 @@ const PARTS: &[Part] = &[
     (|it| it.gossip.deadline(), |it| it.gossip.run(&mut it.out, &it.peers)),
     // A provider hears each of the others at first hand.
     (|it| it.signer.as_ref().map_or(it.feeds.deadline(), |_| Duration::MAX), Machine::choose_feeds),
+    (|it| it.sendings.deadline(), Machine::tend_sendings),
     (|it| it.queries.deadline(), Machine::end_oldest_query),
     (|it| it.monitor.as_deref().map_or(Duration::MAX, Monitor::deadline), Machine::sound_providers),
     (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out, &it.peers, &mut it.dialler.gate)),
@@ -108,6 +111,8 @@ pub struct Machine {
     pub(crate) published: Option<Status>,
     pub(crate) signer: Option<Box<Signer>>,
     pub(crate) nonces: HeldNonces,
+    pub(crate) briefer: Briefer,
+    pub(crate) sendings: Sendings,
     pub(crate) monitor: Option<Box<Monitor>>,
     pub(crate) queries: Queries,
     pub(crate) comeback: Comeback,
@@ -146,7 +151,7 @@ impl Machine {
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, door) = (Members::of_provider(&config), Door::new(&config));
         let reach = Reachability::new(&config.role, now.elapsed);
-        let monitor = Monitor::new(&config);
+        let (monitor, has_udp) = (Monitor::new(&config), config.has_udp);
         let salt = u16::from_le_bytes([config.seed[0], config.seed[1]]);
         let Config { rules, role, records, max_inbound, takes_proofs, proves, history, .. } =
             config;
@@ -162,6 +167,7 @@ impl Machine {
         };
         let (tip, held_from, work) = (resume.tip.clone(), resume.held_from, resume.tip.work());
         Self {
+            sendings: Sendings::new(has_udp, rules.network, rules.roster.len()),
             verifier,
             alarms: Alarms::default(),
             stats: Stats::default(),
@@ -178,6 +184,7 @@ impl Machine {
                 Role::Leaf | Role::Metered | Role::Listener { .. } | Role::Monitor { .. } => None,
             },
             nonces: HeldNonces::default(),
+            briefer: Briefer::default(),
             monitor,
             queries: Queries::default(),
             comeback: Comeback::default(),
@@ -224,6 +231,9 @@ impl Machine {
             Input::Closed { peer, reason } => self.forget_peer(peer, reason),
             Input::Received { peer, message } => self.on_message(peer, message),
             Input::Flushed { peer } => self.uploads.on_flushed(peer),
+            Input::Datagram { socket, from, bytes } => self.on_datagram(socket, from, &bytes),
+            Input::HeldUp { socket, to, is_lost } => self.sendings.on_held_up(socket, to, is_lost),
+            Input::Questioned(tally) => self.on_questioned(*tally),
             Input::Done(done) => self.on_done(done),
             Input::Command(command) => self.on_command(command),
             Input::Woke => self.on_wake(gap, false),
@@ -292,6 +302,7 @@ impl Machine {
         Stats {
             applied_height: self.replay.tip.height(),
             upload_rate: self.out.uplink.rate(),
+            questions_sent: self.sendings.questions_sent,
             outbound_peers: members().filter(|peer| peer.dialled.is_some()).count(),
             inbound_peers: members().filter(|peer| peer.dialled.is_none()).count(),
             ..self.stats.clone()

@@ -7,8 +7,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::limits::{
-    HANDSHAKE_BYTES, HISTORY_YIELDED_PER_CALLER, LEAST_HISTORY_PERCENT, LEAST_HISTORY_RATE,
-    UPLOAD_BURST,
+    HANDSHAKE_BYTES, HISTORY_YIELDED_PER_CALLER, HISTORY_YIELDED_PER_REPLY_BYTE,
+    LEAST_HISTORY_PERCENT, LEAST_HISTORY_RATE, UPLOAD_BURST, VISIT_BYTES,
 };
 use crate::net::uplink::{Uplink, with_framing};
 use crate::timing::Lateness;
@@ -23,8 +23,26 @@ pub(crate) struct Outbox {
     pub uplink: Uplink,
     /// When the uplink will have sent all that it was given, at the upload cap.
     uplink_free_at: Duration,
-    /// A second of elapsed time, and the handshakes in the one before it and in itself.
-    handshakes: (u64, [u64; 2]),
+    handshakes: Recent,
+    /// The bytes that the responder sends.
+    replies: Recent,
+}
+
+/// A second of elapsed time, and a count for the one before it and for itself.
+#[derive(Default)]
+struct Recent(u64, [u64; 2]);
+
+impl Recent {
+    fn add(&mut self, now: Duration, count: u64) {
+        if self.0 != now.as_secs() {
+            *self = Self(now.as_secs(), [self.last_second(now), 0]);
+        }
+        self.1[1] += count;
+    }
+
+    fn last_second(&self, now: Duration) -> u64 {
+        self.1.get((now.as_secs() - self.0) as usize).copied().unwrap_or(0)
+    }
 }
 
 impl Outbox {
@@ -37,7 +55,8 @@ impl Outbox {
             queue: VecDeque::new(),
             uplink: Uplink::new(upload_rate),
             uplink_free_at: now.elapsed,
-            handshakes: Default::default(),
+            handshakes: Recent::default(),
+            replies: Recent::default(),
         }
     }
 
@@ -58,32 +77,37 @@ impl Outbox {
 
     /// The driver is about to answer a caller's handshake.
     pub fn count_handshake(&mut self) {
-        let second = self.now.as_secs();
-        if self.handshakes.0 != second {
-            self.handshakes = (second, [self.recent_handshakes(), 0]);
-        }
-        self.handshakes.1[1] += 1;
+        self.handshakes.add(self.now, 1);
     }
 
-    /// Those of the last whole second.
-    fn recent_handshakes(&self) -> u64 {
-        let (second, counts) = self.handshakes;
-        counts.get((self.now.as_secs() - second) as usize).copied().unwrap_or(0)
+    pub fn count_replies(&mut self, bytes: u64) {
+        self.replies.add(self.now, bytes);
+    }
+
+    /// The bytes that greetings have sent in the last whole second.
+    pub fn visit_rate(&self) -> u64 {
+        self.handshakes.last_second(self.now) * VISIT_BYTES
+    }
+
+    /// The same for the responder.
+    pub fn reply_rate(&self) -> u64 {
+        self.replies.last_second(self.now)
     }
 
     pub fn time_to_send(&self, bytes: usize) -> Duration {
         // A steady crowd's handshakes take a part of the line. A single burst delays no block.
         let rate = self.uplink.rate();
-        let handshakes = (self.recent_handshakes() * HANDSHAKE_BYTES).min(rate / 2);
-        Duration::from_nanos(with_framing(bytes) * 1_000_000_000 / (rate - handshakes))
+        let crowd = self.handshakes.last_second(self.now) * HANDSHAKE_BYTES + self.reply_rate();
+        Duration::from_nanos(with_framing(bytes) * 1_000_000_000 / (rate - crowd.min(rate / 2)))
     }
 
     /// How long history of this length takes at the pace that a provider's callers leave for it.
     pub fn time_for_history(&self, bytes: usize) -> Duration {
         let rate = self.uplink.rate();
         let least = (rate / 100 * LEAST_HISTORY_PERCENT).max(LEAST_HISTORY_RATE);
-        let spare =
-            (2 * rate).saturating_sub(self.recent_handshakes() * HISTORY_YIELDED_PER_CALLER);
+        let yielded = self.handshakes.last_second(self.now) * HISTORY_YIELDED_PER_CALLER
+            + self.reply_rate() * HISTORY_YIELDED_PER_REPLY_BYTE;
+        let spare = (2 * rate).saturating_sub(yielded);
         Duration::from_nanos(bytes as u64 * 1_000_000_000 / spare.max(least))
     }
 

@@ -13,6 +13,7 @@ use kestrel_ledger::LedgerHash;
 use rand::Rng;
 
 use crate::check::CrossCheck;
+use crate::datagram::is_bound;
 use crate::limits::{
     ASK_DIRECTLY, DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG,
     MINER_CLOCK_SLACK, REPLAY_TAKES, SILENCE, SOURCE_SILENCE,
@@ -248,8 +249,8 @@ impl Signer {
             }
             None => has_news,
         };
-        if due && let Some(statement) = self.sign(cx, None) {
-            let statement = Arc::new(statement);
+        if due && let Some(claim) = self.claim(cx, true) {
+            let statement = Arc::new(claim.sign(&cx.network, &self.key));
             self.last = Some((statement.clone(), now));
             cx.alarm.set(now + heartbeat);
             self.unsent = Some(statement);
@@ -276,25 +277,43 @@ impl Signer {
 
     /// The answer to a node's nonce: its word, as of now.
     pub fn sign_nonce(&mut self, cx: &mut Context, nonce: Nonce) -> Option<Statement> {
+        let claim = self.claim_for_askers(cx).filter(|_| !is_bound(&nonce))?;
+        Some(Claim { nonce: Some(nonce), ..claim }.sign(&cx.network, &self.key))
+    }
+
+    /// Whether its word lacks a ledger hash, and it may yet spare the swarm that statement.
+    pub fn is_holding_back(&self, now: Duration) -> bool {
+        matches!(self.word, Some((_, None))) && self.admit_at > Some(now)
+    }
+
+    pub fn claim_for_askers(&mut self, cx: &mut Context) -> Option<Claim> {
         // Only a word that everyone was told is sure to be replaced when it changes.
-        if matches!(self.word, Some((_, None))) && self.admit_at > Some(cx.out.now) {
+        if self.is_holding_back(cx.out.now) {
             self.admit_at = Some(cx.out.now);
             cx.alarm.ring();
         }
-        self.sign(cx, Some(nonce))
+        self.claim(cx, false)
     }
 
-    fn sign(&mut self, cx: &Context, nonce: Option<Nonce>) -> Option<Statement> {
+    fn claim(&mut self, cx: &Context, is_for_everyone: bool) -> Option<Claim> {
         let (block, ledger) = self.word?;
         let (started_at, wall_clock) = self.started;
         let clock = (wall_clock + (cx.out.now - started_at)).as_millis() as u64;
         // Answers to nonces may share an instant, or a storm of them would push the clock ahead.
-        self.last_time_ms = clock.max(self.last_time_ms + u64::from(nonce.is_none()));
+        self.last_time_ms = clock.max(self.last_time_ms + u64::from(is_for_everyone));
         let (provider, time_ms, dissents) = (self.id, self.last_time_ms, self.dissents.clone());
         let (boot, annex) = (self.boot, self.annex.of(block));
-        let claim =
-            Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives: false };
-        Some(claim.sign(&cx.network, &self.key))
+        Some(Claim {
+            provider,
+            block,
+            ledger,
+            time_ms,
+            boot,
+            dissents,
+            nonce: None,
+            annex,
+            waives: false,
+        })
     }
 
     /// Dissents from each heavier branch that the full node rejected, or has had time to follow.

@@ -187,6 +187,12 @@ pub struct Stats {
     pub peers_expelled: u64,
     /// Callers that were closed before their handshake, because greetings had used up their part of the uplink.
     pub callers_shed: u64,
+    /// Nonces that this node has sent by datagram, repeats included.
+    pub questions_sent: u64,
+    /// What this provider or monitor has made of such questions.
+    pub questions_answered: u64,
+    pub cookies_sent: u64,
+    pub questions_shed: u64,
     /// The reports that this node has taken from monitors, or that this monitor has signed.
     pub monitor_reports: u64,
     /// Bytes of slices and bundles of the newest few blocks.

@@ -5,6 +5,7 @@
 
 mod api;
 mod blocks;
+mod datagram;
 mod files;
 mod fixture;
 mod kept;
@@ -50,6 +51,7 @@ pub const TARGETS: &[Target] = &[
     transport::TLS,
     transport::TLS_IDENTITY,
     quic::QUIC,
+    datagram::DATAGRAM,
     transport::FRAMES,
     transport::NOISE,
     api::HTTP,

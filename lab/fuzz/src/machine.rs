@@ -118,20 +118,23 @@ struct Node {
     on_the_way: VecDeque<(PeerId, Message)>,
 }
 
+pub fn rules() -> Rules {
+    let roster = KEYS.iter().map(SigningKey::verifying_key).collect();
+    Rules {
+        network: [0; 32],
+        params: FIXTURE.params.clone(),
+        roster,
+        monitors: Vec::new(),
+        roster_number: 0,
+        poll_window: Duration::ZERO,
+        private_addresses: true,
+        release: None,
+        revoked: Vec::new(),
+    }
+}
+
 impl Node {
     fn new(role: u8, records: Records) -> Self {
-        let roster = KEYS.iter().map(SigningKey::verifying_key).collect();
-        let rules = Rules {
-            network: [0; 32],
-            params: FIXTURE.params.clone(),
-            roster,
-            monitors: Vec::new(),
-            roster_number: 0,
-            poll_window: Duration::ZERO,
-            private_addresses: true,
-            release: None,
-            revoked: Vec::new(),
-        };
         let rests_on_proofs = role >= PROVEN_ROLES && role % 3 != 2;
         let role = match role % 3 {
             0 => Role::Leaf,
@@ -139,9 +142,10 @@ impl Node {
             _ => Role::Provider { id: 0, key: Box::new(KEYS[0].clone()) },
         };
         let config = Config {
-            rules: Arc::new(rules),
+            rules: Arc::new(rules()),
             role,
             upload_rate: None,
+            has_udp: false,
             max_inbound: None,
             takes_proofs: true,
             history: Default::default(),
@@ -282,6 +286,9 @@ impl Node {
                 Some(Input::Command(Command::Answer { peer, call, body: None }))
             }
             Output::Answer { peer } => Some(Input::CaughtUp { peer }),
+            Output::Datagram { .. } | Output::CloseSocket(_) | Output::Brief(_) => {
+                unreachable!("it has no UDP")
+            }
             Output::Punch { .. } | Output::Status(_) | Output::Event(_) => None,
         }
     }

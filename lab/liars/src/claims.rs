@@ -124,6 +124,15 @@ impl Claims {
         })
     }
 
+    /// The same for what its responder signs.
+    pub fn rewrite_word(&mut self, plot: &Plot, false_tip: Option<BlockId>, claim: &mut Claim) {
+        let asked = Claim { nonce: Some(Default::default()), ..claim.clone() };
+        let asked = Statement { claim: asked, signature: Default::default() };
+        if let Some(forged) = self.forge(plot, false_tip, &asked) {
+            *claim = forged.claim.clone();
+        }
+    }
+
     /// Past hashes that fit its false ledger if it keeps one, and that part from the truth anywhere if
     /// it only wants a dispute. Each answer then leads on to some block.
     fn retell_past(&mut self, plot: &Plot, mut past: PastHashes) -> Option<Box<SignedPast>> {

@@ -1,5 +1,6 @@
 //! The tap that applies a plot to everything that a machine sends.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -8,8 +9,8 @@ use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{
-    Command, Done, Event, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece,
-    ProviderId, Rules, Service, Tap, Target,
+    Briefing, Command, Done, Event, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece,
+    ProviderId, Rules, Service, Tap, Target, Word,
 };
 use kestrel_scenario::{Lie, Lying};
 
@@ -56,6 +57,9 @@ pub struct Liar {
     records: Option<Records>,
     broken: Option<Break>,
     post: Post,
+    /// For its responder, with when each is due, and how many there have been.
+    briefings: VecDeque<(Duration, Box<Briefing>)>,
+    briefed: u64,
     reports: Option<FalseReports>,
     claims: Claims,
     contents: Contents,
@@ -76,6 +80,8 @@ impl Liar {
             records: None,
             broken: None,
             post: Post::default(),
+            briefings: VecDeque::new(),
+            briefed: 0,
             reports: None,
             claims: Claims::new(network, signer),
             contents: Contents::new(mark),
@@ -202,6 +208,31 @@ impl Liar {
         }
     }
 
+    /// Queues what the plot makes of a briefing. That serves the few who have just asked, and so stands for one peer.
+    fn brief(&mut self, now: Now, mut briefing: Box<Briefing>) {
+        let mut due = now.elapsed;
+        self.briefed += 1;
+        if let Some(plot) = self.plot.as_ref().filter(|plot| plot.targets(PeerId(self.briefed))) {
+            let false_tip = self.false_branch.as_ref().map(|branch| branch.tip);
+            match &mut briefing.word {
+                Some(Word::Claim(claim)) => self.claims.rewrite_word(plot, false_tip, claim),
+                Some(Word::Report(report)) => {
+                    self.reports.iter().for_each(|it| it.falsify(plot, report))
+                }
+                None => {}
+            }
+            for lie in plot.lies() {
+                match lie {
+                    // All but the first are told on connections, and silence makes the asker dial.
+                    Lie::Silent | Lie::FalseAddress | Lie::ReplayStatements => briefing.word = None,
+                    Lie::Slow { delay_ms } => due += Duration::from_millis(delay_ms.into()),
+                    _ => {}
+                }
+            }
+        }
+        self.briefings.push_back((due, briefing));
+    }
+
     /// Posts what the plot makes of one of the machine's messages. False if that is nothing.
     fn send(&mut self, now: Now, peer: PeerId, message: Message, waiter: Option<Waiter>) -> bool {
         let kept = match self.babbler_for(peer) {
@@ -318,8 +349,16 @@ impl Tap for Liar {
             if let Some(output) = self.post.poll(now.elapsed) {
                 return Some(output);
             }
+            if let Some((_, briefing)) = self.briefings.pop_front_if(|(due, _)| *due <= now.elapsed)
+            {
+                return Some(Output::Brief(briefing));
+            }
             let output = machine.poll()?;
             match output {
+                Output::Brief(briefing) => {
+                    self.brief(now, briefing);
+                    continue;
+                }
                 Output::Send { peer, message, confirm } if self.source != Some(peer) => {
                     let waiter = confirm.then_some(Waiter::Machine);
                     if !self.send(now, peer, message, waiter) && confirm {
@@ -351,7 +390,7 @@ impl Tap for Liar {
     fn deadline(&self, machine: &Machine) -> Duration {
         let flood_at = self.tells(Lie::Flood).then_some(self.flood_at);
         let babble_at = self.babbler.as_ref().and_then(|babbler| babbler.deadline());
-        [self.post.next_due(), flood_at, babble_at]
+        [self.post.next_due(), self.briefings.front().map(|(due, _)| *due), flood_at, babble_at]
             .into_iter()
             .flatten()
             .fold(machine.deadline(), Ord::min)

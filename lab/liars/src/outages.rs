@@ -14,10 +14,16 @@ pub struct FalseReports {
 }
 
 impl FalseReports {
+    pub fn rewrite(&self, plot: &Plot, message: &mut Message) {
+        if let Message::Monitor(MonitorMessage::Report(signed)) = message {
+            self.falsify(plot, &mut signed.report);
+            **signed = signed.report.clone().sign(&self.rules, &self.key);
+        }
+    }
+
     /// Accuses the largest minority of the roster of every symptom, in a way that no statement refutes, and
     /// calls every tip stale.
-    pub fn rewrite(&self, plot: &Plot, message: &mut Message) {
-        let Message::Monitor(MonitorMessage::Report(signed)) = message else { return };
+    pub fn falsify(&self, plot: &Plot, report: &mut OutageReport) {
         if !plot.tells(Lie::FalseOutages) {
             return;
         }
@@ -29,11 +35,6 @@ impl FalseReports {
             silent_from_ms: u64::MAX,
             block: None,
         });
-        let report = OutageReport {
-            outages: outages.collect(),
-            least_work: u128::MAX,
-            ..signed.report.clone()
-        };
-        **signed = report.sign(&self.rules, &self.key);
+        (report.outages, report.least_work) = (outages.collect(), u128::MAX);
     }
 }

@@ -3,7 +3,7 @@
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_market::Listing;
-use kestrel_protocol::{CloseReason, Config, HistoryPolicy, Input, Machine, Role};
+use kestrel_protocol::{CloseReason, Config, HistoryPolicy, Input, Machine, Responder, Role};
 use kestrel_scenario::{Host, HostEvent, Lie, Lying, Move, Seen};
 use kestrel_traders::Statement;
 use kestrel_wallet::Offer;
@@ -278,6 +278,7 @@ impl Computer {
                 None => Role::Listener { port: PORT },
             },
             upload_rate: place.line.upload_cap(host.who, world.tcp.is_some()),
+            has_udp: true,
             max_inbound: world.provider_places.filter(|_| signer.is_some()),
             seed: world.draw("machine", context.id, host.sockets.run()),
             records: host.records.clone(),
@@ -306,6 +307,9 @@ impl Computer {
         };
         let wallet = world.wallets.as_ref().filter(|_| is_user).map(open);
         let machine = Machine::new(config, resume, world.verifier.clone(), now);
+        let listed_key = signer.as_ref().map(|(_, key)| key).or(monitor_key.as_ref());
+        let seed = world.draw("responder", context.id, host.sockets.run());
+        let responder = listed_key.map(|key| Box::new(Responder::new(key.clone(), seed)));
         let liar = self.lying.as_ref().map(|lying| {
             let mut liar = Liar::new(world.rules.network, world.commons.mark, signer);
             let catalogue = world.commons.catalogue.clone();
@@ -317,7 +321,7 @@ impl Computer {
         });
         let process =
             self.process.insert(Box::new(Process::new(machine, liar, jobs, height, context.now)));
-        process.wallet = wallet;
+        (process.wallet, process.responder) = (wallet, responder);
         if world.carriers == Carriers::Everyone
             || world.carriers == Carriers::Providers && world.is_provider(context.id)
         {

@@ -84,6 +84,9 @@ impl Cpu {
     /// When the machine's thread turns to a packet that is whole at `at`.
     pub fn receive(&mut self, at: Nanos, packet: &Packet, slowdown: u64) -> Nanos {
         let signatures = match packet {
+            // The responder has another thread.
+            Packet::Question { .. } => return at,
+            Packet::Reply { .. } => 1,
             Packet::Opened { .. } => HANDSHAKE_SIGNATURES,
             Packet::Data { message: Message::Statements(statements), .. } => {
                 statements.len() as Nanos

@@ -209,12 +209,10 @@ fn a_full_fleet_recovers_from_a_long_sleep_on_a_bad_day() {
 }
 
 #[test]
-#[should_panic(expected = "open bug fleet-that-wakes-together-takes-over-a-minute")]
 fn a_full_fleet_that_wakes_together_is_synced_within_a_minute() {
     for seconds in [5, 70] {
         let report = recovers_on_a_bad_day("sleep", seconds);
-        let is_in_time = report.waits["back"].max_s < 60.0;
-        assert!(is_in_time, "open bug fleet-that-wakes-together-takes-over-a-minute\n{report}");
+        assert!(report.waits["back"].max_s < 60.0, "{report}");
     }
 }
 

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use kestrel_network::{Provider, Roster};
-use kestrel_protocol::{CloseReason, Input, Message, Origin, PeerId, Target, Transport};
+use kestrel_network::Roster;
+use kestrel_protocol::{CloseReason, Input, Listed, Message, Origin, PeerId, Target};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, timeout};
@@ -364,31 +364,37 @@ impl Links {
             Target::Punched { address, key } => (address, Some(key.0), Over::Quic),
             Target::Provider(id) => {
                 let over = if sparing { Over::TcpFirst } else { Over::Either };
-                return Some(Route { over, ..self.route_to(self.roster.borrow().get(id)?) });
+                return Some(Route { over, ..self.route_to_listed(Listed::Provider(id))? });
             }
-            Target::Monitor(id) => {
-                return Some(self.route_to(self.roster.borrow().monitors.get(usize::from(id))?));
-            }
-            Target::Sounding { provider, transport, turn } => {
-                let mut route = self.route_to(self.roster.borrow().get(provider)?);
+            Target::Monitor(id) => return self.route_to_listed(Listed::Monitor(id)),
+            Target::Sounding { provider, turn } => {
+                let mut route = self.route_to_listed(Listed::Provider(provider))?;
                 let first = usize::from(turn) % route.endpoints.len();
                 route.endpoints.rotate_left(first);
-                let over = if transport == Transport::Quic { Over::Quic } else { Over::Tcp };
-                return Some(Route { over, ..route });
+                return Some(Route { over: Over::Tcp, ..route });
             }
         };
         let keys = Keys { pin, own: Some(self.ports.identity.clone()) };
         Some(Route { endpoints: vec![address.into()], keys, over, private })
     }
 
-    fn route_to(&self, listed: &Provider) -> Route {
-        let handle = &self.driver.handle;
+    pub fn route_to_listed(&self, host: Listed) -> Option<Route> {
+        let (handle, roster) = (&self.driver.handle, self.roster.borrow());
+        let listed = match host {
+            Listed::Provider(id) => roster.get(id)?,
+            Listed::Monitor(id) => roster.monitors.get(usize::from(id))?,
+        };
         // A provider may have moved since the session began.
         let endpoints =
             handle.newest_roster().find(&listed.key).unwrap_or(listed).addresses.clone();
         let own = handle.config().provider_key.is_some().then(|| self.ports.identity.clone());
         let keys = Keys { pin: Some(listed.key.0.to_bytes()), own };
-        Route { endpoints, keys, over: Over::Either, private: handle.network().private_addresses }
+        Some(Route {
+            endpoints,
+            keys,
+            over: Over::Either,
+            private: handle.network().private_addresses,
+        })
     }
 
     fn dial_source(self: &Rc<Self>, peer: PeerId) {

@@ -8,6 +8,7 @@ mod jobs;
 mod links;
 mod location;
 mod ports;
+mod questions;
 mod readiness;
 mod session;
 mod share_key;

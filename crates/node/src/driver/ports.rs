@@ -1,15 +1,17 @@
 //! The node's sockets and its key, which outlive a reload.
 
 use std::cell::RefCell;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use kestrel_network::{Endpoint, SigningKey, is_public};
+use kestrel_protocol::Responder;
 
 use super::Driver;
 use super::callers::Files;
 use super::location::{ANY_PUBLIC_HOST, Location};
 use crate::Error;
 use crate::limits::PROVIDERS_LINE;
+use crate::net::answering::Answering;
 use crate::net::dial::Dialler;
 use crate::net::mapping::Mapping;
 use crate::net::porch::Porch;
@@ -34,6 +36,9 @@ pub struct Ports {
     pub porch: Option<RefCell<Porch>>,
     pub files: Files,
     pub quic: Option<Quic>,
+    /// Where the node's UDP sockets are bound. `None` if it has none.
+    pub udp_ip: Option<IpAddr>,
+    pub answering: Option<Answering>,
     pub dialler: Dialler,
     pub mapping: Option<Mapping>,
     pub location: RefCell<Location>,
@@ -51,11 +56,21 @@ impl Ports {
         let open = if expects_crowds { Porch::on_own_thread } else { Porch::new };
         let porch = listener.map(|listener| open(listener, files.porch_places).map(RefCell::new));
         let porch = porch.transpose().map_err(Error::System)?;
-        let udp = udp.map(Udp::new).transpose().unwrap_or_else(|error| {
+        let udp_ip = udp.as_ref().and_then(|udp| Some(udp.local_addr().ok()?.ip()));
+        let (transport, seed) = (&*driver.transport, random()?);
+        let opened = match (udp, driver.handle.config().listed_key()) {
+            (None, _) => Ok((None, None)),
+            (Some(udp), None) => Udp::new(udp).map(|udp| (None, transport.datagrams(udp))),
+            (Some(udp), Some(key)) => {
+                let responder = Responder::new(key.clone(), seed);
+                Answering::start(udp, transport, responder, driver.handle.clone())
+                    .map(Option::unzip)
+            }
+        };
+        let (answering, socket) = opened.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot use UDP, so this node uses TCP alone");
-            None
+            (None, None)
         });
-        let socket = udp.and_then(|udp| driver.transport.datagrams(udp));
         let quic = socket.map(|socket| Quic::new(socket, &identity, porch.is_some()));
         let rate = driver.handle.config().upload_rate.unwrap_or(PROVIDERS_LINE);
         quic.iter().filter(|_| expects_crowds).for_each(|quic| quic.expect_crowds(rate));
@@ -75,7 +90,9 @@ impl Ports {
             listening_port,
             porch,
             files,
+            udp_ip: udp_ip.filter(|_| quic.is_some()),
             quic,
+            answering,
             dialler,
             mapping,
             location,

@@ -22,6 +22,7 @@ use super::engine::Engine;
 use super::jobs::{Jobs, Ledger, Observers};
 use super::links::Links;
 use super::ports::Ports;
+use super::questions::{Outgoing, Questions};
 use super::readiness::Readiness;
 use super::votes::{self, VoteFile};
 use super::{Cause, Driver};
@@ -44,6 +45,7 @@ pub struct Session {
     bells: Rc<Bells<Cause>>,
     engine: Rc<Engine>,
     links: Rc<Links>,
+    questions: Rc<Questions>,
     jobs: Jobs,
     readiness: Readiness,
     votes: Arc<VoteFile>,
@@ -72,6 +74,7 @@ impl Session {
             rules: Arc::new(rules(config, &roster, is_provider)),
             role,
             upload_rate: config.upload_rate,
+            has_udp: ports.udp_ip.is_some(),
             max_inbound: config.max_inbound,
             seed: random()?,
             // A provider replays no runs, and takes proven ones only to serve them.
@@ -99,6 +102,7 @@ impl Session {
         let readiness = Readiness::new(now.elapsed);
         Ok(Self {
             votes: VoteFile::new(driver.disk.clone(), &roster, &driver.handle.config().folder),
+            questions: Questions::new(driver.clone(), ports.clone(), engine.clone()),
             driver,
             ports,
             roster,
@@ -117,6 +121,14 @@ impl Session {
         spawn_local(async move {
             if let Some(mapping) = &ports.mapping {
                 mapping.follow(|port| engine.input(Input::Mapped { port })).await;
+            }
+        });
+        let (ports, engine) = (self.ports.clone(), self.engine.clone());
+        spawn_local(async move {
+            while let Some(answering) = &ports.answering
+                && let Some(tally) = answering.next_tally().await
+            {
+                engine.input(Input::Questioned(Box::new(tally)));
             }
         });
         let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
@@ -209,6 +221,7 @@ impl Session {
 
     /// Ends every connection, and waits for the jobs and snapshots under way.
     pub fn close(self) -> Result<(Observers, Box<dyn Tap>), Error> {
+        self.ports.answering.iter().for_each(|answering| answering.brief(None));
         drop(self.links);
         self.votes.flush();
         Ok((self.jobs.finish()?, self.engine.take_tap()))
@@ -221,6 +234,17 @@ impl Session {
             Output::Punch { to } => self.links.punch(to),
             Output::Send { peer, message, confirm } => self.links.send(peer, message, confirm),
             Output::Close { peer } => self.links.close(peer),
+            Output::Datagram { socket, to, turn, bytes } => {
+                if let Some(route) = self.links.route_to_listed(to) {
+                    self.questions.send(socket, Outgoing { to, route, turn, bytes });
+                }
+            }
+            Output::CloseSocket(socket) => self.questions.close(socket),
+            Output::Brief(briefing) => {
+                if let Some(answering) = &self.ports.answering {
+                    answering.brief(Some(*briefing));
+                }
+            }
             Output::Job(job) => {
                 if let Some(done) = self.jobs.submit(job) {
                     self.engine.handle(Input::Done(done));
@@ -306,6 +330,7 @@ impl Session {
             Event::Swamped => {
                 self.ports.porch.iter().for_each(|porch| porch.borrow().shut_briefly())
             }
+            Event::Replied { host, from } => self.questions.note_replied(host, from),
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
             Event::Prove(extent) => _ = shared.run_to_prove.send_replace(extent),

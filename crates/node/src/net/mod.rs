@@ -1,5 +1,6 @@
 //! Sockets, TLS, QUIC and frames.
 
+pub mod answering;
 pub mod close;
 pub mod dial;
 pub mod link;

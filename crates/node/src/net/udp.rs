@@ -1,4 +1,4 @@
-//! The node's one UDP socket.
+//! A UDP socket of the system's.
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};

@@ -104,6 +104,8 @@ pub(crate) enum CheckEvent {
     Ask(ProviderId),
     /// The same, on a dial of this instant, since any earlier one may have met a split.
     AskAnew(ProviderId),
+    /// The same for a block's poll, whose answers need not wait for the providers' full nodes.
+    Poll(ProviderId),
     /// The node should read from its disk where this tip leaves the ledger's chain.
     FindFork(Chain),
     /// The monitors should be sent a nonce.
@@ -324,6 +326,12 @@ impl CrossCheck {
         }
     }
 
+    /// The answer that comes next is to a datagram of `left_at`, which nothing has sent a second time.
+    pub fn on_first_try(&mut self, provider: ProviderId, left_at: Duration) {
+        let calls = self.polls.open_mut().filter_map(Round::roll_call);
+        calls.for_each(|call| call.on_prompt_connection(provider, left_at));
+    }
+
     /// Takes the checked answer to a nonce that was sent at `asked_at`, on a visit of `dialled_at`.
     pub fn on_answer(
         &mut self,
@@ -347,6 +355,8 @@ impl CrossCheck {
         if self.roster[provider].anchor(now, asked_at, &answer.claim) {
             self.on_statement(now, Arc::new(answer));
         }
+        // The word in a datagram may bear a time from before the question, and was signed after it all the same.
+        self.roster[provider].heard = self.roster[provider].heard.max(Some(dialled_at));
         self.alarm.ring();
     }
 
@@ -706,7 +716,8 @@ impl CrossCheck {
             let at = Situation { now, roster, dossier, verdict: &verdict, target: &choice.target };
             let progress = self.polls.advance(&at, &mut self.alarm);
             self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
-            self.events.extend(progress.calls.ask_anew.iter().map(CheckEvent::AskAnew));
+            let anew = if self.polls.knows_tip() { CheckEvent::Poll } else { CheckEvent::AskAnew };
+            self.events.extend(progress.calls.ask_anew.iter().map(anew));
             self.events.extend(progress.calls.line_test.map(CheckEvent::TestLine));
             let Some(Closed { ballots: closed, absent, since }) = progress.closed else {
                 return (verdict, choice);

@@ -20,10 +20,11 @@ use self::queries::Query;
 pub use self::report::*;
 use crate::limits::{MAX_LOCATOR, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT, SOUNDING_INTERVAL};
 use crate::net::peer::{Errand, Phase};
+use crate::net::sendings::Purpose;
 use crate::sync::tree::headers_after;
 use crate::{
-    CloseReason, Config, Hello, Input, Machine, Message, PeerId, ProviderId, Role, Target,
-    Transport,
+    CloseReason, Config, Hello, Input, Machine, Message, Nonce, PeerId, ProviderId, ProviderSet,
+    Role, Target,
 };
 
 pub(crate) struct Monitor {
@@ -67,7 +68,7 @@ impl Machine {
         Some(Observations { is_online: observer.is_online(now), providers })
     }
 
-    /// Each nonce goes on a new connection, as that of a node does which has just woken.
+    /// Each provider gets a nonce in both of the ways that a node may use which has just woken.
     pub(crate) fn sound_providers(&mut self) {
         let Some(monitor) = &mut self.monitor else { return };
         monitor.observer.count_turn(self.out.now, &self.check.roster);
@@ -79,10 +80,35 @@ impl Machine {
             self.monitor.iter_mut().for_each(|monitor| monitor.source = Some(source));
         }
         for provider in self.check.roster.ids() {
-            for transport in [Transport::Quic, Transport::Tcp] {
-                self.query(Target::Sounding { provider, transport, turn });
-            }
+            self.query(Target::Sounding { provider, turn });
         }
+        if self.sendings.has_udp {
+            let all = self.check.roster.ids().collect();
+            self.sendings.begin(&mut self.out, Purpose::Sounding, all, ProviderSet::default());
+            self.brief_on_outages();
+        }
+    }
+
+    /// Any answer shows that a node could hear the provider.
+    pub(crate) fn on_sounding_answered(&mut self, provider: ProviderId, asked_at: Duration) {
+        if let Some(monitor) = &mut self.monitor {
+            monitor.observer.on_answer(self.out.now, provider, self.out.now - asked_at);
+        }
+    }
+
+    /// What this monitor would report now, with no headers.
+    pub(crate) fn outage_report(&self, nonce: Nonce) -> Option<OutageReport> {
+        let outages = self.monitor.as_ref()?.observer.outages(self.out.now, &self.check.roster);
+        let best = self.tree.heaviest();
+        let (least_work, heaviest) = (self.check.roster.least_current_work(best), best.id());
+        Some(OutageReport {
+            nonce,
+            outages,
+            least_work,
+            heaviest,
+            parent: heaviest,
+            headers: Vec::new(),
+        })
     }
 
     /// Whether this is a monitor that tells its peers of its full node's headers, though it is a leaf.
@@ -120,9 +146,8 @@ impl Machine {
                 let signed_from = now.min(asked_at + Duration::from_millis(welcome.held_ms.into()));
                 if let Some(fresh) = welcome.fresh
                     && self.on_fresh_statement(peer, provider, (nonce, signed_from), fresh)
-                    && let Some(monitor) = &mut self.monitor
                 {
-                    monitor.observer.on_answer(now, provider, now - asked_at);
+                    self.on_sounding_answered(provider, asked_at);
                 }
                 return true;
             }
@@ -157,15 +182,12 @@ impl Machine {
                 if locator.len() <= MAX_LOCATOR
                     && self.effort.take(now, peer, SIGNATURE_EFFORT) =>
             {
-                let outages = monitor.observer.outages(now, &self.check.roster);
-                let best = self.tree.heaviest();
-                let least_work = self.check.roster.least_current_work(best);
-                let heaviest = best.id();
-                let proof = headers_after(best, &locator).filter(|(_, headers)| {
+                let Some(report) = self.outage_report(nonce) else { return };
+                let proof = headers_after(self.tree.heaviest(), &locator).filter(|(_, headers)| {
                     self.effort.take(now, peer, REPORTED_HEADER_EFFORT * headers.len() as u32)
                 });
-                let (parent, headers) = proof.unwrap_or((heaviest, Vec::new()));
-                let report = OutageReport { nonce, outages, least_work, heaviest, parent, headers };
+                let (parent, headers) = proof.unwrap_or((report.heaviest, Vec::new()));
+                let report = OutageReport { parent, headers, ..report };
                 let signed = report.sign(&self.rules, &monitor.key);
                 self.out.send(id, Message::Monitor(MonitorMessage::Report(Box::new(signed))));
                 self.stats.monitor_reports += 1;

@@ -7,7 +7,8 @@ use rand::Rng;
 
 use super::{MonitorId, MonitorMessage};
 use crate::limits::{QUERY_SKIPS, QUERY_TIMEOUT};
-use crate::{Input, Machine, Message, Nonce, Output, PeerId, Target};
+use crate::net::sendings::Purpose;
+use crate::{Input, Machine, Message, Nonce, Output, PeerId, ProviderSet, Target};
 
 #[derive(Clone, Copy)]
 pub(super) struct Query {
@@ -41,7 +42,7 @@ impl Queries {
 }
 
 impl Machine {
-    pub(super) fn query(&mut self, target: Target) {
+    pub(crate) fn query(&mut self, target: Target) {
         let (peer, now) = (self.peers.next_dial(), self.out.now);
         let query = Query {
             target,
@@ -56,7 +57,17 @@ impl Machine {
 
     /// A lite node asks them for their reports, and a provider tells them that it is back.
     pub(crate) fn call_monitors(&mut self) {
-        (0..self.rules.monitors.len() as MonitorId).for_each(|id| self.query(Target::Monitor(id)));
+        let monitors = ProviderSet::all(self.rules.monitors.len());
+        // Headers don't fit in a datagram.
+        if self.sendings.do_work() && !self.check.wants_monitors_headers() && !monitors.is_empty() {
+            return self.sendings.begin(
+                &mut self.out,
+                Purpose::Reports,
+                monitors,
+                ProviderSet::default(),
+            );
+        }
+        monitors.iter().for_each(|id| self.query(Target::Monitor(id)));
     }
 
     pub(crate) fn end_oldest_query(&mut self) {

@@ -69,6 +69,8 @@ impl Machine {
                 now,
                 lateness,
                 peers,
+                sendings: &self.sendings,
+                keeps_visits: self.check.keeps_visits(),
                 roster,
                 target,
                 downloads,
@@ -90,6 +92,13 @@ impl Machine {
                 Some(dialler::Action::Visit(ticket, errand)) => {
                     self.visit_provider(ticket, errand);
                 }
+                Some(dialler::Action::Ask { purpose, asked, dialled, calls_roll }) => {
+                    if calls_roll {
+                        self.check.on_visit_began(self.out.now);
+                    }
+                    self.sendings.begin(&mut self.out, purpose, asked, dialled);
+                }
+                Some(dialler::Action::ForgetSilence) => self.sendings.forget_silence(),
                 Some(dialler::Action::DialPunched(target, lineage)) => {
                     let id = self.visit(target, Errand::Join);
                     self.peers.update(id, |peer| peer.lineage = Some(lineage));
@@ -146,8 +155,10 @@ impl Machine {
         if errand.joins() && self.dialler.held_roll_call().is_empty() {
             self.check.on_visit_began(self.out.now);
         }
-        let sparing =
-            ticket.is_sparing || dialler::seems_down(&self.check.roster, self.out.now, provider);
+        let is_unanswered = self.sendings.has_udp && self.sendings.needs_dial(provider);
+        let sparing = is_unanswered
+            || ticket.is_sparing
+            || dialler::seems_down(&self.check.roster, self.out.now, provider);
         let id = self.open(target, errand, hello, sparing);
         self.peers.update(id, |peer| peer.ticket = Some(ticket));
         id
@@ -169,6 +180,7 @@ impl Machine {
     /// After a wake. Answers to earlier nonces may be as old as the sleep, so those visits end.
     pub(crate) fn reconnect(&mut self, all_dead: bool) {
         self.close_where(|peer| all_dead || peer.nonce.is_some());
+        self.sendings.void(&mut self.out);
         match all_dead {
             true => self.reach.start_over(self.out.now),
             false => self.reach.on_short_sleep(self.out.now),
@@ -185,6 +197,7 @@ impl Machine {
         let relays = self.peers.chosen().filter(|(_, it)| it.is_member() && it.kind == Kind::Relay);
         let relays: Vec<_> = relays.filter_map(|(_, peer)| peer.dialable_at()).collect();
         self.reconnect(true);
+        self.sendings.on_moved();
         self.check.on_moved(self.out.now);
         self.dialler.book.learn(&relays);
     }
@@ -302,6 +315,7 @@ impl Machine {
     }
 
     pub(crate) fn serve_door(&mut self) {
+        self.door.yield_to_replies(self.out.reply_rate());
         while let Some(reception) = self.door.poll(self.out.now) {
             match reception {
                 Reception::Shed(id) => self.shed(id),

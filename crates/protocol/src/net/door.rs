@@ -10,7 +10,7 @@ use crate::limits::{
     ANSWERS_AT_ONCE, ASSUMED_UPLOAD_RATE, COUNTED_CALL_BYTES, LEAST_DOWNLOAD_RATE,
     LONGEST_WAIT_AT_DOOR, PROVIDER_VISITORS, QUIC_PADDING_BYTES, REFUSAL_BURST, REFUSAL_BYTES,
     REFUSAL_UPLINK_PERCENT, RELAY_VISITORS, SERVERS_REFUSAL_BURST, SWAMPED_FOR, VISIT_BURST,
-    VISIT_BYTES, VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT,
+    VISIT_BYTES, VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT, VISITS_CLAIM_PARTS,
 };
 use crate::share::{Origin, Shares};
 use crate::{Config, PeerId, Role};
@@ -55,6 +55,8 @@ pub(crate) struct Door {
     shaking_hands: Shares<Visitor>,
     visiting: Shares<Visitor>,
     places: usize,
+    /// The bytes a second that visits may send while the responder is idle.
+    most_sent: u64,
     uplink: Pace,
     downlink: Pace,
     refusals: Refusals,
@@ -82,10 +84,17 @@ impl Door {
             shaking_hands,
             visiting,
             places,
+            most_sent: up,
             uplink,
             downlink,
             refusals: Refusals::new(rate / 100 * REFUSAL_UPLINK_PERCENT, is_symmetric),
         }
+    }
+
+    /// Visits make way for a responder that sends so many bytes a second, but keep a part of the line.
+    pub fn yield_to_replies(&mut self, rate: u64) {
+        let claimed = self.most_sent / VISITS_CLAIM_PARTS;
+        self.uplink.rate = self.most_sent.saturating_sub(rate).max(claimed).max(1);
     }
 
     /// Takes a new caller. Returns the one that is shed for lack of room, which is usually the same.

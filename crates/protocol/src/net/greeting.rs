@@ -10,7 +10,7 @@ use super::address::canonical;
 use super::admission::{Applicant, Members, Seat};
 use super::dialler::Outcome;
 use super::peer::{Errand, Kind, Phase};
-use super::reach::{Report, Reporter};
+use super::reach::{Report, Reporter, Via};
 use super::upload::Uploader;
 use crate::limits::{
     FRESH_BLOCKS, KEPT_PROVIDERS, MAX_LISTED_RANGES, MAX_REFERRALS, PUNCHED_RELAYS, RESCUE_RELAYS,
@@ -239,6 +239,9 @@ impl Machine {
                 .for_each(|(at, runs)| self.directory.on_holdings(at, &runs));
         }
         self.dialler.book.learn(&welcome.referrals);
+        if self.sendings.has_udp && provider.is_some_and(|it| self.sendings.needs_dial(it)) {
+            self.dialler.on_late_referrals(&welcome.referrals);
+        }
         self.take_report(id, welcome.seen);
         let admitted = welcome.admission != Admission::Visitor;
         let stays = admitted && self.wants_to_stay(id, welcome.admission);
@@ -305,8 +308,8 @@ impl Machine {
             (None, Some(address)) => Reporter::Relay(Origin::of(address.ip())),
             (None, None) => return,
         };
-        let transport = peer.link.map_or(Transport::Tcp, |link| link.transport);
-        self.reach.on_report(Report { by, transport, seen });
+        let via = Via::Link(peer.link.map_or(Transport::Tcp, |link| link.transport));
+        self.reach.on_report(Report { by, via, seen });
     }
 
     /// A host that is only visited supplies blocks too. A node that is far behind leaves the newest

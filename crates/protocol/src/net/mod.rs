@@ -3,7 +3,9 @@
 pub(crate) mod address;
 pub(crate) mod admission;
 pub(crate) mod annexes;
+mod asking;
 pub(crate) mod balance;
+pub(crate) mod briefing;
 pub(crate) mod call_counts;
 pub(crate) mod calls;
 pub(crate) mod connections;
@@ -30,6 +32,7 @@ pub(crate) mod proving;
 pub(crate) mod reach;
 pub(crate) mod roster_change;
 mod routers;
+pub(crate) mod sendings;
 pub(crate) mod serving;
 pub(crate) mod statements;
 pub(crate) mod stock;

@@ -3,7 +3,7 @@
 //! A node that starts takes that answer for where the chain stands. The tip that the provider last
 //! heard may be a second old, and a reorganisation can replace it with one that is far away. So the
 //! provider sends its full node a `Ping`, which is answered with the present `Tip` and then a `Pong`.
-//! One ping serves all the callers that came before it.
+//! One ping serves all the callers that came before it, and all the questions that the responder holds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +29,11 @@ pub(crate) struct HeldNonces {
     callers: BTreeMap<PeerId, Caller>,
     held_bytes: usize,
     pings_sent: u64,
+    /// When the last ping but one was sent, and the last.
+    pinged_at: [Duration; 2],
+    /// The ping that the responder's newest questions wait for, and the last of which it has been told.
+    wanted: Option<u64>,
+    briefed: u64,
     /// The link on which the last ping awaits its answer.
     pinged: Option<PeerId>,
     allowance: Allowance,
@@ -41,7 +46,12 @@ fn weight(message: &Message) -> usize {
 
 impl HeldNonces {
     pub fn deadline(&self) -> Duration {
-        if self.callers.is_empty() { Duration::MAX } else { self.alarm.at() }
+        self.alarm.at()
+    }
+
+    pub fn want_check(&mut self) {
+        self.wanted = Some(self.pings_sent + 1);
+        self.alarm.ring();
     }
 
     pub fn hold(&mut self, now: Duration, id: PeerId, hello: Box<Hello>) {
@@ -98,11 +108,21 @@ impl Machine {
             Some(_) if awaits_header => 0,
             Some(_) => nonces.pings_sent - u64::from(nonces.pinged.is_some()),
         };
+        let checked_at = match source {
+            None => now,
+            Some(_) if answered == 0 => Duration::ZERO,
+            Some(_) => nonces.pinged_at[usize::from(nonces.pinged.is_none())],
+        };
+        let serves_responder = nonces.wanted.is_some() && answered > nonces.briefed;
+        nonces.briefed = nonces.briefed.max(answered.min(nonces.pings_sent));
+        nonces.wanted.take_if(|wanted| *wanted <= answered);
+        let mut awaited = nonces.callers.values().map(|caller| caller.ping).chain(nonces.wanted);
         if let Some(source) = source.filter(|_| nonces.pinged.is_none())
-            && nonces.callers.values().any(|caller| caller.ping > nonces.pings_sent)
+            && awaited.any(|ping| ping > nonces.pings_sent)
         {
             if nonces.allowance.take(now, 1, TIP_CHECK_BURST, TIP_CHECK_INTERVAL) {
                 (nonces.pings_sent, nonces.pinged) = (nonces.pings_sent + 1, Some(source));
+                nonces.pinged_at = [nonces.pinged_at[1], now];
                 self.out.send(source, Message::Ping { padding: Bytes::new() });
             } else {
                 nonces.alarm.set(now + TIP_CHECK_INTERVAL);
@@ -117,5 +137,6 @@ impl Machine {
             self.welcome(id, &hello, now - since);
             messages.into_iter().for_each(|message| self.on_message(id, message));
         }
+        self.brief_on_tip(checked_at, serves_responder);
     }
 }

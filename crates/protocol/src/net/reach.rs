@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::limits::{
     AGREEING_REPORTS, CALL_BACK_TAKES, CALLS_TO_MAPPED_PORT, PROOF_OF_REACH_LASTS, RELAY_REPORTS,
 };
-use crate::{Origin, Profile, ProviderId, Reach, Role, Transport};
+use crate::{Origin, Profile, ProviderId, Reach, Role, SocketId, Transport};
 
 /// Who has reported an address. All the relays at one address have one voice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,10 +21,17 @@ pub(crate) enum Reporter {
     Relay(Origin),
 }
 
+/// From which of its sockets the node was seen. Only ports of one socket can be compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Via {
+    Link(Transport),
+    Datagram(SocketId),
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Report {
     pub by: Reporter,
-    pub transport: Transport,
+    pub via: Via,
     pub seen: SocketAddr,
 }
 
@@ -71,16 +78,26 @@ fn majority<T: Copy + PartialEq>(values: impl Iterator<Item = T> + Clone) -> Opt
 impl Family {
     fn add(&mut self, report: Report) {
         let is_relay = |report: &Report| matches!(report.by, Reporter::Relay(_));
-        let alike = || self.reports.iter().filter(|it| it.transport == report.transport);
+        let is_datagram = |report: &Report| matches!(report.via, Via::Datagram(_));
+        if is_datagram(&report) {
+            self.reports.retain(|it| !is_datagram(it) || it.via == report.via);
+        }
+        let alike = || self.reports.iter().filter(|it| it.via == report.via);
         if alike().any(|it| it.by == report.by)
             || is_relay(&report) && alike().filter(|it| is_relay(it)).count() == RELAY_REPORTS
         {
             return;
         }
         self.reports.push(report);
-        let udp = self.reports.iter().filter(|it| it.transport == Transport::Quic);
-        let kept = majority(udp.clone().map(|it| it.seen));
-        self.router = match (kept, udp.count()) {
+        let quic = self.reports.iter().filter(|it| it.via == Via::Link(Transport::Quic));
+        let kept = majority(quic.clone().map(|it| it.seen));
+        // A router treats all of a computer's sockets alike, so the one with the most reports decides.
+        let datagrams = self.reports.iter().filter(|it| is_datagram(it));
+        let udp = match datagrams.clone().count() > quic.clone().count() {
+            true => Vec::from_iter(datagrams.map(|it| it.seen)),
+            false => Vec::from_iter(quic.map(|it| it.seen)),
+        };
+        self.router = match (majority(udp.iter()), udp.len()) {
             (Some(_), _) => Reach::Punched,
             (None, AGREEING_REPORTS..) => Reach::RandomPorts,
             (None, 0) if self.reports.len() >= AGREEING_REPORTS => Reach::TcpOnly,

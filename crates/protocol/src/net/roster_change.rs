@@ -55,9 +55,10 @@ impl Machine {
             rules.poll_window,
             &self.replay.tip,
         );
+        self.sendings.change_roster(&mut self.out, &former);
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));
-        (self.asked_about, self.exchanges, self.published) = Default::default();
+        (self.asked_about, self.exchanges, self.published, self.briefer) = Default::default();
         self.alarms = Alarms::default();
         self.out.event(Event::ProvidersChanged);
     }

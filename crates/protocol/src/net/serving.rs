@@ -68,7 +68,7 @@ impl Machine {
 
     /// The heaviest header, if a dissent keeps the target off it. It is all that shows frozen providers to be
     /// frozen, so it is passed on too. A provider leaves out what its full node has rejected.
-    fn unfollowed(&self) -> Option<&Chain> {
+    pub(super) fn unfollowed(&self) -> Option<&Chain> {
         let is_lacked = self.signer.as_ref().is_none_or(|it| self.check.roster[it.id].admits_lag());
         Some(self.tree.heaviest()).filter(|it| is_lacked && it.work() > self.target.work())
     }

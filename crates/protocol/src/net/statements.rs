@@ -59,6 +59,7 @@ impl Machine {
         }
         self.dialler.on_visit_served(self.out.now, provider);
         let dialled_at = self.peers.get(&from).map_or(asked_at, |peer| peer.since);
+        self.sendings.on_visit_answered(provider, asked_at);
         self.check.on_answer(self.out.now, dialled_at, asked_at, statement);
         if let Some(latest) = &self.check.roster[provider].latest {
             self.want_header(from, latest.claim.block);

@@ -66,6 +66,7 @@ impl Machine {
                 }
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
                 CheckEvent::AskAnew(provider) => self.dialler.ask_anew(provider),
+                CheckEvent::Poll(provider) => self.dialler.poll_block(provider),
                 CheckEvent::FindFork(tip) => self.out.job(Job::FindFork { tip }),
                 CheckEvent::AskMonitors if self.monitor.is_some() => {}
                 CheckEvent::AskMonitors => self.call_monitors(),

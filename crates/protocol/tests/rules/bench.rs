@@ -48,6 +48,8 @@ pub struct Script {
     pub refuses: bool,
     /// It gives up its noes, as no real provider does.
     pub waives: bool,
+    /// No datagram reaches it.
+    pub lacks_udp: bool,
     /// It has no place for the node.
     pub full: bool,
     /// It offers no blocks.
@@ -91,13 +93,17 @@ pub struct Bench {
     pub sent: Vec<Message>,
     /// When each provider was dialled, and whether sparingly.
     pub dialled: Vec<(Duration, ProviderId, bool)>,
+    /// Providers name these too.
+    pub more_relays: Vec<SocketAddr>,
+    pub udp: crate::udp::Udp,
     pub monitor_links: BTreeMap<PeerId, MonitorId>,
     pub sent_to_monitors: Vec<(PeerId, Message)>,
     pub blocks: Blocks,
     applied: Chain,
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
-    signed: u64,
+    /// The time in the last statement.
+    pub signed: u64,
     pub records: Records,
     /// Dials to providers, and when each will succeed.
     dials: Vec<(Duration, PeerId, ProviderId)>,
@@ -110,7 +116,8 @@ pub struct Bench {
 impl Bench {
     /// A node at `a0` that has not run yet. Every provider is at `a1`.
     pub fn new(providers: u8) -> Self {
-        let blocks = Blocks::new();
+        let mut blocks = Blocks::new();
+        blocks.has_udp = crate::HAS_UDP;
         Self {
             machine: blocks.machine(Role::Leaf, providers),
             providers: vec![Script { tip: "a1".into(), ..Script::default() }; providers.into()],
@@ -129,6 +136,8 @@ impl Bench {
             clock_accepted: None,
             sent: Vec::new(),
             dialled: Vec::new(),
+            more_relays: Vec::new(),
+            udp: Default::default(),
             monitor_links: BTreeMap::new(),
             sent_to_monitors: Vec::new(),
             dials: Vec::new(),
@@ -194,6 +203,7 @@ impl Bench {
 
     /// The node's line drops for an instant, which ends every connection and every dial.
     pub fn drop_line(&mut self) {
+        self.udp.flying.clear();
         let dials = self.dials.drain(..).map(|(_, peer, _)| peer);
         let ended = std::mem::take(&mut self.links).into_keys().chain(dials);
         self.inputs.extend(ended.map(|peer| Input::Closed { peer, reason: CloseReason::Local }));
@@ -202,14 +212,19 @@ impl Bench {
 
     /// The node's network ends the dials that are under way, as a captive portal does.
     pub fn reset_dials(&mut self) {
+        self.udp.flying.clear();
         let reason = CloseReason::Reset;
         self.inputs.extend(self.dials.drain(..).map(|(_, peer, _)| Input::Closed { peer, reason }));
         self.settle();
     }
 
+    pub fn refer_to_relay(&mut self) {
+        self.relay = Some((([11, 0, 0, 1], 7411).into(), None));
+    }
+
     /// Starts the node with a referral to one relay, which admits it and then says nothing.
     pub fn meet_relay(&mut self) -> PeerId {
-        self.relay = Some((([11, 0, 0, 1], 7411).into(), None));
+        self.refer_to_relay();
         self.wait(1);
         self.relay.and_then(|(_, peer)| peer).expect("the node has dialled it")
     }
@@ -333,7 +348,10 @@ impl Bench {
             Some(Dissent::new(self.blocks[name.as_ref()?].id(), ground))
         }));
         let (annex, boot, waives) = (script.annex, 1 + script.restarts, script.waives);
-        self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
+        // A datagram and the visit after it must not push the clock ahead.
+        let clock = at(self.now).unix.as_millis() as u64;
+        let is_shared = nonce.is_some() && self.blocks.has_udp && self.signed == clock;
+        self.signed = clock.max(self.signed + u64::from(!is_shared));
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
         let place = provider - u8::from(script.has_newer_roster);
         let claim =
@@ -373,6 +391,10 @@ impl Bench {
         }))
     }
 
+    pub fn referrals(&self) -> Vec<SocketAddr> {
+        self.relay.iter().map(|(address, _)| *address).chain(self.more_relays.clone()).collect()
+    }
+
     fn holds(&self, script: &Script) -> Message {
         let to = self.blocks[if script.rations { "a0" } else { &script.tip }].id();
         Message::Holds { from: 0, to }
@@ -405,6 +427,8 @@ impl Bench {
                 self.links.insert(peer, provider);
                 self.inputs.push_back(Input::Connected { peer });
             }
+            let answers = self.answer_datagrams();
+            self.answers.extend(answers);
             self.inputs
                 .extend(self.answers.extract_if(.., |(at, _)| *at <= self.now).map(|it| it.1));
             let now = self.clocks();
@@ -477,6 +501,11 @@ impl Bench {
             Output::Event(Event::ClockOffset(offset)) => self.records.clock = offset,
             Output::Event(Event::ClockAccepted(outcome)) => self.clock_accepted = Some(outcome),
             Output::Event(Event::Voted(record)) => self.records.votes = *record,
+            Output::Datagram { socket, to, bytes, .. } => {
+                let held_up = self.send_datagram(socket, to, &bytes);
+                self.inputs.extend(held_up);
+            }
+            Output::CloseSocket(_) | Output::Brief(_) => {}
             Output::Answer { .. } | Output::Punch { .. } | Output::Event(_) => {}
         }
     }
@@ -503,7 +532,7 @@ impl Bench {
                     roster_number: script.has_newer_roster.into(),
                     admission: if script.full { Admission::Visitor } else { Admission::Needed },
                     fresh,
-                    referrals: self.relay.iter().map(|(address, _)| *address).collect(),
+                    referrals: self.referrals(),
                 };
                 vec![Message::Welcome(Box::new(welcome)), self.holds(&script)]
             }

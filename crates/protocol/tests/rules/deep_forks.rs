@@ -208,7 +208,7 @@ impl Fleet {
                 self.inputs.extend(done.map(Input::Done));
             }
             Output::Status(status) => self.status = Some(status),
-            Output::Answer { .. } | Output::Punch { .. } | Output::Event(_) => {}
+            _ => {}
         }
     }
 

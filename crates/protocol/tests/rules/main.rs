@@ -32,8 +32,13 @@ mod splits;
 mod stale_minority;
 mod stocking;
 mod swarm;
+#[allow(dead_code, reason = "the other binary reads the rest")]
+mod udp;
 mod votes;
 mod world;
+
+/// `by_datagram.rs` runs the cross-check's tests once more, with UDP.
+const HAS_UDP: bool = false;
 
 use std::sync::Arc;
 

@@ -129,7 +129,7 @@ impl Bench {
 }
 
 /// What is left, after the first second, of the waits of a node that no monitor answers.
-const UNAIDED: (u64, u64) = (7, 44);
+const UNAIDED: (u64, u64) = (7 + crate::udp::DIAL_WAIT_S, 44);
 
 #[test]
 fn the_least_time_that_two_or_more_monitors_report_counts_towards_both_waits() {
@@ -236,7 +236,7 @@ fn a_provider_that_answers_just_after_the_reports_corrects_the_tip_and_counts_fo
     bench.providers[0].tip = "b7".into();
     bench.report(0..3, &down(0..1));
     assert_eq!((bench.shows(), bench.presence()), (Ok("a6"), Lapsed));
-    bench.wait(2);
+    bench.wait(2 + crate::udp::DIAL_WAIT_S);
     assert_eq!((bench.shows(), bench.presence()), (Err(Reason::AwaitingProviders), Present));
     bench.waive(1..ROSTER);
     bench.wait(20);

@@ -15,12 +15,18 @@ fn in_an_outage(mut bench: Bench, up: u8) -> Bench {
     bench.wait(1);
     bench.change(up..bench.providers.len() as u8, |script| script.mute = true);
     bench.wait(60);
-    bench.dialled.clear();
+    (bench.dialled, bench.udp.asked) = Default::default();
     bench
 }
 
-/// The seconds since `from` at which the node has dialled every provider at once.
+/// The seconds since `from` at which the node has asked every provider at once, for the first time in a poll.
 fn sendings(bench: &Bench, from: Duration) -> Vec<u64> {
+    if crate::HAS_UDP {
+        let mut sockets = std::collections::BTreeSet::new();
+        let polled =
+            bench.udp.asked.iter().filter(|it| !it.question.waits && sockets.insert(it.socket));
+        return polled.map(|it| (it.at - from).as_secs()).collect();
+    }
     let instants = bench.dialled.chunk_by(|one, other| one.0 == other.0);
     let whole = instants.filter(|dials| dials.len() >= bench.providers.len());
     whole.map(|dials| (dials[0].0 - from).as_secs()).collect()

@@ -54,6 +54,7 @@ pub struct Provider {
     pub monitor_calls: usize,
     /// The heights of the blocks that it last asked to have shown.
     pub doubted: Vec<u32>,
+    pub briefings: Vec<Briefing>,
     /// The length of each.
     pub slice_bytes: usize,
     /// What its log of runs holds, the jobs that are left to the test, and what it has asked of its prover.
@@ -103,6 +104,7 @@ impl Provider {
             doubts: 0,
             monitor_calls: 0,
             doubted: Vec::new(),
+            briefings: Vec::new(),
             slice_bytes: 4,
             logged: Arc::default(),
             jobs: Vec::new(),
@@ -236,6 +238,7 @@ impl Provider {
                 self.doubts += 1;
                 self.doubted = blocks.iter().map(|block| block.height()).collect();
             }
+            Output::Brief(briefing) => self.briefings.push(*briefing),
             Output::Status(status) => self.reason = status.reason,
             Output::Close { peer } => self.closed.push(peer),
             Output::Send { peer, message: Message::GetBundle { .. }, .. } if self.fails_once => {

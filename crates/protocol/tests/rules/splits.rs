@@ -330,8 +330,8 @@ fn no_gap_between_two_splits_carries_a_branch() {
     }
 }
 
-/// A node that has started 40 s ago beside one dissenter, and two backers that take so long to dial.
-fn started_far_from_backers(millis: [u64; 2]) -> Bench {
+/// A node that is about to start beside one dissenter, and two backers that take so long to dial.
+pub fn far_from_backers(millis: [u64; 2]) -> Bench {
     let mut bench = Bench::new(7);
     bench.heartbeat = HEARTBEAT / 2;
     bench.providers[3..].iter_mut().for_each(|script| script.mute = true);
@@ -339,6 +339,13 @@ fn started_far_from_backers(millis: [u64; 2]) -> Bench {
     for (script, millis) in bench.providers.iter_mut().zip(millis.into_iter().cycle()) {
         script.dial_takes = std::time::Duration::from_millis(millis);
     }
+    bench
+}
+
+/// The same 40 s later, with backers that answer no datagram.
+fn started_far_from_backers(millis: [u64; 2]) -> Bench {
+    let mut bench = far_from_backers(millis);
+    bench.providers[..2].iter_mut().for_each(|script| script.lacks_udp = true);
     bench.reach(0..2, "a5");
     bench.wait(40);
     bench

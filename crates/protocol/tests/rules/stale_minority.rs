@@ -241,7 +241,9 @@ fn a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher
 fn providers_that_owe_their_headers_make_no_majority_with_a_stale_minority() {
     for (arrival, own) in ARRIVALS.into_iter().flat_map(|it| [(it, "a6"), (it, "a4")]) {
         let mut bench = with_one_provider_in_reach(arrival, own);
-        bench.change(1..ROSTER, |script| (script.mute, script.teases) = (false, true));
+        // They must miss the first dials and every datagram, or the monitors are not asked.
+        bench.wait(2 * crate::udp::DIAL_WAIT_S);
+        bench.change(1..ROSTER, |it| (it.mute, it.teases, it.lacks_udp) = (false, true, true));
         bench.wait(4);
         bench.report_first_provider_behind(3);
         bench.stays_unsynced(120);

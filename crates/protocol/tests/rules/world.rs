@@ -83,6 +83,7 @@ pub struct Blocks {
     params: Params,
     /// The setting of the machines that are built from now on.
     pub takes_proofs: bool,
+    pub has_udp: bool,
     pub monitors: u8,
     pub seed: u8,
     pub poll_window: Duration,
@@ -105,6 +106,7 @@ impl Blocks {
         let mut blocks = Self {
             params,
             takes_proofs: true,
+            has_udp: false,
             monitors: 0,
             seed: 1,
             poll_window: Duration::ZERO,
@@ -216,6 +218,7 @@ impl Blocks {
             rules: Arc::new(self.rules(providers)),
             role,
             upload_rate: Some(1 << 20),
+            has_udp: self.has_udp,
             max_inbound: None,
             seed: [self.seed; 32],
             records,

@@ -137,6 +137,13 @@ impl Overflow {
         winner
     }
 
+    /// Whether a datagram gets through. Its sender repeats it by itself.
+    pub fn passes(&mut self, now: Nanos, bits_per_s: u64, bytes: u64) -> bool {
+        let loss = self.loss(now, bits_per_s);
+        self.book(now, vec![(0, bytes)], 0);
+        loss == 0.0 || !self.rng.random_bool(loss)
+    }
+
     pub fn on_swamped(&mut self, now: Nanos) {
         self.swamped_until = now + SWAMPED_FOR.as_nanos() as Nanos;
     }

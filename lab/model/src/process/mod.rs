@@ -4,6 +4,7 @@ mod client;
 mod disputes;
 mod market;
 mod outputs;
+mod responder;
 mod wallet;
 
 use std::collections::BTreeMap;
@@ -12,8 +13,8 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
-    CallCounts, Command, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records, Standing,
-    State, Stats, Status, Tap,
+    CallCounts, Command, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records,
+    Responder, Standing, State, Stats, Status, Tap,
 };
 use kestrel_scenario::{Calls, Counters, Host, RpcFault, Seen, ServerLoad};
 use rand::rngs::SmallRng;
@@ -83,6 +84,7 @@ impl Hardware {
 pub struct Process {
     machine: Machine,
     liar: Option<Box<Liar>>,
+    pub responder: Option<Box<Responder>>,
     pub jobs: Jobs,
     pub cpu: Cpu,
     pub wallet: Option<Box<OpenWallet>>,
@@ -130,6 +132,7 @@ impl Process {
         Self {
             machine,
             liar,
+            responder: None,
             jobs,
             cpu: Cpu::default(),
             wallet: None,
@@ -221,6 +224,7 @@ impl Process {
             .map_or(NEVER, |status| self.at(status.valid_until))
             .min(self.tick_at)
             .min(self.poll_at)
+            .min(self.responder_due())
             .min(self.wallet_at)
             .min(self.market_at)
     }
@@ -256,6 +260,10 @@ impl Process {
     /// Call [`Process::settle`] after one or more of these.
     pub fn work(&mut self, work: Work, host: &mut Hardware, context: &mut Context) {
         let input = match work {
+            Work::Packet(Packet::Question { from, bytes }) => {
+                self.counters.bytes_received += bytes.len() as u64;
+                return self.on_question(from, &bytes, host, context);
+            }
             Work::Packet(packet) => {
                 self.counters.bytes_received += packet.bytes();
                 self.marks.intake.on_packet(&packet);
@@ -329,7 +337,7 @@ impl Process {
             trace("->", &output, context);
             self.carry_out(output, host, context);
         }
-        if self.run_wallet(now, host, context) {
+        if self.run_responder(host, context) || self.run_wallet(now, host, context) {
             return self.settle(host, context);
         }
         if let Host::Node(_) = host.who {

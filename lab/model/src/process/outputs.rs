@@ -48,6 +48,15 @@ impl Process {
                 let done = self.cpu.answer(context.now, host.slowdown);
                 host.sockets.later(done, Work::Input(Input::CaughtUp { peer }), context);
             }
+            Output::Datagram { socket, to, bytes, .. } => {
+                host.sockets.send_datagram(socket, to, bytes, context)
+            }
+            Output::CloseSocket(_) => {}
+            Output::Brief(briefing) => {
+                if let Some(responder) = &mut self.responder {
+                    responder.brief(Some(*briefing));
+                }
+            }
             Output::Punch { to } => host.sockets.punch(to, context.now),
             Output::Send { peer, message: Message::Ping { .. }, .. } if is_source(peer) => {
                 self.announce_tip(host, context);

@@ -1,8 +1,9 @@
 //! TCP, QUIC and TLS as far as a node can tell: set-up time, order, framing, and how connections end.
 //!
-//! The standard world has TCP alone. Its packets are never lost on a working path, and windows
+//! The standard world's connections are all TCP. Its packets are never lost on a working path, and windows
 //! never limit a sender.
 
+mod datagrams;
 mod packet;
 mod router;
 mod wire;
@@ -16,6 +17,8 @@ use kestrel_scenario::Host;
 use kestrel_scenario::flow::Control;
 use litemap::LiteMap;
 
+use self::datagrams::Askers;
+pub use self::datagrams::UdpEnd;
 pub use self::packet::{End, Packet};
 use self::router::{Gateway, outside_address};
 use self::wire::{Outgoing, Wire};
@@ -54,6 +57,7 @@ pub enum Parting {
 pub struct Sockets {
     pub wire: Wire,
     gateway: Gateway,
+    askers: Askers,
     run: u32,
     accepted: u64,
     /// Whether any dial of this run has succeeded.
@@ -67,6 +71,7 @@ impl Sockets {
         Self {
             wire: Wire::new(id, world),
             gateway: Gateway::new(world.place(id).router),
+            askers: Askers::default(),
             run: 0,
             accepted: 0,
             has_connected: false,
@@ -260,7 +265,7 @@ impl Sockets {
             Input::Secured { peer, link }
         };
         let link = match &packet {
-            Packet::Open { .. } => None,
+            Packet::Open { .. } | Packet::Question { .. } | Packet::Reply { .. } => None,
             Packet::Opened { to, .. } | Packet::Data { to, .. } | Packet::Reset { to, .. } => {
                 self.links.get_mut(&to.peer).filter(|_| to.run == run)
             }
@@ -312,7 +317,17 @@ impl Sockets {
                 self.wire.abort(to.peer);
                 [None, Some(Input::Closed { peer: to.peer, reason })]
             }
-            (Packet::Data { .. } | Packet::Reset { .. }, _) => [None, None],
+            (Packet::Reply { to, from, bytes }, _) if to.run == run => {
+                let (socket, from, bytes) = (to.socket, address_of(from), bytes.into());
+                [None, Some(Input::Datagram { socket, from, bytes })]
+            }
+            (
+                Packet::Data { .. }
+                | Packet::Reset { .. }
+                | Packet::Question { .. }
+                | Packet::Reply { .. },
+                _,
+            ) => [None, None],
         }
     }
 }
@@ -320,8 +335,7 @@ impl Sockets {
 fn tries(target: Target, transport: Transport) -> bool {
     match target {
         Target::Punched { .. } => transport == Transport::Quic,
-        Target::Probe(_) => transport == Transport::Tcp,
-        Target::Sounding { transport: only, .. } => transport == only,
+        Target::Probe(_) | Target::Sounding { .. } => transport == Transport::Tcp,
         _ => true,
     }
 }

@@ -2,6 +2,7 @@
 
 use kestrel_protocol::{Message, PeerId, Transport};
 
+use super::UdpEnd;
 use crate::engine::{HostId, Nanos};
 use crate::line::HANDSHAKE_BYTES;
 use crate::world::SECOND;
@@ -54,10 +55,20 @@ pub enum Packet {
         /// If not, it stands for the receiver's own time-out.
         is_heard: bool,
     },
+    /// A datagram for a responder.
+    Question {
+        from: UdpEnd,
+        bytes: Vec<u8>,
+    },
+    Reply {
+        to: UdpEnd,
+        from: HostId,
+        bytes: Vec<u8>,
+    },
 }
 
 impl Packet {
-    /// Its bytes in the TLS stream.
+    /// Its bytes in the TLS stream, or in the datagram.
     pub fn bytes(&self) -> u64 {
         match self {
             Packet::Open { from, .. } | Packet::Opened { from, .. } => match from.transport {
@@ -66,13 +77,14 @@ impl Packet {
             },
             Packet::Data { bytes, .. } => (*bytes).into(),
             Packet::Reset { .. } => 0,
+            Packet::Question { bytes, .. } | Packet::Reply { bytes, .. } => bytes.len() as u64,
         }
     }
 
     /// The receiver's name for the connection, if it has one.
     pub(super) fn peer(&self) -> Option<PeerId> {
         match self {
-            Packet::Open { .. } => None,
+            Packet::Open { .. } | Packet::Question { .. } | Packet::Reply { .. } => None,
             Packet::Opened { to, .. } | Packet::Data { to, .. } | Packet::Reset { to, .. } => {
                 Some(to.peer)
             }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use kestrel_protocol::Transport;
 use kestrel_scenario::Router;
 
-use super::End;
+use super::{End, UdpEnd};
 use crate::engine::{HostId, Nanos};
 use crate::world::{PORT, SECOND, World, address_of};
 
@@ -64,10 +64,6 @@ impl Gateway {
 
 /// The address from which host `to` sees a caller come. Only [`PORT`] can ever be dialled.
 pub(super) fn outside_address(from: End, to: HostId, world: &World) -> SocketAddr {
-    let picked = |number: u64| {
-        let scattered = (number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48;
-        EPHEMERAL_PORTS | scattered as u16
-    };
     let port = match (from.transport, world.place(from.host).router) {
         (Transport::Tcp, _) if world.tcp.is_some() => picked(from.peer.0),
         (Transport::Quic, Router::RandomPorts) => {
@@ -76,6 +72,18 @@ pub(super) fn outside_address(from: End, to: HostId, world: &World) -> SocketAdd
         _ => PORT,
     };
     SocketAddr::new(address_of(from.host).ip(), port)
+}
+
+/// The same for a datagram. The standard world has no QUIC, so no router there may seem fit to be punched.
+pub(super) fn datagram_address(from: UdpEnd, to: HostId, world: &World) -> SocketAddr {
+    let keeps_port = world.tcp.is_some() && world.place(from.host).router != Router::RandomPorts;
+    let flow = if keeps_port { 0 } else { u64::from(to) << 32 };
+    SocketAddr::new(address_of(from.host).ip(), picked(flow | from.socket.0))
+}
+
+fn picked(number: u64) -> u16 {
+    let scattered = (number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48;
+    EPHEMERAL_PORTS | scattered as u16
 }
 
 #[cfg(test)]

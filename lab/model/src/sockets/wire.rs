@@ -179,6 +179,11 @@ impl Wire {
                 from.transport = winner;
                 Some(delay).filter(|delay| *delay > 0)
             }
+            Packet::Question { bytes, .. } => {
+                return overflow
+                    .passes(now, speed, on_the_wire(bytes.len() as u64))
+                    .then_some(packet);
+            }
             other => overflow.message(now, speed, other.peer()?, on_the_wire(other.bytes())),
         };
         let Some(delay) = delay else { return Some(packet) };

@@ -1,4 +1,4 @@
-//! The node's UDP socket on a shaped line.
+//! A UDP socket of the node's on a shaped line.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,8 +11,12 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Line;
 
+/// Tells the node's UDP sockets apart. The one at its own port has none.
+pub type PortId = Option<u64>;
+
 /// A [`Batch`] that owns its bytes.
 pub struct Packets {
+    pub port: PortId,
     pub remote: SocketAddr,
     pub bytes: Vec<u8>,
     stride: usize,
@@ -20,10 +24,15 @@ pub struct Packets {
 
 impl Packets {
     /// Copies the datagrams that `keep` picks by their lengths. `None` if it picks none.
-    pub fn sift(batch: Batch, mut keep: impl FnMut(usize) -> bool) -> Option<Self> {
+    pub fn sift(port: PortId, batch: Batch, mut keep: impl FnMut(usize) -> bool) -> Option<Self> {
         let mut bytes = Vec::with_capacity(batch.bytes.len());
         batch.datagrams().filter(|it| keep(it.len())).for_each(|it| bytes.extend_from_slice(it));
-        (!bytes.is_empty()).then_some(Self { remote: batch.remote, bytes, stride: batch.stride })
+        (!bytes.is_empty()).then_some(Self {
+            port,
+            remote: batch.remote,
+            bytes,
+            stride: batch.stride,
+        })
     }
 
     pub fn batch(&self) -> Batch<'_> {
@@ -33,6 +42,7 @@ impl Packets {
 
 pub struct ShapedDatagrams {
     line: Line,
+    port: PortId,
     /// What stands in the downlink's buffer, each with the time at which it is through.
     arriving: VecDeque<(Instant, Packets)>,
     /// What the node is reading.
@@ -41,9 +51,15 @@ pub struct ShapedDatagrams {
 }
 
 impl ShapedDatagrams {
-    pub(super) fn new(line: Line) -> Self {
+    pub(super) fn new(line: Line, port: PortId) -> Self {
         let turn = Box::pin(sleep_until(Instant::now()));
-        Self { line, arriving: VecDeque::new(), lent: None, turn }
+        Self { line, port, arriving: VecDeque::new(), lent: None, turn }
+    }
+}
+
+impl Drop for ShapedDatagrams {
+    fn drop(&mut self) {
+        self.line.wire().release_port(self.port);
     }
 }
 
@@ -51,7 +67,7 @@ impl Datagrams for ShapedDatagrams {
     fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<Batch<'_>>> {
         let now = Instant::now();
         if self.arriving.front().is_none_or(|&(due, _)| due > now) {
-            self.line.wire().receive_datagrams(cx, now, &mut self.arriving);
+            self.line.wire().receive_datagrams(self.port, cx, now, &mut self.arriving);
         }
         self.lent = None;
         let Some(&(due, _)) = self.arriving.front() else { return Poll::Pending };
@@ -67,7 +83,7 @@ impl Datagrams for ShapedDatagrams {
 
     /// A line never holds back a sender of datagrams. It drops what its buffer has no room for.
     fn poll_send(&mut self, _: &mut Context, batch: Batch) -> Poll<io::Result<()>> {
-        Poll::Ready(self.line.wire().send_datagrams(batch))
+        Poll::Ready(self.line.wire().send_datagrams(self.port, batch))
     }
 
     fn most_in_batch(&self) -> usize {
@@ -75,7 +91,7 @@ impl Datagrams for ShapedDatagrams {
     }
 
     fn punch(&mut self, to: SocketAddr) -> io::Result<()> {
-        self.line.wire().open_router(to).map(drop)
+        self.line.wire().open_router(self.port, to).map(drop)
     }
 
     fn take_bounce(&mut self) -> Option<SocketAddr> {

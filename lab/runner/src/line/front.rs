@@ -178,7 +178,7 @@ impl Front {
 
     fn sift(&self, way: Way, batch: Batch) -> Option<Packets> {
         let is_server = self.is_server(batch.remote);
-        Packets::sift(batch, |len| self.offer(way, len + DATAGRAM_OVERHEAD_BYTES, is_server))
+        Packets::sift(None, batch, |len| self.offer(way, len + DATAGRAM_OVERHEAD_BYTES, is_server))
     }
 
     pub fn datagrams(&self, socket: Box<dyn Datagrams>) -> Box<dyn Datagrams> {

@@ -136,15 +136,15 @@ impl Line {
         self.shape(tcp, None)
     }
 
-    /// Puts the node's UDP socket on the line.
+    /// Puts a UDP socket on the line. The first is the one at the node's own port.
     pub fn datagrams(&self, socket: Box<dyn Datagrams>) -> ShapedDatagrams {
         self.start_pump();
         let socket = match self.front() {
             Some(front) => front.datagrams(socket),
             None => socket,
         };
-        self.wire().gateway.attach(socket, self.0.outside.ip());
-        ShapedDatagrams::new(self.clone())
+        let port = self.wire().attach_port(socket, self.0.outside.ip());
+        ShapedDatagrams::new(self.clone(), port)
     }
 
     /// Asks the router to forward a port, and returns the port if it does.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use kestrel_node::{Batch, Datagrams};
@@ -25,6 +25,8 @@ pub struct Gateway {
     /// The node's own socket and its address. It has the outside port, if there is only one.
     socket: Option<(Box<dyn Datagrams>, IpAddr)>,
     holes: BTreeMap<SocketAddr, Hole>,
+    /// Whoever waits for datagrams, and must hear of a port that the router has just picked.
+    pub receiver: Option<Waker>,
 }
 
 /// The way back from one remote address.
@@ -36,7 +38,12 @@ struct Hole {
 
 impl Gateway {
     pub fn new(router: Router) -> Self {
-        Self { router, is_mapped: false, socket: None, holes: BTreeMap::new() }
+        Self { router, is_mapped: false, socket: None, holes: BTreeMap::new(), receiver: None }
+    }
+
+    /// The same router, for another of the node's sockets. `None` if this one has no socket yet.
+    pub fn beside(&self) -> Option<Self> {
+        self.socket.is_some().then(|| Self::new(self.router))
     }
 
     pub fn attach(&mut self, socket: Box<dyn Datagrams>, outside: IpAddr) {

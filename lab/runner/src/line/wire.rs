@@ -4,18 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::io;
-use std::net::{Shutdown, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_node::Batch;
+use kestrel_node::{Batch, Datagrams};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use socket2::SockRef;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::time::Instant;
 
-use super::datagrams::Packets;
+use super::datagrams::{Packets, PortId};
 use super::downlink::Downlink;
 use super::home::{Burst, Home};
 use super::router::Gateway;
@@ -40,6 +41,8 @@ const BATCH_MS: u64 = 2;
 const MTU: u64 = 1_500;
 /// The IP and UDP headers, which count in the home world.
 pub const DATAGRAM_OVERHEAD_BYTES: usize = 28;
+/// A socket that the node has closed stays this long, for the datagrams that are still on the line.
+const PORT_LINGERS: Duration = Duration::from_secs(2);
 
 /// What crosses the uplink as one.
 enum Chunk {
@@ -63,8 +66,8 @@ pub struct Wire {
     flight: VecDeque<(Instant, FlowId, Chunk)>,
     /// Datagrams that have served their delay.
     leaving: VecDeque<Packets>,
-    /// Whoever waits for datagrams, and must hear of a port that the router has just picked.
-    receiver: Option<Waker>,
+    /// The node's short-lived UDP sockets, and when it closed each.
+    side_ports: BTreeMap<u64, (Gateway, Option<Instant>)>,
     /// When the host last woke, or `None` while it sleeps.
     awake_since: Option<Instant>,
     sockets: BTreeMap<FlowId, Socket>,
@@ -96,7 +99,7 @@ impl Wire {
             rng: SmallRng::seed_from_u64(RandomState::new().hash_one(())),
             flight: VecDeque::new(),
             leaving: VecDeque::new(),
-            receiver: None,
+            side_ports: BTreeMap::new(),
             awake_since: now.checked_sub(speed.delay).or(Some(now)),
             sending: BTreeSet::new(),
             sockets: BTreeMap::new(),
@@ -240,16 +243,37 @@ impl Wire {
         self.gateway.most_in_batch().min(fitting as usize).max(1)
     }
 
+    pub fn attach_port(&mut self, socket: Box<dyn Datagrams>, outside: IpAddr) -> PortId {
+        let port = self.gateway.beside().map(|gateway| {
+            let id = self.new_id();
+            self.side_ports.insert(id, (gateway, None));
+            id
+        });
+        gateway_at(port, &mut self.gateway, &mut self.side_ports)?.attach(socket, outside);
+        port
+    }
+
+    pub fn release_port(&mut self, port: PortId) {
+        let now = Instant::now();
+        self.side_ports.retain(|_, (_, closed)| closed.is_none_or(|at| now < at + PORT_LINGERS));
+        if let Some((_, closed)) = port.and_then(|id| self.side_ports.get_mut(&id)) {
+            *closed = Some(now);
+        }
+    }
+
     /// Has the router note a datagram for `to`, and returns whether it passes.
-    pub fn open_router(&mut self, to: SocketAddr) -> io::Result<bool> {
-        let (passes, has_new_port) = self.gateway.pass_out(to, Instant::now())?;
-        self.receiver.iter().filter(|_| has_new_port).for_each(Waker::wake_by_ref);
+    pub fn open_router(&mut self, port: PortId, to: SocketAddr) -> io::Result<bool> {
+        let Some(gateway) = gateway_at(port, &mut self.gateway, &mut self.side_ports) else {
+            return Ok(false);
+        };
+        let (passes, has_new_port) = gateway.pass_out(to, Instant::now())?;
+        gateway.receiver.iter().filter(|_| has_new_port).for_each(Waker::wake_by_ref);
         Ok(passes)
     }
 
     /// The datagrams for each address are one flow, with an equal share of the uplink and its buffer.
-    pub fn send_datagrams(&mut self, batch: Batch) -> io::Result<()> {
-        if !self.open_router(batch.remote)? {
+    pub fn send_datagrams(&mut self, port: PortId, batch: Batch) -> io::Result<()> {
+        if !self.open_router(port, batch.remote)? {
             return Ok(());
         }
         self.advance(Instant::now());
@@ -258,7 +282,7 @@ impl Wire {
         let share = buffer_bytes(self.speed.up_bytes_per_s) / self.uplink.sharers(id);
         let room = share.max(LEAST_SHARE_BYTES).saturating_sub(self.uplink.queued(id));
         let ((loss, overhead), mut cost) = (self.datagram_toll(), 0);
-        let kept = Packets::sift(batch, |len| {
+        let kept = Packets::sift(port, batch, |len| {
             let fits = cost < room;
             cost += if fits { len + overhead } else { 0 };
             self.overflow[Way::Out as usize] += if fits { 0 } else { (len + overhead) as u64 };
@@ -274,19 +298,21 @@ impl Wire {
     /// Books the downlink for the datagrams that have come, and queues those that get through.
     pub fn receive_datagrams(
         &mut self,
+        port: PortId,
         cx: &mut Context,
         now: Instant,
         arriving: &mut VecDeque<(Instant, Packets)>,
     ) {
-        self.receiver = Some(cx.waker().clone());
         // What comes sooner after a wake than any answer could has lain in the kernel meanwhile.
         let hears = self.awake_since.is_some_and(|since| now >= since + self.speed.delay);
         let (buffer, (loss, overhead)) =
             (buffer_bytes(self.speed.down_bytes_per_s), self.datagram_toll());
-        let Self { gateway, downlink, rng, unreachable, traffic, overflow, .. } = self;
+        let Self { gateway, side_ports, downlink, rng, unreachable, traffic, overflow, .. } = self;
+        let Some(gateway) = gateway_at(port, gateway, side_ports) else { return };
+        gateway.receiver = Some(cx.waker().clone());
         gateway.receive(cx, now, |batch| {
             let (is_cut, mut due) = (!hears || unreachable.contains(&batch.remote), now);
-            let kept = Packets::sift(batch, |len| {
+            let kept = Packets::sift(port, batch, |len| {
                 let arrives = !is_cut && !rng.random_bool(loss);
                 let passes = arrives && downlink.backlog(now) < buffer;
                 if arrives && !passes {
@@ -353,7 +379,10 @@ impl Wire {
                 _ => {}
             }
         }
-        let mut is_sent = |it: &mut Packets| self.gateway.poll_send(cx, it.batch()).is_ready();
+        let mut is_sent = |it: &mut Packets| {
+            let gateway = gateway_at(it.port, &mut self.gateway, &mut self.side_ports);
+            gateway.is_none_or(|gateway| gateway.poll_send(cx, it.batch()).is_ready())
+        };
         while self.leaving.pop_front_if(&mut is_sent).is_some() {}
         let Self { delivering, sockets, unreachable, .. } = self;
         delivering.retain(|id| {
@@ -413,6 +442,14 @@ impl Wire {
     fn wake_pump(&mut self) {
         self.pump.take().into_iter().for_each(Waker::wake);
     }
+}
+
+fn gateway_at<'a>(
+    port: PortId,
+    own: &'a mut Gateway,
+    side_ports: &'a mut BTreeMap<u64, (Gateway, Option<Instant>)>,
+) -> Option<&'a mut Gateway> {
+    port.map_or(Some(own), |id| side_ports.get_mut(&id).map(|(gateway, _)| gateway))
 }
 
 fn buffer_bytes(bytes_per_s: u64) -> usize {

@@ -11,8 +11,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use kestrel_network::{Endpoint, is_public};
 use kestrel_protocol::Transport::{Quic, Tcp};
 use tokio::time::{Instant, sleep, timeout};
@@ -36,6 +36,17 @@ pub struct Route {
     pub over: Over,
     /// Whether loopback and private addresses may be called.
     pub private: bool,
+}
+
+impl Route {
+    /// A provider chooses its own address, and must not be able to aim nodes at their home networks.
+    fn allows(&self, ip: IpAddr) -> bool {
+        let translated = match ip {
+            IpAddr::V6(ip) => Prefix::WELL_KNOWN.extract(ip),
+            IpAddr::V4(_) => None,
+        };
+        self.private || is_public(translated.map_or(ip, IpAddr::V4))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -97,13 +108,41 @@ impl Dialler {
             .await
     }
 
+    /// Where to send a datagram by this route, with the IP versions in turn. It waits for a name server only if it
+    /// knows no address yet.
+    pub async fn addresses(&self, route: &Route) -> Vec<SocketAddr> {
+        let (mut found, mut look_ups) = (Vec::new(), FuturesUnordered::new());
+        for endpoint in route.endpoints.iter().filter(|endpoint| !endpoint.is_onion()) {
+            match endpoint {
+                Endpoint::Ip(address) => found.push(*address),
+                Endpoint::Name(host, port) => look_ups.push(async move {
+                    let ips = self.resolver.resolve_within(host, Duration::ZERO).await;
+                    ips.into_iter().flatten().map(|ip| SocketAddr::new(ip, *port))
+                }),
+            }
+        }
+        loop {
+            let next = if found.is_empty() {
+                look_ups.next().await
+            } else {
+                look_ups.next().now_or_never().flatten()
+            };
+            let Some(resolved) = next else { break };
+            found.extend(resolved);
+        }
+        let ipv6 = self.starts_with_ipv6.replace(!self.starts_with_ipv6.get());
+        let mut addresses = Vec::new();
+        for address in interleave(&found, |address| address.is_ipv6() == ipv6) {
+            let ip = address.ip().to_canonical();
+            if route.allows(ip) {
+                addresses.push(SocketAddr::new(self.routable(ip).await, address.port()));
+            }
+        }
+        addresses
+    }
+
     async fn dial_address(&self, address: SocketAddr, route: &Route) -> io::Result<Secured> {
-        // A provider chooses its own address, and must not be able to aim nodes at their home networks.
-        let translated = match address.ip() {
-            IpAddr::V6(ip) => Prefix::WELL_KNOWN.extract(ip),
-            IpAddr::V4(_) => None,
-        };
-        if !route.private && !is_public(translated.map_or(address.ip(), IpAddr::V4)) {
+        if !route.allows(address.ip()) {
             return Err(io::Error::other(NO_ADDRESS));
         }
         let address = SocketAddr::new(self.routable(address.ip()).await, address.port());

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -35,6 +36,15 @@ impl Resolver {
 
     /// A name that it can't resolve is `NotFound`, whatever the cause.
     pub async fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
+        self.resolve_within(host, LOOK_UP_HEAD_START).await
+    }
+
+    /// The same, with this much time for a new answer to replace the last one.
+    pub async fn resolve_within(
+        &self,
+        host: &str,
+        head_start: Duration,
+    ) -> io::Result<Vec<IpAddr>> {
         let is_new = self.names.borrow().iter().all(|(name, _)| name != host);
         let answers = self.answers_for(host);
         let mut last = answers.subscribe();
@@ -44,8 +54,9 @@ impl Resolver {
         std::thread::Builder::new().name("resolver".into()).spawn(move || {
             let _ = ended.send(look_up(&name).map(|found| drop(answers.send_replace(found))));
         })?;
-        let wait = if last.borrow().is_empty() { LOOK_UP_TIMEOUT } else { LOOK_UP_HEAD_START };
+        let wait = if last.borrow().is_empty() { LOOK_UP_TIMEOUT } else { head_start };
         let failure = tokio::select! {
+            () = std::future::ready(()), if wait.is_zero() => None,
             _ = last.changed() => None,
             outcome = timeout_at(Instant::now() + wait, outcome) => match outcome {
                 Ok(Ok(outcome)) => outcome.err().map(|error| error.to_string()),

@@ -36,8 +36,9 @@ use super::call_counts::CallCounter;
 use super::download::Scheduler;
 use super::peer::{Errand, Kind, Peer};
 use super::peers::Peers;
+use super::sendings::{Purpose, Sendings};
 use crate::check::roster::Roster;
-use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW};
+use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW, SLOW_DIAL};
 use crate::timing::{Alarm, Backoff, Lateness};
 use crate::{CloseReason, Contact, PeerId, ProviderId, Reach, Target};
 
@@ -46,6 +47,9 @@ pub(crate) struct View<'a> {
     pub now: Duration,
     pub lateness: Lateness,
     pub peers: &'a Peers,
+    pub sendings: &'a Sendings,
+    /// The cross-check needs connections to the providers, to see when the line drops.
+    pub keeps_visits: bool,
     pub roster: &'a Roster,
     pub target: &'a Chain,
     pub downloads: &'a Scheduler,
@@ -81,6 +85,15 @@ pub(crate) enum Action {
     /// Dials any host but a provider.
     Dial(Target, Errand),
     Visit(Ticket, Errand),
+    /// Makes a [sending](super::sendings). Visits to those `dialled` come with it.
+    Ask {
+        purpose: Purpose,
+        asked: ProviderSet,
+        dialled: ProviderSet,
+        calls_roll: bool,
+    },
+    /// The node's own outage is over, so providers are no longer expected to be silent.
+    ForgetSilence,
     /// Dials a relay that has opened its router, to join it.
     DialPunched(Target, Lineage),
     Close(PeerId),
@@ -96,6 +109,25 @@ struct Plan<'a> {
     gate: &'a mut Gate,
     alarm: &'a mut Alarm,
     rng: &'a mut ChaCha8Rng,
+}
+
+impl View<'_> {
+    /// Providers stay connected to each other.
+    fn asks_by_datagram(&self) -> bool {
+        self.sendings.has_udp && matches!(self.needs, Needs::Lite(_))
+    }
+
+    /// Whether a nonce to this provider takes a dial at once.
+    fn needs_dial(&self, provider: ProviderId) -> bool {
+        !self.asks_by_datagram() || self.keeps_visits || self.sendings.needs_dial(provider)
+    }
+
+    /// Whether the providers' answers, with their referrals, may be just about to come.
+    fn is_arriving(&self, plan: &mut Plan) -> bool {
+        self.sendings
+            .arriving_since()
+            .is_some_and(|at| !plan.alarm.reached(self.now, at + SLOW_DIAL))
+    }
 }
 
 impl Plan<'_> {
@@ -264,6 +296,21 @@ impl Dialler {
         self.providers.ask_anew(provider);
     }
 
+    /// The same, for answers that need not wait for the providers' full nodes.
+    pub fn poll_block(&mut self, provider: ProviderId) {
+        self.providers.poll_block(provider);
+    }
+
+    /// This provider has left a datagram unanswered, so a visit must ask it.
+    pub fn stand_in(&mut self, provider: ProviderId, errand: Errand) {
+        self.providers.want_visit(provider, errand, Priority::Question);
+    }
+
+    /// This provider's answer asks for a visit.
+    pub fn follow_up(&mut self, provider: ProviderId, errand: Errand) {
+        self.providers.want_visit(provider, errand, Priority::Routine);
+    }
+
     /// The providers whose nonces the cross-check has asked for, and that have yet to be dialled.
     pub fn held_questions(&self) -> ProviderSet {
         self.providers.held_questions()
@@ -293,6 +340,11 @@ impl Dialler {
     /// This many providers should be visited, so that they call this node back.
     pub fn ask_to_be_called(&mut self, count: usize) {
         self.providers.wanted_calls = count;
+    }
+
+    /// A provider has named these relays on a visit that stands in for a datagram.
+    pub fn on_late_referrals(&mut self, addresses: &[SocketAddr]) {
+        self.rescue.on_referrals(addresses);
     }
 
     /// These relays may have blocks that the node's own peers do not give it.

@@ -105,12 +105,13 @@ impl OutageWatch {
 
 /// Calls the providers whose last dial went into the outage.
 fn call_the_rest(view: &View, plan: &mut Plan, providers: &mut ProviderVisits) {
+    plan.actions.push_back(Action::ForgetSilence);
     for provider in view.roster.ids().filter(|&provider| !is_heard(view.roster, view.now, provider))
     {
         let mut visits = view.peers.chosen().filter(|(_, peer)| peer.provider() == Some(provider));
         let is_answering = |peer: &Peer| peer.nonce.is_some() && peer.phase == Phase::Greeting;
         if !visits.any(|(_, peer)| is_answering(peer)) {
-            providers.visit_afresh(view, plan, provider);
+            providers.ask_afresh(view, plan, provider);
         }
     }
 }

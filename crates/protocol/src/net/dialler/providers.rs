@@ -1,6 +1,7 @@
-//! When a node visits a provider: at each start, and whenever relays don't pass its word on.
+//! When a node sends a provider a nonce: at each start, and whenever relays don't pass its word on. The nonce goes
+//! in a [datagram](crate::net::sendings), and on a visit where that may not do.
 //!
-//! Every visit lengthens one back-off for its provider, so the longer a provider sheds a fleet, the less the
+//! Every try lengthens one back-off for its provider, so the longer a provider sheds a fleet, the less the
 //! fleet asks of it. The cross-check's questions and the probes of an [outage](super::outage) wait only for
 //! the [gate](super::gate).
 
@@ -16,10 +17,11 @@ use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
     ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LATE_AFTER,
-    LONGEST_RETRY, SLOW_DIAL,
+    LONGEST_RETRY, SENDING_BURST, SENDING_INTERVAL, SILENT_DIAL_INTERVAL, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
-use crate::timing::Backoff;
+use crate::net::sendings::{Purpose, Way};
+use crate::timing::{Allowance, Backoff};
 use crate::{PeerId, ProviderId};
 
 /// Why a provider is to be visited, least urgent first. Only an invitation lapses if the gate is shut.
@@ -27,7 +29,8 @@ use crate::{PeerId, ProviderId};
 enum Summons {
     Invited,
     Asked,
-    /// This and the next make up a roll call.
+    /// This and the rest make up a roll call.
+    Polled,
     AskedAnew,
     Starting,
 }
@@ -35,13 +38,39 @@ enum Summons {
 #[derive(Clone)]
 struct Visits {
     summons: Option<Summons>,
+    /// A visit that a datagram has made necessary, by its answer or for lack of one.
+    wanted: Option<(Errand, Priority)>,
     backoff: Backoff,
+    /// Until then, a probe needs no dial beside its datagram.
+    next_dial: Duration,
 }
 
-const AT_START: Visits = Visits { summons: Some(Summons::Starting), backoff: Backoff::NEW };
+const AT_START: Visits = Visits {
+    summons: Some(Summons::Starting),
+    wanted: None,
+    backoff: Backoff::NEW,
+    next_dial: Duration::ZERO,
+};
+
+/// The providers of one sending, and those of them that are dialled too.
+#[derive(Default)]
+struct Asked {
+    asked: ProviderSet,
+    dialled: ProviderSet,
+}
+
+impl Asked {
+    fn insert(&mut self, provider: ProviderId, is_dialled: bool) {
+        self.asked.insert(provider);
+        if is_dialled {
+            self.dialled.insert(provider);
+        }
+    }
+}
 
 pub(super) struct ProviderVisits {
     providers: Vec<Visits>,
+    sockets: Allowance,
     pub wanted_calls: usize,
     /// How long a provider may go unheard. It is drawn once, so that a fleet does not act in step.
     ask_delay: Duration,
@@ -70,7 +99,13 @@ impl ProviderVisits {
         let phase: f64 = rng.random();
         let ask_delay = ASK_DIRECTLY + ASK_JITTER.mul_f64(phase);
         let first = (phase * providers as f64) as ProviderId;
-        Self { providers: vec![AT_START; providers], wanted_calls: 0, ask_delay, first }
+        Self {
+            providers: vec![AT_START; providers],
+            sockets: Allowance::default(),
+            wanted_calls: 0,
+            ask_delay,
+            first,
+        }
     }
 
     pub fn on_wake(&mut self) {
@@ -80,7 +115,7 @@ impl ProviderVisits {
     /// Relays are about to bring every provider's word under its new place.
     pub fn change_roster(&mut self, now: Duration, providers: usize) {
         let backoff = Backoff { next: now + LATE_AFTER, attempts: 0 };
-        self.providers = vec![Visits { summons: None, backoff }; providers];
+        self.providers = vec![Visits { summons: None, backoff, ..AT_START }; providers];
         self.first = self.first.min(providers as ProviderId);
     }
 
@@ -90,11 +125,13 @@ impl ProviderVisits {
     }
 
     pub fn held_questions(&self) -> ProviderSet {
-        self.summoned(Summons::Asked)
+        let stands_in = |visits: &Visits| matches!(visits.wanted, Some((_, Priority::Question)));
+        let undialled = (0..).zip(&self.providers).filter(|(_, visits)| stands_in(visits));
+        self.summoned(Summons::Asked).with(undialled.map(|(provider, _)| provider).collect())
     }
 
     pub fn roll_call(&self) -> ProviderSet {
-        self.summoned(Summons::AskedAnew)
+        self.summoned(Summons::Polled)
     }
 
     pub fn ask(&mut self, provider: ProviderId) {
@@ -103,6 +140,14 @@ impl ProviderVisits {
 
     pub fn ask_anew(&mut self, provider: ProviderId) {
         self.summon(provider, Summons::AskedAnew);
+    }
+
+    pub fn poll_block(&mut self, provider: ProviderId) {
+        self.summon(provider, Summons::Polled);
+    }
+
+    pub fn want_visit(&mut self, provider: ProviderId, errand: Errand, priority: Priority) {
+        self.providers[usize::from(provider)].wanted = Some((errand, priority));
     }
 
     pub fn on_invitation(&mut self, provider: ProviderId) {
@@ -116,7 +161,9 @@ impl ProviderVisits {
     }
 
     pub fn on_served(&mut self, now: Duration, provider: ProviderId) {
-        let backoff = &mut self.providers[usize::from(provider)].backoff;
+        let Visits { backoff, wanted, next_dial, .. } = &mut self.providers[usize::from(provider)];
+        wanted.take_if(|(_, priority)| *priority == Priority::Question);
+        *next_dial = Duration::ZERO;
         backoff.succeeded();
         // The wait that a dead provider had earned must not outlast its next heartbeat, which relays may hide.
         backoff.next = backoff.next.min(now + ASK_DIRECTLY);
@@ -126,39 +173,123 @@ impl ProviderVisits {
         if let Needs::Provider { id, .. } = view.needs {
             self.providers[usize::from(id)].summons = None;
         }
-        let may_call_roll =
-            self.roll_call().iter().all(|it| plan.may_visit(view.now, it, Priority::Question));
-        for provider in (self.first..view.roster.ids().end).chain(0..self.first) {
+        self.call_roll(view, plan);
+        let (mut asked, mut probed) = (Asked::default(), Asked::default());
+        for provider in self.in_turn(view) {
             if matches!(view.needs, Needs::Provider { id, .. } if id == provider) {
                 continue;
             }
-            let summons = self.providers[usize::from(provider)].summons.take();
-            let is_held = match summons {
-                Some(Summons::Starting | Summons::AskedAnew) if !may_call_roll => true,
-                Some(Summons::Starting) => {
-                    !self.visit(view, plan, provider, Errand::Join, Priority::Question)
-                }
+            let visits = &mut self.providers[usize::from(provider)];
+            match (visits.summons, visits.wanted) {
+                (Some(Summons::Polled | Summons::AskedAnew | Summons::Starting), _) => {}
                 // A visit that is still open may have been lost in an outage, so this one goes beside it.
-                Some(Summons::Asked | Summons::AskedAnew)
-                    if summons == Some(Summons::AskedAnew) || !has_just_asked(view, provider) =>
-                {
-                    !self.visit(view, plan, provider, Errand::Listen, Priority::Question)
+                (Some(Summons::Asked), _) if !has_just_asked(view, provider) => {
+                    if self.may_ask(view, plan, provider) && self.has_socket(view, plan) {
+                        let is_dialled = self.ask_now(view, plan, provider, Errand::Listen);
+                        asked.insert(provider, is_dialled);
+                    }
                 }
-                Some(Summons::Invited) if self.accepts_invitation(view, provider) => {
-                    self.visit(view, plan, provider, Errand::Join, Priority::Routine);
-                    false
+                (_, Some((errand, priority))) => {
+                    let is_done = has_just_dialled(view, provider)
+                        || self.visit(view, plan, provider, errand, priority);
+                    let visits = &mut self.providers[usize::from(provider)];
+                    visits.wanted.take_if(|_| is_done || priority != Priority::Question);
+                    visits.summons = None;
                 }
+                // What this turn has planned is not yet in the view.
+                _ if !plan.is_empty() && view.asks_by_datagram() => {}
                 _ => {
-                    self.visit_if_overdue(view, plan, provider);
-                    false
+                    let is_invited = visits.summons.take() == Some(Summons::Invited);
+                    if is_invited && self.accepts_invitation(view, provider) {
+                        self.visit(view, plan, provider, Errand::Join, Priority::Routine);
+                    } else if let Some(is_dialled) = self.ask_if_overdue(view, plan, provider) {
+                        probed.insert(provider, is_dialled);
+                    }
                 }
-            };
-            self.providers[usize::from(provider)].summons = summons.filter(|_| is_held);
+            }
         }
+        self.send(view, plan, Purpose::Round, asked, false);
+        self.send(view, plan, Purpose::Probe, probed, false);
         if view.reach.is_dialable() {
             self.wanted_calls = 0;
         } else if plan.is_empty() && self.wanted_calls > 0 {
             self.visit_for_calls(view, plan);
+        }
+    }
+
+    fn in_turn(&self, view: &View) -> impl Iterator<Item = ProviderId> + use<> {
+        (self.first..view.roster.ids().end).chain(0..self.first)
+    }
+
+    /// Asks all of a roll call's providers at one instant, or none.
+    fn call_roll(&mut self, view: &View, plan: &mut Plan) {
+        let called = self.roll_call();
+        if called.is_empty()
+            || !called.iter().all(|provider| self.may_ask(view, plan, provider))
+            || !self.has_socket(view, plan)
+        {
+            return;
+        }
+        let purpose = match self.providers.iter().filter_map(|it| it.summons).max() {
+            Some(Summons::Starting) => Purpose::Arrival,
+            Some(Summons::Polled) => Purpose::Block,
+            _ => Purpose::Round,
+        };
+        let mut asked = Asked::default();
+        for provider in self.in_turn(view).filter(|it| called.contains(*it)) {
+            let is_starting =
+                self.providers[usize::from(provider)].summons == Some(Summons::Starting);
+            let errand = if is_starting { Errand::Join } else { Errand::Listen };
+            asked.insert(provider, self.ask_now(view, plan, provider, errand));
+        }
+        self.send(view, plan, purpose, asked, true);
+    }
+
+    /// A dial may have to stand in for the datagram, so the gate holds both unless datagrams are known to work.
+    fn may_ask(&self, view: &View, plan: &mut Plan, provider: ProviderId) -> bool {
+        !view.needs_dial(provider) && view.sendings.way(provider) == Some(Way::Datagram)
+            || plan.may_visit(view.now, provider, Priority::Question)
+    }
+
+    fn has_socket(&self, view: &View, plan: &mut Plan) -> bool {
+        let mut left = self.sockets;
+        let has_one =
+            !view.asks_by_datagram() || left.take(view.now, 1, SENDING_BURST, SENDING_INTERVAL);
+        if !has_one {
+            plan.alarm.set(view.now + SENDING_INTERVAL);
+        }
+        has_one
+    }
+
+    /// Answers the provider's summons, but for the datagram. Returns whether that has taken a dial.
+    fn ask_now(
+        &mut self,
+        view: &View,
+        plan: &mut Plan,
+        provider: ProviderId,
+        errand: Errand,
+    ) -> bool {
+        let visits = &mut self.providers[usize::from(provider)];
+        visits.summons = None;
+        if !view.needs_dial(provider) {
+            visits.backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
+            return false;
+        }
+        visits.wanted = None;
+        self.visit(view, plan, provider, errand, Priority::Question)
+    }
+
+    fn send(
+        &mut self,
+        view: &View,
+        plan: &mut Plan,
+        purpose: Purpose,
+        Asked { asked, dialled }: Asked,
+        calls_roll: bool,
+    ) {
+        if view.asks_by_datagram() && !asked.is_empty() {
+            self.sockets.take(view.now, 1, SENDING_BURST, SENDING_INTERVAL);
+            plan.actions.push_back(Action::Ask { purpose, asked, dialled, calls_roll });
         }
     }
 
@@ -190,7 +321,8 @@ impl ProviderVisits {
         {
             return false;
         }
-        let backoff = &mut self.providers[usize::from(provider)].backoff;
+        let Visits { backoff, next_dial, .. } = &mut self.providers[usize::from(provider)];
+        *next_dial = view.now + SILENT_DIAL_INTERVAL;
         let is_long_down =
             backoff.has_grown_to(LONGEST_RETRY) && seems_down(view.roster, view.now, provider);
         backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
@@ -201,9 +333,12 @@ impl ProviderVisits {
     }
 
     /// The earlier visits failed through the node's own outage, so they earn the provider no rest.
-    pub fn visit_afresh(&mut self, view: &View, plan: &mut Plan, provider: ProviderId) {
+    pub fn ask_afresh(&mut self, view: &View, plan: &mut Plan, provider: ProviderId) {
         self.providers[usize::from(provider)].backoff = Backoff::NEW;
-        self.visit(view, plan, provider, Errand::Join, Priority::Question);
+        match view.asks_by_datagram() {
+            true => self.summon(provider, Summons::Starting),
+            false => _ = self.visit(view, plan, provider, Errand::Join, Priority::Question),
+        }
     }
 
     fn accepts_invitation(&self, view: &View, provider: ProviderId) -> bool {
@@ -214,13 +349,21 @@ impl ProviderVisits {
             && view.now >= self.providers[usize::from(provider)].backoff.next
     }
 
-    /// Visits a provider whose heartbeat, or whose block's header, relays have failed to pass on.
+    /// Asks a provider whose heartbeat, or whose block's header, relays have failed to pass on.
     /// A blamed one is asked too. It may be repaired, and the only one to know the best chain.
-    fn visit_if_overdue(&mut self, view: &View, plan: &mut Plan, provider: ProviderId) {
+    ///
+    /// If it is to get a datagram, this returns whether it has been dialled too.
+    fn ask_if_overdue(
+        &mut self,
+        view: &View,
+        plan: &mut Plan,
+        provider: ProviderId,
+    ) -> Option<bool> {
         let (watch, member) = (&view.roster[provider], || view.peers.member_provider(provider));
         let unproven = watch.unresolved_since.filter(|_| !watch.failed_to_prove);
-        let unproven =
-            unproven.map_or(Duration::MAX, |since| view.roster.owes_header(since) + ASK_FOR_HEADER);
+        let unproven = unproven.map_or(Duration::MAX, |since| {
+            view.roster.owes_header(since) + self.wait_for_header(view, provider)
+        });
         let due = match watch.heard {
             // Providers stay connected to each other.
             _ if matches!(view.needs, Needs::Provider { .. }) && member().is_none() => {
@@ -231,15 +374,39 @@ impl ProviderVisits {
         };
         let due = due.max(self.providers[usize::from(provider)].backoff.next);
         let is_under_way = |peer: &Peer| peer.nonce.is_some() || peer.headers.is_busy();
-        if !plan.alarm.reached(view.now, due) || connections(view, provider).any(is_under_way) {
-            return;
+        if !plan.alarm.reached(view.now, due)
+            || connections(view, provider).any(is_under_way)
+            || view.sendings.awaits_since(provider).is_some()
+        {
+            return None;
         }
         // A connection that has brought no heartbeat may be dead.
         let is_silent = watch.heard.is_some_and(|heard| view.now >= heard + ASK_DIRECTLY);
-        if plan.may_visit(view.now, provider, Priority::Routine) {
-            plan.actions.extend(member().filter(|_| is_silent).map(Action::Close));
-            self.visit(view, plan, provider, Errand::Listen, Priority::Routine);
+        let wants_header = view.now >= unproven;
+        let visits = &mut self.providers[usize::from(provider)];
+        // One that used to answer datagrams may have come back with its UDP port closed.
+        let may_be_back = view.now >= visits.next_dial || view.now < watch.news_at + ASK_DIRECTLY;
+        let is_dialled = wants_header
+            || view.sendings.way(provider) != Some(Way::Datagram)
+            || visits.backoff.attempts > 0 && may_be_back
+            || is_silent && member().is_some();
+        if !is_dialled {
+            visits.backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
+            return Some(false);
         }
+        plan.may_visit(view.now, provider, Priority::Routine).then_some(())?;
+        plan.actions.extend(member().filter(|_| is_silent).map(Action::Close));
+        self.visit(view, plan, provider, Errand::Listen, Priority::Routine);
+        (!wants_header).then_some(true)
+    }
+
+    /// Datagrams name a block with no connection to ask on. One provider is enough to give its header, so the
+    /// others that have signed it wait a little longer.
+    fn wait_for_header(&self, view: &View, provider: ProviderId) -> Duration {
+        let block = |id: ProviderId| view.roster[id].latest.as_ref().map(|it| it.claim.block);
+        let mut signers = self.in_turn(view).filter(|id| block(*id) == block(provider));
+        let is_first = !view.asks_by_datagram() || signers.next() == Some(provider);
+        if is_first { ASK_FOR_HEADER } else { 2 * ASK_FOR_HEADER }
     }
 
     /// Visits a few providers at random, preferring the unblamed that have signed the most work.
@@ -278,6 +445,12 @@ impl ProviderVisits {
 }
 
 fn has_just_asked(view: &View, provider: ProviderId) -> bool {
+    let is_recent = |at| view.now < at + SLOW_DIAL;
+    has_just_dialled(view, provider)
+        || !view.needs_dial(provider) && view.sendings.awaits_since(provider).is_some_and(is_recent)
+}
+
+fn has_just_dialled(view: &View, provider: ProviderId) -> bool {
     let mut nonces = connections(view, provider).filter_map(|peer| peer.nonce);
     nonces.any(|(_, asked_at)| view.now < asked_at + SLOW_DIAL)
 }

@@ -84,6 +84,7 @@ impl RelaySearch {
         // A provider's welcome brings addresses, so the node waits a moment for those under way.
         let mut visits = peers.chosen().filter(|(_, peer)| peer.nonce.is_some());
         if visits.any(|(_, peer)| !plan.alarm.reached(now, peer.since + SLOW_DIAL))
+            || view.is_arriving(plan)
             || !plan.alarm.reached(now, self.backoff.next)
         {
             return;

@@ -54,6 +54,14 @@ impl Rescue {
         self.candidates.extend(addresses.iter().take(MAX_REFERRALS));
     }
 
+    /// A node that finds out that it lacks UDP hears two providers first, and may begin to catch up before the rest
+    /// have named their relays.
+    pub fn on_referrals(&mut self, addresses: &[SocketAddr]) {
+        if self.reinforcements.attempts == 1 {
+            self.fetch_from(addresses);
+        }
+    }
+
     pub fn plan(
         &mut self,
         view: &View,
@@ -126,7 +134,10 @@ impl Rescue {
             let is_opening = peer.errand != Errand::Call && !peer.is_greeted();
             is_opening && !plan.alarm.reached(now, peer.since + SLOW_DIAL)
         };
-        let (due, longest) = if !has_supplier && !view.peers.chosen().any(is_promising) {
+        let (due, longest) = if !has_supplier
+            && !view.peers.chosen().any(is_promising)
+            && !view.is_arriving(plan)
+        {
             // With no peer to push new blocks, the node polls.
             (now, RESCUE_AFTER)
         } else if let Some(since) = stuck_since {

@@ -76,6 +76,11 @@ impl Directory {
         self.listings.len()
     }
 
+    /// Whether the providers together could not fill their places from it.
+    pub fn is_short(&self) -> bool {
+        self.len() <= self.plenty
+    }
+
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
         while let Some(action) = self.actions.pop_front() {
             if !matches!(action, Action::Probe(address, probe) if !self.has_room(now, address, probe))
@@ -183,7 +188,7 @@ impl Directory {
             return self.listings.insert(now, address);
         }
         self.listings.remove(address);
-        if self.len() > self.plenty {
+        if !self.is_short() {
             self.actions.push_back(Action::Dismiss(address));
         }
     }
@@ -211,7 +216,7 @@ impl Directory {
         }
         if self.len() == 0 {
             self.rotated_at = now;
-        } else if free == 0 && self.len() > self.plenty && now >= self.rotated_at + ROTATE_AFTER {
+        } else if free == 0 && !self.is_short() && now >= self.rotated_at + ROTATE_AFTER {
             self.rotated_at = now;
             self.actions.push_back(Action::Rotate);
         }

@@ -85,7 +85,7 @@ async fn a_punchable_router_shows_one_port_and_admits_only_those_it_has_sent_to(
         sleep(SILENCE).await;
         let (mut arriving, later) = (Default::default(), Instant::now() + HOLE_LIFE);
         let mut cx = std::task::Context::from_waker(std::task::Waker::noop());
-        line.wire().receive_datagrams(&mut cx, later, &mut arriving);
+        line.wire().receive_datagrams(None, &mut cx, later, &mut arriving);
         assert!(arriving.is_empty());
     }
 }

@@ -1,0 +1,260 @@
+//! Runs a provider's or a monitor's [`Responder`] on a thread of its own.
+//!
+//! Questions share their port with QUIC. So this thread reads the socket, and passes QUIC's datagrams on to the
+//! machine's thread. A crowd of questions then costs that thread nothing, and a busy machine delays no signature.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Waker};
+use std::thread::JoinHandle;
+
+use kestrel_protocol::{Asker, Briefing, Datagram, Questioned, Responder};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::udp::Udp;
+use crate::alarm::Deadline;
+use crate::limits::{
+    ANSWERS_PER_TURN, PULSE, QUESTIONS_PER_TURN, UDP_RECEIVE_BYTES, WAITING_TALLIES,
+};
+use crate::{Batch, Datagrams, Handle, Transport};
+
+struct Shared {
+    socket: Mutex<Box<dyn Datagrams>>,
+    for_quic: Mutex<ForQuic>,
+    for_responder: Mutex<ForResponder>,
+}
+
+/// Stands for the kernel's buffer, and is as large.
+struct ForQuic {
+    batches: VecDeque<Received>,
+    bytes: usize,
+    waker: Waker,
+}
+
+struct Received {
+    from: Asker,
+    bytes: Vec<u8>,
+    stride: usize,
+}
+
+impl Received {
+    fn weight(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}
+
+#[derive(Default)]
+struct ForResponder {
+    /// Only the newest matters.
+    briefing: Option<Option<Briefing>>,
+    is_stopping: bool,
+    waker: Option<Waker>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub struct Answering {
+    shared: Arc<Shared>,
+    tallies: Mutex<mpsc::Receiver<Questioned>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Answering {
+    /// Also returns the socket as QUIC sees it. `None` if the transport has no datagrams.
+    pub fn start(
+        socket: std::net::UdpSocket,
+        transport: &dyn Transport,
+        responder: Responder,
+        handle: Handle,
+    ) -> io::Result<Option<(Self, Box<dyn Datagrams>)>> {
+        let (opened, opening) = std::sync::mpsc::channel();
+        let (share, sharing) = std::sync::mpsc::channel();
+        let (tally, tallies) = mpsc::channel(WAITING_TALLIES);
+        // The socket must belong to this thread's runtime, or the other thread would have to wake this one.
+        let thread = std::thread::Builder::new().name("responder".into()).spawn(move || {
+            let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+                Ok(runtime) => runtime,
+                Err(error) => return drop(opened.send(Err(error))),
+            };
+            let _ = opened.send(runtime.block_on(async { Udp::new(socket) }));
+            if let Ok(shared) = sharing.recv() {
+                let mut turns = Turns { shared, responder, handle, tally };
+                runtime.block_on(turns.run());
+            }
+        })?;
+        let Some(socket) = transport.datagrams(opening.recv().map_err(io::Error::other)??) else {
+            return Ok(None);
+        };
+        let for_quic = ForQuic { batches: VecDeque::new(), bytes: 0, waker: Waker::noop().clone() };
+        let shared = Arc::new(Shared {
+            socket: socket.into(),
+            for_quic: for_quic.into(),
+            for_responder: Mutex::default(),
+        });
+        share.send(shared.clone()).map_err(|_| io::Error::other("the responder has stopped"))?;
+        let rest = Box::new(QuicSide { shared: shared.clone(), lent: None });
+        Ok(Some((Self { shared, tallies: tallies.into(), thread: Some(thread) }, rest)))
+    }
+
+    /// With `None` it answers nothing more.
+    pub fn brief(&self, briefing: Option<Briefing>) {
+        self.tell(|mail| mail.briefing = Some(briefing));
+    }
+
+    pub async fn next_tally(&self) -> Option<Questioned> {
+        poll_fn(|cx| lock(&self.tallies).poll_recv(cx)).await
+    }
+
+    fn tell(&self, change: impl FnOnce(&mut ForResponder)) {
+        let mut mail = lock(&self.shared.for_responder);
+        change(&mut mail);
+        mail.waker.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Drop for Answering {
+    /// The port must be free once the node has stopped.
+    fn drop(&mut self) {
+        self.tell(|mail| mail.is_stopping = true);
+        self.thread.take().into_iter().for_each(|thread| _ = thread.join());
+    }
+}
+
+struct Turns {
+    shared: Arc<Shared>,
+    responder: Responder,
+    handle: Handle,
+    tally: mpsc::Sender<Questioned>,
+}
+
+impl Drop for Turns {
+    /// Without this thread nothing reads the socket, so the node must not go on.
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.handle.stop();
+        }
+    }
+}
+
+impl Turns {
+    async fn run(&mut self) {
+        let mut deadline = Deadline::default();
+        poll_fn(|cx| {
+            {
+                let mut mail = lock(&self.shared.for_responder);
+                if mail.is_stopping {
+                    return Poll::Ready(());
+                }
+                mail.briefing.take().into_iter().for_each(|it| self.responder.brief(it));
+                mail.waker = Some(cx.waker().clone());
+            }
+            let has_read_all = self.read(cx);
+            let has_sent_all = self.reply();
+            let now = self.handle.clock().elapsed();
+            // A question whose tally is lost is served with the next one's.
+            self.responder.poll_tally(now).into_iter().for_each(|it| _ = self.tally.try_send(it));
+            match self.responder.deadline().saturating_sub(now) {
+                _ if !has_read_all || !has_sent_all => cx.waker().wake_by_ref(),
+                wait if wait > PULSE => {}
+                wait => deadline.wake_at(Instant::now() + wait, cx),
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Returns whether the socket is empty.
+    fn read(&mut self, cx: &mut Context) -> bool {
+        for _ in 0..QUESTIONS_PER_TURN {
+            let mut socket = lock(&self.shared.socket);
+            let Poll::Ready(batch) = socket.poll_receive(cx) else { return true };
+            let Ok(batch @ Batch { remote, local, stride, .. }) = batch else {
+                // QUIC takes the addresses at which datagrams did not arrive.
+                lock(&self.shared.for_quic).waker.wake_by_ref();
+                continue;
+            };
+            // Read only now, so that no question passes for older than it is.
+            let (now, from) = (self.handle.clock().elapsed(), Asker { remote, local });
+            let mut bytes = Vec::new();
+            for datagram in batch.datagrams() {
+                match Datagram::is_one(datagram) {
+                    true => self.responder.receive(now, from, datagram),
+                    false => bytes.extend_from_slice(datagram),
+                }
+            }
+            drop(socket);
+            if !bytes.is_empty() {
+                lock(&self.shared.for_quic).push(Received { from, bytes, stride });
+            }
+        }
+        false
+    }
+
+    /// Returns whether no more replies are due.
+    fn reply(&mut self) -> bool {
+        // A reply that finds no room is dropped. QUIC does wait for room, and the socket keeps one waker.
+        let waker = lock(&self.shared.for_quic).waker.clone();
+        let now = self.handle.clock().elapsed();
+        for _ in 0..ANSWERS_PER_TURN {
+            let Some((Asker { remote, local }, bytes)) = self.responder.poll(now) else {
+                return true;
+            };
+            let batch = Batch { remote, local, bytes: &bytes, stride: bytes.len() };
+            let _ = lock(&self.shared.socket).poll_send(&mut Context::from_waker(&waker), batch);
+        }
+        false
+    }
+}
+
+impl ForQuic {
+    fn push(&mut self, batch: Received) {
+        if self.bytes < UDP_RECEIVE_BYTES {
+            self.bytes += batch.weight();
+            self.batches.push_back(batch);
+            self.waker.wake_by_ref();
+        }
+    }
+}
+
+struct QuicSide {
+    shared: Arc<Shared>,
+    /// What QUIC is reading.
+    lent: Option<Received>,
+}
+
+impl Datagrams for QuicSide {
+    fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<Batch<'_>>> {
+        let mut queue = lock(&self.shared.for_quic);
+        queue.waker.clone_from(cx.waker());
+        let Some(batch) = queue.batches.pop_front() else { return Poll::Pending };
+        queue.bytes -= batch.weight();
+        let Received { from, bytes, stride } = self.lent.insert(batch);
+        Poll::Ready(Ok(Batch { remote: from.remote, local: from.local, bytes, stride: *stride }))
+    }
+
+    fn poll_send(&mut self, cx: &mut Context, batch: Batch) -> Poll<io::Result<()>> {
+        lock(&self.shared.socket).poll_send(cx, batch)
+    }
+
+    fn most_in_batch(&self) -> usize {
+        lock(&self.shared.socket).most_in_batch()
+    }
+
+    fn punch(&mut self, to: SocketAddr) -> io::Result<()> {
+        lock(&self.shared.socket).punch(to)
+    }
+
+    fn drop_initials(&mut self, drop: bool) {
+        lock(&self.shared.socket).drop_initials(drop);
+    }
+
+    fn take_bounce(&mut self) -> Option<SocketAddr> {
+        lock(&self.shared.socket).take_bounce()
+    }
+}

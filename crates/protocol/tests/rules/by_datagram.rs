@@ -1,0 +1,31 @@
+//! The cross-check's tests once more, for a node that has UDP, and the tests of datagrams themselves.
+
+// The other binary's modules use the rest of the bench.
+#![allow(dead_code)]
+
+mod age;
+mod bench;
+mod changing_splits;
+mod disputes;
+mod dissent;
+mod downtime;
+mod false_dissents;
+mod monitors;
+mod noes;
+mod outages;
+mod pauses;
+mod polls;
+mod proven;
+mod provider;
+mod questions;
+mod recovery;
+mod responder;
+mod rivals;
+mod rounds;
+mod splits;
+mod stale_minority;
+mod udp;
+mod votes;
+mod world;
+
+const HAS_UDP: bool = true;

@@ -1,0 +1,222 @@
+//! How a node asks by datagram, and when it dials.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_protocol::limits::{DIAL_AFTER, FIRST_DIALS, REGISTRARS, SILENT_DIAL_INTERVAL};
+use kestrel_protocol::*;
+
+use crate::bench::Bench;
+use crate::outages::assert_never_shows;
+use crate::splits::far_from_backers;
+use crate::udp::Asked;
+use crate::world::START;
+
+/// A node that has yet to start, among providers that are at its own block and have no place for it.
+fn among_the_full(providers: u8) -> Bench {
+    let mut bench = Bench::new(providers);
+    bench.providers.iter_mut().for_each(|script| (script.tip, script.full) = ("a0".into(), true));
+    bench.refer_to_relay();
+    bench
+        .more_relays
+        .extend((1..8).map(|group| std::net::SocketAddr::from(([11, 0, group, 1], 7411))));
+    bench
+}
+
+fn asked_of(bench: &Bench, provider: ProviderId) -> Vec<Asked> {
+    bench.udp.asked.iter().filter(|it| it.to == Listed::Provider(provider)).cloned().collect()
+}
+
+/// The milliseconds from the start to each dial of this provider.
+fn dials_of(bench: &Bench, provider: ProviderId) -> Vec<u128> {
+    let dials = bench.dialled.iter().filter(|(_, dialled, _)| *dialled == provider);
+    dials.map(|(at, ..)| (*at - START).as_millis()).collect()
+}
+
+#[test]
+fn a_start_and_a_wake_each_take_one_datagram_for_each_provider_from_a_new_socket() {
+    let mut bench = among_the_full(14);
+    bench.wait(1);
+    bench.sleep(5);
+    bench.wait(1);
+    assert_eq!((bench.shows(), &bench.dialled[..]), (Ok("a0"), &[][..]));
+    let asked = &bench.udp.asked;
+    assert_eq!(BTreeSet::from_iter(asked.iter().map(|it| it.question.nonce)).len(), 28);
+    let sendings = asked.chunk_by(|one, next| (one.at, one.socket) == (next.at, next.socket));
+    let sendings = Vec::from_iter(sendings.map(|it| (it[0].socket, it.len())));
+    assert!(matches!(sendings[..], [(one, 14), (other, 14)] if one != other), "{sendings:?}");
+}
+
+#[test]
+fn a_silent_provider_gets_four_repeats_with_their_own_nonces_and_a_dial_after_a_second() {
+    let mut bench = among_the_full(3);
+    bench.providers[2].mute = true;
+    bench.wait_tenths(84);
+    bench.wait_tenths(1);
+    let asked = asked_of(&bench, 2);
+    let first = Vec::from_iter(asked.iter().filter(|it| it.socket == asked[0].socket));
+    let times = Vec::from_iter(first.iter().map(|it| (it.at - START).as_millis()));
+    assert!(
+        matches!(times[..], [0, 250..=500, 1_250..=2_000, 4_000..=6_000, 7_250..=8_500]),
+        "{times:?}"
+    );
+    assert_eq!(BTreeSet::from_iter(first.iter().map(|it| it.question.nonce)).len(), 5);
+    assert_eq!((dials_of(&bench, 2)[0], asked_of(&bench, 0).len()), (DIAL_AFTER.as_millis(), 1));
+}
+
+#[test]
+fn a_provider_whose_udp_is_closed_keeps_its_say_and_is_dialled_at_once_the_next_time() {
+    for slow_s in [0, 7] {
+        let mut bench = Bench::new(3);
+        let honest = &mut bench.providers[2];
+        (honest.tip, honest.lacks_udp) = ("a9".into(), true);
+        honest.dial_takes = Duration::from_secs(slow_s);
+        assert_never_shows(&mut bench, "a1", 20);
+        bench.dialled.clear();
+        bench.sleep(90);
+        assert!(bench.dialled.contains(&(bench.now, 2, true)), "{:?}", bench.dialled);
+    }
+}
+
+#[test]
+fn on_a_line_without_udp_a_node_dials_two_providers_and_then_the_rest_and_remembers() {
+    let mut bench = among_the_full(14);
+    for script in &mut bench.providers {
+        (script.lacks_udp, script.dial_takes) = (true, Duration::from_millis(200));
+    }
+    bench.wait_tenths(4);
+    assert_eq!(bench.dialled.len(), FIRST_DIALS);
+    bench.wait_tenths(3);
+    assert_eq!((bench.dialled.len(), bench.shows()), (14, Ok("a0")));
+    bench.wait(15);
+    bench.sleep(90);
+    bench.wait_tenths(2);
+    assert_eq!(bench.shows(), Ok("a0"));
+
+    bench.providers.iter_mut().for_each(|script| script.lacks_udp = false);
+    bench.dialled.clear();
+    bench.give(Input::Moved);
+    assert_eq!(bench.dialled, []);
+}
+
+#[test]
+fn an_answer_counts_only_for_its_own_question_socket_and_provider_and_with_every_byte_as_signed() {
+    let mut bench = among_the_full(3);
+    bench.providers[1..].iter_mut().for_each(|script| script.mute = true);
+    bench.wait(0);
+    let (own, friends) = (asked_of(&bench, 1).remove(0), asked_of(&bench, 2).remove(0));
+    let Input::Datagram { bytes, .. } = bench.answer(1, &own) else { unreachable!() };
+    let mut renamed = own.clone();
+    renamed.question.nonce[15] ^= 1;
+    let elsewhere = Asked { socket: SocketId(own.socket.0 + 1), ..own.clone() };
+    for (signer, asked) in [(2, &own), (1, &friends), (1, &renamed), (1, &elsewhere)] {
+        let answer = bench.answer(signer, asked);
+        bench.give(answer);
+    }
+    assert_eq!([1, 2].map(|it| bench.standing(it)), [Standing::Silent; 2]);
+    bench.give(own.reply(bytes.to_vec()));
+    assert_eq!(bench.standing(1), Standing::Current);
+
+    for place in 0..bytes.len() {
+        let mut bench = among_the_full(3);
+        bench.providers[1].mute = true;
+        bench.wait(0);
+        let own = asked_of(&bench, 1).remove(0);
+        let Input::Datagram { bytes, .. } = bench.answer(1, &own) else { unreachable!() };
+        let mut bytes = bytes.to_vec();
+        bytes[place] ^= 4;
+        bench.give(own.reply(bytes));
+        assert_eq!(bench.standing(1), Standing::Silent, "byte {place}");
+    }
+}
+
+#[test]
+fn a_sleep_voids_every_question() {
+    let mut bench = among_the_full(1);
+    bench.providers[0].mute = true;
+    bench.wait(0);
+    let answer = bench.answer(0, &asked_of(&bench, 0)[0]);
+    bench.sleep(4);
+    bench.give(answer);
+    assert_eq!(bench.standing(0), Standing::Silent);
+}
+
+#[test]
+fn cookies_draw_one_retry_and_put_the_dial_off_but_never_end_a_round() {
+    let mut bench = among_the_full(3);
+    bench.providers[2].mute = true;
+    bench.wait(0);
+    for _ in 0..5 {
+        let last = asked_of(&bench, 2).pop().unwrap();
+        bench.give(last.reply(Datagram::encode_cookie(last.question.tag(), [9; 8])));
+        bench.give(last.reply(Datagram::encode_cookie([0; 8], [8; 8])));
+    }
+    let cookies = asked_of(&bench, 2).into_iter().map(|it| it.question.cookie);
+    assert_eq!(Vec::from_iter(cookies), [None, Some([9; 8])]);
+    assert_never_shows(&mut bench, "a0", 10);
+    assert_eq!(dials_of(&bench, 2)[0], 8_000);
+}
+
+#[test]
+fn a_dead_provider_gets_datagrams_and_seldom_a_dial_and_is_heard_again_with_its_udp_closed() {
+    for (is_unrelayed, within_s) in [(false, 45), (true, SILENT_DIAL_INTERVAL.as_secs() + 30)] {
+        let mut bench = Bench::synced(3);
+        bench.change(2..3, |script| script.mute = true);
+        bench.wait(60);
+        (bench.dialled, bench.udp.asked) = Default::default();
+        bench.wait(600);
+        let (dials, probes) = (dials_of(&bench, 2).len(), asked_of(&bench, 2).len());
+        assert!(dials <= 2 && (20..=40).contains(&probes), "{dials} dials, {probes} probes");
+
+        bench.change(2..3, |it| (it.mute, it.lacks_udp, it.restarts) = (false, true, 1));
+        for _ in 0..within_s {
+            let heartbeat = bench.sign(2, None).into();
+            bench.relay(
+                0,
+                Message::Statements(Vec::from_iter((!is_unrelayed).then_some(heartbeat))),
+            );
+            bench.wait(1);
+        }
+        assert_eq!(bench.standing(2), Standing::Current, "{is_unrelayed}");
+    }
+}
+
+#[test]
+fn a_header_that_relays_hide_is_asked_of_one_signer_and_then_of_the_rest() {
+    let mut bench = among_the_full(5);
+    bench.providers.iter_mut().for_each(|it| (it.tip, it.teases) = ("a1".into(), true));
+    for (tenths, dials) in [(9, 0), (1, 1), (10, 5)] {
+        bench.wait_tenths(tenths);
+        assert_eq!(BTreeSet::from_iter(bench.dialled.iter().map(|it| it.1)).len(), dials);
+    }
+}
+
+#[test]
+fn only_a_node_that_listens_registers_and_with_two_providers() {
+    for (role, count) in [(Role::Leaf, 0), (Role::Listener { port: 7_413 }, REGISTRARS)] {
+        let mut bench = among_the_full(14);
+        bench.machine = bench.blocks.machine(role, 14);
+        bench.wait(5);
+        assert_eq!(bench.udp.registered.len(), count);
+        for &(to, Registration { cookie, port }) in &bench.udp.registered {
+            assert_eq!((to, port), (Listed::Provider(cookie[0]), 7_413));
+        }
+    }
+}
+
+#[test]
+fn backers_outvote_a_no_at_once_although_one_is_far_slower_to_answer() {
+    let mut bench = far_from_backers([300, 1_200]);
+    bench.reach(0..2, "a5");
+    bench.wait(40);
+    assert_eq!(bench.shows(), Ok("a5"));
+}
+
+#[test]
+fn a_node_that_wakes_again_and_again_opens_only_so_many_sockets() {
+    let mut bench = among_the_full(3);
+    (0..200).for_each(|_| bench.sleep(0));
+    assert_eq!(asked_of(&bench, 0).len(), limits::SENDING_BURST as usize);
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a0"));
+}
