@@ -296,9 +296,10 @@ proptest! {
         let (mut invoices, mut given) = (BTreeSet::new(), Vec::new());
         for (step, pick) in steps {
             match step {
-                0..5 => {
-                    let is_invoice = step < 3;
-                    let request = Receive { fresh: is_invoice, ..Receive::default() };
+                // Resuming gives out the usual address too.
+                0..5 | 9 => {
+                    let (is_invoice, resume_from) = (step < 3, (step == 9).then_some(highest + 1));
+                    let request = Receive { fresh: is_invoice, resume_from, ..Receive::default() };
                     let Ok(to) = ask(&mut shop, request) else { continue };
                     prop_assert!(!invoices.contains(&to.token_script));
                     prop_assert!(!is_invoice || !given.contains(&to.token_script));
@@ -313,7 +314,7 @@ proptest! {
                 }
                 7 => shop = shop.restored(&mut world, 0),
                 8 => (backup, shop) = (shop.backed_up(&world), backup),
-                _ => _ = resume(&mut shop, highest + 1),
+                _ => {}
             }
             shop.sync(&mut world);
         }
