@@ -39,6 +39,20 @@ The rule was first checked on a model with no clock. These points came up when i
 
 A wrong guess was that the 3 s wait for a certificate could start whenever the backers would beat the notes. One lagging provider's heartbeat then began it again, so it runs from the first such instant.
 
+## A provider that begins to dissent
+
+In `storm-reorg` such a provider holds its first block until the next one comes. With 100 modelled nodes and seed 1, the p99 of that wait was 64.6 s in 0.6.0, and is 64.6 s under the new rule. The reorganisation took 1.9 s and 1.5 s.
+The block is certified within a second, so only the brake holds it. No safe way to shorten that was found:
+
+| Option | Why it lost |
+|---|---|
+| No brake on a certified block | A majority on outdated full nodes would get a single invalid block shown, against a provider that rejects it |
+| The brake ends after some seconds | The same, a little later |
+| The brake needs two dissenters | One honest provider would no longer be enough |
+| Discount after one false rejection | It spares the second block and not the first, and an operator's one slip would cost it the brake |
+
+The node stays synced meanwhile, one block back, so a trader can still swap.
+
 ## What was given up
 
 | Lost | Why |

@@ -85,8 +85,14 @@ fn monitors_join_by_a_roster_time_a_dead_provider_and_give_the_command_that_drop
     assert_eq!(site.json(&drop)["roster"], 4);
     refuses(&mut site.command(&drop), "it lists first, second, m, n");
     site.json("roster drop n --data-dir mine");
+    assert_eq!(site.json("roster poll-window 14 --data-dir mine")["roster"], 6);
     let roster = Network::read(&site.path("launch/network.toml")).unwrap().roster;
     assert_eq!(Vec::from_iter(roster.hosts().map(|it| &it.name)), ["first", "second", "m"]);
+    assert_eq!(roster.poll_window, 14);
+    eventually(|| {
+        let seen = site.json("providers --data-dir usual");
+        (seen["roster"] == 6).then_some(()).ok_or(seen)
+    });
 }
 
 #[test]

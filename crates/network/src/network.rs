@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::file::{FileError, read_up_to_version, with_version, write_public};
 use crate::{Endpoint, Notice, PublicKey, Release, ReleaseSignature, Revoked, Roster, RosterError};
 
-/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`.
-const VERSION: u32 = 2;
+/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`, and version 3 its `poll_window`.
+const VERSION: u32 = 3;
 const MAX_PREFIX_BYTES: usize = 16;
 
 /// The fields are written in this order, so a file that is cut short lacks its checkpoint and is refused.
@@ -126,7 +126,11 @@ impl Network {
         let is_plain = self.signatures.is_empty()
             && self.revoked.is_empty()
             && self.roster.monitors.is_empty();
-        let version = if is_plain { 1 } else { VERSION };
+        let version = match (self.roster.poll_window, is_plain) {
+            (0, true) => 1,
+            (0, false) => 2,
+            _ => VERSION,
+        };
         with_version(
             version,
             "A Kestrel network. Take this file only from someone you trust.",

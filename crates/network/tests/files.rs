@@ -69,7 +69,7 @@ fn a_network_file_that_is_cut_short_or_wrong_is_refused() {
         assert!(read(&text[..end]).is_err(), "cut at byte {end}");
     }
     for (from, to, complaint) in [
-        ("version = 1\nname", "version = 3\nname", "upgrade Kestrel"),
+        ("version = 1\nname", "version = 4\nname", "upgrade Kestrel"),
         ("private_addresses", "private_adresses", "private_adresses"),
         ("provider 2", "provider 1", "of an earlier one"),
         ("provider 2", "<b>", "letters, digits"),
@@ -230,6 +230,17 @@ fn a_network_file_and_a_signed_roster_from_before_there_were_monitors_still_veri
     assert!(signed.is_by(&network.maintainer.unwrap(), &network.id()));
     signed.notice.monitors.push(provider(9));
     assert!(!signed.is_by(&network.maintainer.unwrap(), &network.id()));
+}
+
+#[test]
+fn a_poll_window_of_up_to_a_minute_reaches_the_rules_and_needs_a_newer_file() {
+    let mut network = network();
+    network.roster.poll_window = 60;
+    assert!(network.to_toml().contains("\nversion = 3\n"));
+    assert_eq!(read(network.to_toml()).as_ref(), Ok(&network));
+    assert_eq!(network.rules(&network.roster).poll_window.as_secs(), 60);
+    network.roster.poll_window = 61;
+    assert!(read(network.to_toml()).unwrap_err().contains("up to 60 seconds"));
 }
 
 #[test]

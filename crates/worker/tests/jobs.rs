@@ -417,6 +417,21 @@ fn a_full_disk_does_not_stop_the_ledger() {
 }
 
 #[test]
+fn a_tips_fork_is_its_last_block_on_the_chain() {
+    let mut rig = Rig::new();
+    let rival = rig.build(rig.blocks[4].id(), SMALL, None).chain;
+    for (tip, expected) in
+        [(rig.blocks[7].chain.clone(), Some(7)), (rival.trimmed(0), None), (rival, Some(4))]
+    {
+        let done = rig.run(Job::FindFork { tip });
+        assert!(
+            matches!(done, Done::ForkFound { height, .. } if height == expected),
+            "{expected:?}"
+        );
+    }
+}
+
+#[test]
 fn headers_follow_the_first_locator_block_that_is_on_the_chain() {
     let mut rig = Rig::new();
     let (unknown, known) = (rig.next(SMALL).id(), rig.blocks[4].id());

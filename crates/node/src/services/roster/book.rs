@@ -325,6 +325,17 @@ mod tests {
     }
 
     #[test]
+    fn the_poll_window_travels_with_the_roster_and_cannot_be_cut_off_it() {
+        let roster = Roster { poll_window: 14, ..roster(6, &[1]) };
+        let signed = Signed::new(roster.clone(), &book().id, &key(MAINTAINER)).ok();
+        let (mut book, bytes) = (book(), Notices { roster: signed, ..Notices::default() }.encode());
+        let mut merge = |bytes| book.merge(Notices::decode(bytes).unwrap(), Duration::ZERO);
+        assert_eq!(merge(&bytes[..bytes.len() - 1]), Err(Forged));
+        merge(&bytes).unwrap();
+        assert_eq!(book.roster(), roster);
+    }
+
+    #[test]
     fn a_provider_moves_only_itself_only_forward_and_not_too_often() {
         let mut book = book();
         let mut offer = |notices, now| {
