@@ -106,7 +106,7 @@ fn trade(ending: &str, signer: impl Fn(&str) -> Command) -> String {
         (book["asks"][0]["offer"] == offer_of(&sold)).then_some(()).ok_or(book)
     });
     hot.tokens();
-    mine(&hot.run(&format!("offer take {} --yes", offer_of(&sold))).unwrap());
+    mine(&hot.run(&format!("offer take {} --yes --allow-far-price", offer_of(&sold))).unwrap());
     let kept = place("sell 60 --for 0.01 --minutes 60");
     mine(&kept);
     eventually(|| {

@@ -347,14 +347,19 @@ fn a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_left_it_nothi
     lose_cancellation_without_reserve(&[to.token_address, to.coin_address]);
 }
 
-#[test]
-fn an_offer_with_no_reserve_is_remade_with_one_and_sells_only_once() {
+fn seller_without_reserve() -> (World, Trader) {
     let (mut world, fixture) = replay("a42652a4/seller");
     world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
     let mut seller = Trader::new(&mut world, 3);
     seller.writes = upgraded(&world, "a42652a4/seller").writes;
     seller.restart(&world);
     tend(&mut world, &mut seller);
+    (world, seller)
+}
+
+#[test]
+fn an_offer_with_no_reserve_is_remade_with_one_and_sells_only_once() {
+    let (mut world, mut seller) = seller_without_reserve();
     seller.unlock();
     let old = seller.wallet.info().offers_without_reserve;
     assert!(!old.is_empty());
@@ -379,12 +384,7 @@ fn an_offer_with_no_reserve_is_remade_with_one_and_sells_only_once() {
 
 /// The seller first sends all that it can to each of the `payees`.
 fn lose_cancellation_without_reserve(payees: &[String]) {
-    let (mut world, fixture) = replay("a42652a4/seller");
-    world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
-    let mut seller = Trader::new(&mut world, 3);
-    seller.writes = upgraded(&world, "a42652a4/seller").writes;
-    seller.restart(&world);
-    tend(&mut world, &mut seller);
+    let (mut world, mut seller) = seller_without_reserve();
     for to in payees {
         seller.unlock();
         seller.place(&mut world, Action::Send { to: to.clone(), amount: None });
