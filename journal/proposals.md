@@ -16,6 +16,7 @@ Its preview came from a second planner on made-up coins. An offer's ending was c
 | `Series` | The order's transactions, offers and endings, all checked and none signed. Signing it changes nothing in the wallet, and recording it can't fail |
 | `Gate` | The check before any signature. It takes the series' earlier transactions as parents |
 | `Overlay` | The coins that the next lot may spend |
+| `Clearance`, in `market` | Names the waits for the search, the clocks, the book and a provider, and refuses an order that lacks one. The node and the model both drive it |
 
 An outside signer's order is a series of one step that is saved. When its signatures come back, it is checked again and recorded by the same code.
 

@@ -44,6 +44,30 @@ fn trades(maker: &Trader, trader: &Trader) -> Vec<Kind> {
     ]
 }
 
+/// Each kind of order that only pays or moves what the wallet holds, and then those that trade.
+fn all_kinds(maker: &Trader, trader: &Trader) -> Vec<Kind> {
+    let Addresses { token_address, coin_address, .. } = maker.run("receive");
+    let list = trader.folder().join("payees.csv");
+    std::fs::write(&list, format!("{token_address},1\n").repeat(30)).unwrap();
+    let payees = vec![json!({"to": token_address, "amount": "1"}); 30];
+    let kinds = [
+        (format!("send {token_address} 5"), "send", json!({"to": token_address, "amount": "5"})),
+        (
+            format!("send {coin_address} 0.0001"),
+            "send",
+            json!({"to": coin_address, "amount": "10000"}),
+        ),
+        (format!("send-many {}", list.display()), "send-many", json!({"payees": payees})),
+        ("outputs split 2".into(), "outputs/split", json!({"asset": "tokens", "parts": 2})),
+    ];
+    let kinds = kinds.map(|(command, path, body)| Kind {
+        command,
+        path: format!("/v1/wallet/{path}"),
+        body,
+    });
+    kinds.into_iter().chain(trades(maker, trader)).collect()
+}
+
 /// The ids of the items that the trader has ordered.
 fn ordered(trader: &Trader) -> Vec<u64> {
     let items = trader.get::<kestrel_wallet::api::History>("/v1/wallet/history").unwrap().items;
@@ -76,13 +100,7 @@ fn a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed() {
     for is_bare in [false, true] {
         let floor = Floor::new();
         let [maker, trader] = floor.traders(["maker", "trader"]);
-        let to = maker.run::<Addresses>("receive").token_address;
-        let payment = Kind {
-            command: format!("send {to} 5"),
-            path: "/v1/wallet/send".into(),
-            body: json!({"to": to, "amount": "5"}),
-        };
-        for (nth, kind) in [payment].into_iter().chain(trades(&maker, &trader)).enumerate() {
+        for (nth, kind) in all_kinds(&maker, &trader).into_iter().enumerate() {
             let bare = |way| is_bare.then(|| format!("{way}-{nth}"));
             assert_keeps_key(&trader, bare("command").as_deref(), |dry_run, key| {
                 let key = key.map_or(String::new(), |key| format!(" --key {key}"));
@@ -187,7 +205,7 @@ fn a_node_that_has_just_lost_its_providers_trades_and_lists_nothing() {
 fn a_repeat_gives_the_same_items_after_a_stop_a_power_cut_and_a_fork() {
     let floor = Floor::new();
     let [maker, mut trader] = floor.traders(["maker", "trader"]);
-    let orders = Vec::from_iter(trades(&maker, &trader).into_iter().map(|kind| {
+    let orders = Vec::from_iter(all_kinds(&maker, &trader).into_iter().map(|kind| {
         let mut preview = kind.body.clone();
         preview["dry_run"] = true.into();
         let preview: Value = trader.post(&kind.path, preview);

@@ -7,12 +7,14 @@
 //! - [`Row`]s are the book as traders see it, and a [`Wish`] picks the rows to trade with.
 //! - [`Trading`] carries out a wallet's orders, keeps its listings in the book, and has a [`Maker`]
 //!   answer the takers of its live quotes. A relay's [`Switchboard`] passes their calls on.
+//! - A [`Clearance`] says what the node must hear before it signs one of the wallet's own orders.
 //! - [`Trade`] reads swaps from the chain.
 
 mod agreement;
 pub mod api;
 mod book;
 pub mod channel;
+mod clearance;
 mod coverage;
 mod crossing;
 mod draw;
@@ -32,6 +34,7 @@ mod vetting;
 mod wish;
 
 pub use book::Book;
+pub use clearance::{Clearance, Wait};
 pub use coverage::Coverage;
 pub use crossing::BestRows;
 pub use draw::Draw;

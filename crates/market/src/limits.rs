@@ -257,6 +257,8 @@ pub(crate) const FAR_PRICE_FACTOR: f64 = 1.5;
 pub const LATEST_SWAPS: usize = 25;
 /// The fee that a listing may give away by crossing is at no higher rate, since providers supply the estimate.
 pub(crate) const CROSSING_FEE_KVB: u64 = 10_000;
+/// How long an order waits for a search that an absence has left far behind.
+pub const ORDER_SEARCH_WAIT: Duration = ms(20_000);
 /// How long a new standing offer waits for the book, and the pause before it asks providers again.
-pub const OFFER_BOOK_WAIT: Duration = ms(15_000);
-pub const BOOK_RETRY: Duration = ms(1_000);
+pub(crate) const OFFER_BOOK_WAIT: Duration = ms(15_000);
+pub(crate) const BOOK_RETRY: Duration = ms(1_000);

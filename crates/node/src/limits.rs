@@ -204,8 +204,6 @@ pub const ROSTER_HANDOVER: Duration = Duration::from_secs(2);
 
 /// While a block is on its way, annexes that only repeat one that the search has wait this long for its next turn.
 pub const REPEATED_ANNEX_WAIT: Duration = Duration::from_millis(500);
-/// How long an order waits for a search that an absence has left far behind.
-pub const ORDER_SEARCH_WAIT: Duration = Duration::from_secs(20);
 /// How long a call for the wallet's balance or history waits for the search to reach the newest block.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(1_500);
 /// How soon an export that waits for the search looks again.

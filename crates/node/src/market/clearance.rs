@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use kestrel_market::BestRows;
-use kestrel_market::limits::{BOOK_RETRY, OFFER_BOOK_WAIT, VETTING_TIMEOUT};
+use kestrel_market::limits::VETTING_TIMEOUT;
 use kestrel_market::message::{Call, decode, encode};
+use kestrel_market::{BestRows, Clearance, Wait};
 use kestrel_protocol::{Callee, Service};
-use kestrel_wallet::{Error, Relisting, Terms};
+use kestrel_wallet::{Error, Order, Relisting, Terms};
 use tokio::time::{sleep, timeout};
 
 use super::Market;
@@ -14,6 +14,25 @@ use crate::api::ApiError;
 use crate::limits::{BOOK_PAGE, HEARING_TIMEOUT};
 
 impl Market {
+    /// Waits for all that one of the wallet's orders needs before it is previewed or signed.
+    pub(super) async fn clear(&self, order: Order, allows_crossing: bool) -> Clearance {
+        let mut clearance = Clearance::new(order, allows_crossing, self.0.purse.run());
+        while let Some(wait) = clearance.next_wait() {
+            match wait {
+                Wait::Search => self.0.purse.let_search_catch_up().await,
+                Wait::Clocks => self.compare_clocks().await,
+                Wait::Book(terms) => {
+                    let rows = self.best_rows(&[terms]).await;
+                    clearance.on_rows(rows, self.0.handle.view().is_synced(), self.now().elapsed);
+                }
+                Wait::Pause(pause) => sleep(pause).await,
+                Wait::Provider if self.hear_provider().await.is_ok() => clearance.on_provider(),
+                Wait::Provider => {}
+            }
+        }
+        clearance
+    }
+
     /// Refuses unless a current provider signs a new statement. An order that trades with the book asks
     /// providers about each of its steps, which serves as well.
     pub(super) async fn hear_provider(&self) -> Result<(), ApiError> {
@@ -60,22 +79,6 @@ impl Market {
             timeout(VETTING_TIMEOUT, handle.ask(Callee::Provider(provider), Service::Market, body))
         });
         join_all(calls).await.into_iter().flatten().flatten().collect()
-    }
-
-    /// The rows for a standing offer that is to be signed. It keeps asking for the book, since a busy
-    /// provider refuses.
-    pub(super) async fn rows_for_offer(&self, new: &[Terms]) -> BestRows {
-        let deadline = self.now().elapsed + OFFER_BOOK_WAIT;
-        loop {
-            let rows = self.best_rows(new).await;
-            if rows.is_heard()
-                || !self.0.handle.view().is_synced()
-                || self.now().elapsed >= deadline
-            {
-                return rows;
-            }
-            sleep(BOOK_RETRY).await;
-        }
     }
 
     pub(super) async fn rows_at_hand(&self) -> BestRows {

@@ -7,11 +7,10 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use kestrel_market::BestRows;
 use kestrel_wallet::api::{
     Merge, Options, Outcome, Payee, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
 };
-use kestrel_wallet::{Action, Order, Proposal, Side, Terms};
+use kestrel_wallet::{Action, Order};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -37,8 +36,8 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
 struct Desk {
     market: Market,
     key: Option<String>,
-    /// What the price of a new offer is compared with.
-    rows: Option<BestRows>,
+    /// Whether a new offer may cross the book.
+    allows_crossing: bool,
 }
 
 impl FromRequestParts<Market> for Desk {
@@ -46,7 +45,7 @@ impl FromRequestParts<Market> for Desk {
 
     async fn from_request_parts(parts: &mut Parts, market: &Market) -> Result<Self, ApiError> {
         let Keyed { key } = Keyed::from_request_parts(parts, market).await?;
-        Ok(Self { market: market.clone(), key, rows: None })
+        Ok(Self { market: market.clone(), key, allows_crossing: false })
     }
 }
 
@@ -60,13 +59,6 @@ impl IntoResponse for Placed {
             Self(done @ Placement::Done(_), _) => Json(done).into_response(),
             Self(unsigned, _) => (StatusCode::ACCEPTED, Json(unsigned)).into_response(),
         }
-    }
-}
-
-impl Market {
-    /// Refuses a trade unless a provider answers.
-    pub(super) async fn may_sign(&self, action: &Action) -> Result<(), ApiError> {
-        if action.is_trade() { self.hear_provider().await } else { Ok(()) }
     }
 }
 
@@ -84,36 +76,14 @@ impl Desk {
     }
 
     async fn place(self, action: Action, options: Options) -> Result<Placed, ApiError> {
-        let (Self { market, key, rows }, Options { fee_rate, dry_run, agreed }) = (self, options);
-        let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
-        purse.let_search_catch_up().await;
-        let given = order.key.clone().filter(|_| dry_run);
-        let key = order.key.clone().filter(|_| !dry_run);
-        purse.admit_key(key.clone()).await?;
-        let heard = if dry_run { Ok(()) } else { market.may_sign(&order.action).await };
-        let (is_unheard, time) = (heard.is_err(), purse.time());
-        let place = purse.reply_to_order(key, move |wallet, ledger| {
-            let mut proposal = Proposal::new(wallet, ledger, time, &order)?;
-            let compared = match (&rows, order.action.offer()) {
-                (Some(rows), Some((tokens, price))) if !proposal.is_repeat() => {
-                    let terms = Terms::new(Side::Sell, tokens, price)?;
-                    Some((rows, proposal.wallet().listed_by_adding(terms)))
-                }
-                _ => None,
-            };
-            if dry_run {
-                let mut preview = proposal.preview()?;
-                if let Some((rows, listed)) = compared {
-                    rows.advise(proposal.wallet(), &listed, &mut preview);
-                }
-                return Ok(Outcome::Preview(preview).into());
-            }
-            if is_unheard && !proposal.is_repeat() {
-                return Err(kestrel_wallet::Error::Unsynced);
-            }
-            compared.map_or(Ok(()), |(rows, listed)| rows.check(proposal.wallet(), &listed))?;
-            proposal.place(rows.is_none())
-        });
+        let (Self { market, key, allows_crossing }, Options { fee_rate, dry_run, agreed }) =
+            (self, options);
+        let (given, placing) = if dry_run { (key.clone(), None) } else { (None, key.clone()) };
+        let order = Order { action, fee_rate, dry_run, key, agreed };
+        let (clearance, purse) = (market.clear(order, allows_crossing).await, &market.0.purse);
+        let time = purse.time();
+        let place = purse
+            .reply_to_order(placing, move |wallet, ledger| clearance.place(wallet, ledger, time));
         let placement = match place.await?.0 {
             Placement::Done(outcome) => market.advised(*outcome).await.into(),
             placed => placed,
@@ -159,18 +129,7 @@ async fn sell(desk: Desk, Body(body): Body<Sell>) -> Result<Placed, ApiError> {
         (Some(id), None) => Action::Resell { id, tokens, price },
         (Some(_), Some(_)) => return Err(bad_request("give either `replaces` or `seconds`")),
     };
-    desk.market.0.purse.let_search_catch_up().await;
-    if body.seconds.is_some() {
-        desk.market.compare_clocks().await;
-    }
-    let terms = Vec::from_iter(Terms::new(Side::Sell, body.tokens, body.price));
-    let rows = match (body.dry_run, body.allow_crossing) {
-        // A preview warns of a crossing even if that is allowed.
-        (true, _) => Some(desk.market.best_rows(&terms).await),
-        (false, false) => Some(desk.market.rows_for_offer(&terms).await),
-        (false, true) => None,
-    };
-    Desk { rows, ..desk }
+    Desk { allows_crossing: body.allow_crossing, ..desk }
         .place(
             action,
             Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },

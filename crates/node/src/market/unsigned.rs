@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use kestrel_wallet::api::{Activity, Nothing, Outcome, SignedOrder, UnsignedOrders};
-use kestrel_wallet::{Returned, Side, Terms, read_psbts};
+use kestrel_wallet::{Returned, read_psbts};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -53,6 +53,7 @@ async fn signed(
 ) -> Reply<Outcome> {
     let purse = &market.0.purse;
     let psbts = read_psbts(&psbts.joined())?;
+    // The search may find that the signer has sent the transaction itself.
     purse.let_search_catch_up().await;
     let identify = {
         let psbts = psbts.clone();
@@ -68,24 +69,13 @@ async fn signed(
         }
         Returned::Waiting { order, may_cross, .. } => (order, may_cross || allow_crossing),
     };
-    purse.admit_key(order.key.clone()).await?;
-    let compared = match order.action.offer() {
-        Some((tokens, price)) if !may_cross => {
-            let terms = Terms::new(Side::Sell, tokens, price)?;
-            Some((market.rows_for_offer(&[terms]).await, terms))
-        }
-        _ => None,
-    };
-    market.may_sign(&order.action).await?;
+    let clearance = market.clear(*order, may_cross).await;
     let time = purse.time();
     // Another call may have placed it meanwhile.
     let place = purse.reply(move |wallet, ledger| match identify(wallet)? {
         Returned::Placed(id) => wallet.activity(id).map(Outcome::Placed),
         Returned::Waiting { number, .. } => {
-            compared.map_or(Ok(()), |(rows, terms)| {
-                rows.check(wallet, &wallet.listed_by_adding(terms))
-            })?;
-            wallet.place_signed(ledger, time, number, &psbts)
+            clearance.place_signed(wallet, ledger, time, (number, &psbts))
         }
     });
     place.await

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
+use kestrel_market::limits::ORDER_SEARCH_WAIT;
 use kestrel_network::Roster;
 use kestrel_protocol::{ProviderId, ProviderReport, Service};
 use kestrel_store::LedgerView;
@@ -34,7 +35,7 @@ use tokio::time::timeout;
 
 use crate::api::ApiError;
 use crate::blocking::SerialQueue;
-use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, UNREAD_BUNDLE_BYTES};
+use crate::limits::{BALANCE_PATIENCE, PULSE, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Setup};
 pub(crate) use bare_keys::add_preview_to_refusal;
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request};

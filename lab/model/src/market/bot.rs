@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use kestrel_market::api::{Book, RowKind};
-use kestrel_market::find_own;
+use kestrel_market::limits::ORDER_SEARCH_WAIT;
+use kestrel_market::{BestRows, Clearance, Wait, find_own};
 use kestrel_scenario::{Cheat, Move, Placed, Receipt, Seen};
 use kestrel_traders::{Intent, Lot, Mover, all_receipts, cancel_receipts, item_receipt, terms};
-use kestrel_wallet::api::{Activity, Kind, Outcome, State};
+use kestrel_wallet::api::{Activity, Kind, Outcome, Placement, State};
 use kestrel_wallet::{Action, Error, Order, Side, Wallet};
 
 use super::{Client, Desk};
@@ -56,6 +57,49 @@ struct Call {
     stage: Stage,
     /// The items of the first reply, while the order is being repeated.
     first: Option<Vec<Activity>>,
+    clearing: Option<Clearing>,
+}
+
+/// Does the waits of a node's [`Clearance`].
+struct Clearing {
+    clearance: Clearance,
+    /// The wait that is under way, and when that began.
+    wait: Option<(Wait, Nanos)>,
+}
+
+impl Clearing {
+    fn new(order: Order, context: &Context) -> Self {
+        let mut clearance = Clearance::new(order, false, Default::default());
+        Self { wait: clearance.next_wait().map(|wait| (wait, context.now)), clearance }
+    }
+
+    /// When to call again. None once every wait is over.
+    fn wait(&mut self, desk: &mut Desk, context: &Context) -> Option<Nanos> {
+        let (now, is_synced) = (desk.now.elapsed, desk.ledger.is_synced());
+        loop {
+            let (wait, began) = self.wait?;
+            let lasts = |most: Duration| context.now < began + most.as_nanos() as Nanos;
+            let goes_on = match wait {
+                Wait::Search => desk.wallet.signs_from().is_some() && lasts(ORDER_SEARCH_WAIT),
+                Wait::Book(_) => {
+                    desk.gossip.look(desk.ledger, now) > now && !desk.gossip.knows_best(1, now)
+                }
+                Wait::Pause(pause) => lasts(pause),
+                Wait::Clocks | Wait::Provider => false,
+            };
+            match wait {
+                _ if goes_on => return Some(context.now + POLL),
+                Wait::Book(_) => {
+                    desk.gossip.book_mut().mark_own(desk.wallet);
+                    self.clearance.on_rows(BestRows::read(desk.gossip, now), is_synced, now);
+                }
+                // The model sends no nonce for this, and goes by the last statement.
+                Wait::Provider if is_synced => self.clearance.on_provider(),
+                _ => {}
+            }
+            self.wait = self.clearance.next_wait().map(|wait| (wait, context.now));
+        }
+    }
 }
 
 enum Stage {
@@ -80,12 +124,15 @@ impl Bot {
             made: now,
             stage,
             first: None,
+            clearing: None,
         });
     }
 
     pub fn on_start(&mut self, node: u32) {
         (self.node, self.has_restarted) = (node, true);
-        self.calls.iter_mut().for_each(|call| (call.stage, call.began) = (Stage::Due(0), None));
+        for call in &mut self.calls {
+            (call.stage, call.began, call.clearing) = (Stage::Due(0), None, None);
+        }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -172,11 +219,17 @@ impl Call {
                 return Stage::Trading(desk.trading.order(side, order, Some(key)));
             }
             Intent::List { tokens, price } => {
-                let order = Order {
-                    key: Some(key),
-                    ..Action::Sell { tokens, price, seconds: None }.into()
-                };
-                desk.wallet.place(desk.ledger, time, &order)
+                let action = Action::Sell { tokens, price, seconds: None };
+                let order = || Order { key: Some(key), ..action.into() };
+                let clearing = self.clearing.get_or_insert_with(|| Clearing::new(order(), context));
+                if let Some(until) = clearing.wait(desk, context) {
+                    return Stage::Due(until);
+                }
+                let Clearing { clearance, .. } = self.clearing.take().expect("it was just made");
+                clearance.place(desk.wallet, desk.ledger, time).map(|placed| match placed {
+                    Placement::Done(outcome) => *outcome,
+                    Placement::Unsigned(_) => unreachable!("the model's wallets have their seeds"),
+                })
             }
             Intent::Quote(quote) => quote.posting().and_then(|posting| {
                 let post = |wallet: &mut Wallet| wallet.quote(desk.ledger, time, &posting);
