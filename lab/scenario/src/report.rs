@@ -6,7 +6,7 @@ use serde::{Serialize, Serializer};
 
 use crate::{
     Limits, LoadFigures, Mode, Promise, Router, Size, Summary, Timeline, Validity, WaitLimits,
-    load::Seconds, summary::Usage, waits::Waits,
+    load::Seconds, millis, summary::Usage, waits::Waits,
 };
 
 /// JSON has no infinity. A number above every limit fails comparisons that `null` could pass.
@@ -180,10 +180,13 @@ impl Report {
         report.hold_to("run", &timeline.limits, &summary.whole, &waits);
         for (event, usage) in timeline.events.iter().zip(&summary.events) {
             let open = usage.spans.seconds();
+            let waits = WaitFigures::of(usage, lines);
+            let median_s = waits.tokens.as_ref().map_or(waits.p50_s, |tokens| tokens.p50_s);
+            let median = if median_s.is_finite() { millis(median_s) } else { 0 };
             let waits = WaitFigures {
-                validity: Validity::of(&usage.spans, &summary.seconds),
+                validity: Validity::of(&usage.spans, median, &summary.seconds),
                 load: summary.seconds.figures(|second| open.contains(&second), report.scale),
-                ..WaitFigures::of(usage, lines)
+                ..waits
             };
             report.events.insert(event.name.clone(), Resources::of(usage));
             report.hold_to(&event.name, &event.limits, usage, &waits);

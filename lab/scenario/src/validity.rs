@@ -8,7 +8,8 @@ use serde::Serialize;
 use crate::Millis;
 use crate::load::{MachineLoad, Seconds};
 
-/// The run queues may account for this much of a wait, and for a tenth of its length besides.
+/// The run queues may account for this much of a wait, and for a tenth of its length besides. A wait
+/// below the median counts as long as that, since its error moves none of the report's figures.
 const FREE_DELAY_MS: Millis = 100;
 const DELAY_DIVISOR: Millis = 10;
 /// The machines may lose as large a share of the packets as one cable line does.
@@ -49,7 +50,7 @@ pub struct Validity {
 
 impl Validity {
     /// `None` if the event had no wait, or no machine told its load.
-    pub(crate) fn of(spans: &Spans, seconds: &Seconds) -> Option<Self> {
+    pub(crate) fn of(spans: &Spans, median: Millis, seconds: &Seconds) -> Option<Self> {
         if spans.0.is_empty() || seconds.machines.is_empty() {
             return None;
         }
@@ -65,7 +66,7 @@ impl Validity {
             (host_delay_s, host_loss) = (delay_s.max(host_delay_s), sum.loss().max(host_loss));
             let cause = if seconds.stalled.range(span.clone()).next().is_some() {
                 "a process stood still".to_owned()
-            } else if sum.queued_ms > FREE_DELAY_MS + wait / DELAY_DIVISOR {
+            } else if sum.queued_ms > FREE_DELAY_MS + wait.max(median) / DELAY_DIVISOR {
                 format!("threads queued for a core for {delay_s:.2} s")
             } else if sum.loss() > MOST_LOSS {
                 format!("a machine dropped {:.1}% of its packets", sum.loss() * 100.0)

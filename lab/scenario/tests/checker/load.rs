@@ -40,6 +40,22 @@ fn a_wait_is_void_if_any_machine_queued_threads_or_dropped_packets_during_it() {
 }
 
 #[test]
+fn a_short_wait_may_have_as_much_delay_as_the_median_one() {
+    let is_valid = |queued_ms| {
+        let stage = Stage::of(3, Mode::Real).at(10.0).mine(('a', 100), ('a', 101));
+        let wait = |stage: Stage, node| {
+            stage.step(Action::Host(Host::Node(node), HostEvent::Wake {}), Some(0))
+        };
+        let stage = wait(stage, 0).at(10.5).node_shows(0, ('a', 101)).at(20.0);
+        let stage =
+            wait(wait(stage, 1), 2).at(24.0).node_shows(1, ('a', 101)).node_shows(2, ('a', 101));
+        let load = MachineLoad { queued_ms, ..MachineLoad::default() };
+        void_because(stage.see(Seen::MachineLoad { second: 10, load })).is_none()
+    };
+    assert_eq!([500, 501].map(is_valid), [true, false]);
+}
+
+#[test]
 fn a_wait_is_void_if_a_process_stood_still_during_it() {
     let stalled = |for_ms| {
         void_because(
