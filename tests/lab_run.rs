@@ -134,6 +134,7 @@ fn a_scaled_fleet_that_wakes_at_once_keeps_the_promises_and_recovers_and_its_loa
         let bytes = ["offered", "served", "dropped"].map(|it| sum(&provider["received_bytes"][it]));
         // Each node has sent it 100 bytes at the very least.
         assert!(bytes[0] == bytes[1] + bytes[2] && bytes[1] > 16 * 909 * 100, "{provider}");
+        assert!(sum(&provider["questions_answered"]) > 0, "{provider}");
         assert!(sum(&provider["members"]) > 0 && sum(&provider["unsigned_ms"]) > 0, "{provider}");
     }
 }

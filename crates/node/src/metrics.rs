@@ -176,6 +176,13 @@ fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }:
             "Callers closed before their handshake, for lack of uplink",
             stats.callers_shed,
         ),
+        (
+            "answered_questions",
+            "Datagrams answered with a statement or a report",
+            stats.questions_answered,
+        ),
+        ("sent_cookies", "Datagrams answered with a cookie alone", stats.cookies_sent),
+        ("shed_questions", "Datagrams left unanswered, for lack of room", stats.questions_shed),
         ("monitor_reports", "Reports taken from monitors, or signed as one", stats.monitor_reports),
         ("expelled_peers", "Peers dropped for misbehaving", stats.peers_expelled),
         ("fresh_sent_bytes", "Bytes of new blocks sent", stats.fresh_bytes_sent),

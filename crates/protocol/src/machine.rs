@@ -302,7 +302,7 @@ impl Machine {
         Stats {
             applied_height: self.replay.tip.height(),
             upload_rate: self.out.uplink.rate(),
-            questions_sent: self.sendings.questions_sent,
+            questions_sent: self.sendings.questions_sent.map(u64::from).iter().sum(),
             outbound_peers: members().filter(|peer| peer.dialled.is_some()).count(),
             inbound_peers: members().filter(|peer| peer.dialled.is_none()).count(),
             ..self.stats.clone()

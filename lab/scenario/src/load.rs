@@ -41,6 +41,10 @@ pub struct ServerLoad {
     /// Callers whose handshake it answered, and those that it closed before that.
     pub callers_served: u64,
     pub callers_shed: u64,
+    /// What it made of questions by datagram.
+    pub questions_answered: u64,
+    pub cookies_sent: u64,
+    pub questions_shed: u64,
     /// The lasting peers that it has admitted, if it runs.
     pub members: Option<u64>,
     /// The time since it last signed a statement. A monitor signs none.
@@ -55,6 +59,9 @@ impl ServerLoad {
             sent: self.sent.since(earlier.sent),
             callers_served: self.callers_served - earlier.callers_served,
             callers_shed: self.callers_shed - earlier.callers_shed,
+            questions_answered: self.questions_answered - earlier.questions_answered,
+            cookies_sent: self.cookies_sent - earlier.cookies_sent,
+            questions_shed: self.questions_shed - earlier.questions_shed,
             ..self
         }
     }
@@ -147,6 +154,9 @@ impl Seconds {
                 / offered.max(1) as f64,
             callers_served: sum(|it| it.callers_served) * scale,
             callers_shed: sum(|it| it.callers_shed) * scale,
+            questions_answered: sum(|it| it.questions_answered) * scale,
+            cookies_sent: sum(|it| it.cookies_sent) * scale,
+            questions_shed: sum(|it| it.questions_shed) * scale,
             longest_unsigned_s: unsigned_ms.map(|ms| ms as f64 / 1e3),
             calls: calls.by_reason,
             held_s: (calls.held_ms * scale) as f64 / 1e3,
@@ -175,6 +185,9 @@ impl Seconds {
                 "sent_bytes": bytes(|it| it.sent),
                 "callers_served": of(&|it| it.callers_served * times),
                 "callers_shed": of(&|it| it.callers_shed * times),
+                "questions_answered": of(&|it| it.questions_answered * times),
+                "cookies_sent": of(&|it| it.cookies_sent * times),
+                "questions_shed": of(&|it| it.questions_shed * times),
                 "members": column(&|at| seconds.get(at)?.members),
                 "unsigned_ms": column(&|at| seconds.get(at)?.unsigned_ms),
             })
@@ -211,6 +224,9 @@ pub struct LoadFigures {
     pub dropped_share: f64,
     pub callers_served: u64,
     pub callers_shed: u64,
+    pub questions_answered: u64,
+    pub cookies_sent: u64,
+    pub questions_shed: u64,
     pub fewest_members: Option<u64>,
     pub longest_unsigned_s: Option<f64>,
     pub calls: BTreeMap<String, u64>,
@@ -226,6 +242,8 @@ impl fmt::Display for LoadFigures {
         )?;
         let percent = self.dropped_share * 100.0;
         write!(f, "{percent:.1}% dropped, {callers_served} callers served, {callers_shed} shed")?;
+        let Self { questions_answered, questions_shed, .. } = self;
+        write!(f, ", {questions_answered} questions answered, {questions_shed} shed")?;
         if !self.calls.is_empty() {
             let calls = self.calls.iter().map(|(reason, count)| format!("{reason} {count}"));
             let calls = Vec::from_iter(calls).join(", ");

@@ -1,9 +1,10 @@
-//! Why a node has dialled providers, and how long the gate has held it back.
+//! Why a node has dialled providers or sent them datagrams, and how long the gate has held it back.
 
 use std::time::Duration;
 
 use super::dialler::Priority;
 use super::peer::Errand;
+use super::sendings::PURPOSES;
 use crate::Machine;
 
 #[derive(Clone, Copy)]
@@ -33,18 +34,26 @@ const NAMES: [&str; Reason::Service as usize + 1] =
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CallCounts {
     dials: [u32; NAMES.len()],
+    datagrams: [u32; PURPOSES.len()],
     /// The time for which a question or a service's call has waited at the gate.
     pub held: Duration,
 }
 
 impl CallCounts {
     pub fn by_reason(&self) -> impl Iterator<Item = (&'static str, u64)> {
-        NAMES.into_iter().zip(self.dials.map(u64::from))
+        let counts = self.dials.into_iter().chain(self.datagrams).map(u64::from);
+        NAMES.into_iter().chain(PURPOSES).zip(counts)
     }
 
     pub fn since(&self, earlier: &Self) -> Self {
-        let dials = std::array::from_fn(|at| self.dials[at].wrapping_sub(earlier.dials[at]));
-        Self { dials, held: self.held - earlier.held }
+        fn less<const N: usize>(counts: [u32; N], earlier: [u32; N]) -> [u32; N] {
+            std::array::from_fn(|at| counts[at].wrapping_sub(earlier[at]))
+        }
+        Self {
+            dials: less(self.dials, earlier.dials),
+            datagrams: less(self.datagrams, earlier.datagrams),
+            held: self.held - earlier.held,
+        }
     }
 }
 
@@ -84,6 +93,6 @@ impl CallCounter {
 
 impl Machine {
     pub fn call_counts(&self) -> CallCounts {
-        self.dialler.counter.counts
+        CallCounts { datagrams: self.sendings.questions_sent, ..self.dialler.counter.counts }
     }
 }

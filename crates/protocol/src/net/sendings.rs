@@ -37,6 +37,16 @@ pub(crate) enum Purpose {
     Reports,
 }
 
+/// What the counts of calls name each [`Purpose`].
+pub(crate) const PURPOSES: [&str; Purpose::Reports as usize + 1] = [
+    "datagram_arrival",
+    "datagram_round",
+    "datagram_block",
+    "datagram_probe",
+    "datagram_sounding",
+    "datagram_reports",
+];
+
 impl Purpose {
     fn host(self, place: u8) -> Listed {
         if self == Self::Reports { Listed::Monitor(place) } else { Listed::Provider(place) }
@@ -163,7 +173,8 @@ pub(crate) struct Sendings {
     cookies: BTreeMap<Listed, Cookie>,
     dials: VecDeque<(Listed, Purpose)>,
     due: Duration,
-    pub questions_sent: u64,
+    /// By their [`Purpose`].
+    pub questions_sent: [u32; PURPOSES.len()],
 }
 
 impl Sendings {
@@ -177,7 +188,7 @@ impl Sendings {
             cookies: BTreeMap::new(),
             dials: VecDeque::new(),
             due: Duration::MAX,
-            questions_sent: 0,
+            questions_sent: Default::default(),
         }
     }
 
@@ -266,7 +277,8 @@ impl Sendings {
         // A monitor's soundings have no repeats, and must try every address all the same.
         let turn = if purpose == Purpose::Sounding { socket.0 as u8 } else { turn };
         out.queue.push_back(Output::Datagram { socket, to, turn, bytes });
-        self.questions_sent += 1;
+        let count = &mut self.questions_sent[purpose as usize];
+        *count = count.wrapping_add(1);
         Sent {
             to,
             purpose,

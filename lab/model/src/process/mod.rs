@@ -174,6 +174,9 @@ impl Process {
         ServerLoad {
             callers_served: self.callers_served,
             callers_shed: stats.callers_shed,
+            questions_answered: stats.questions_answered,
+            cookies_sent: stats.cookies_sent,
+            questions_shed: stats.questions_shed,
             members: Some(stats.inbound_peers as u64),
             unsigned_ms: match who {
                 Host::Provider(id) => self.machine.providers()[id as usize].heard_ms_ago,

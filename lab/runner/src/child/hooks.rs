@@ -204,6 +204,9 @@ impl MeteredTap {
                 let own = |id: ProviderId| machine.providers().get(usize::from(id))?.heard_ms_ago;
                 let load = ServerLoad {
                     callers_shed: stats.callers_shed,
+                    questions_answered: stats.questions_answered,
+                    cookies_sent: stats.cookies_sent,
+                    questions_shed: stats.questions_shed,
                     members: Some(stats.inbound_peers as u64),
                     unsigned_ms: provider.and_then(own),
                     ..ServerLoad::default()
