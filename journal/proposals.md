@@ -15,6 +15,7 @@ Its preview came from a second planner on made-up coins. An offer's ending was c
 | `Proposal` | Looks up the key, plans and checks. It then gives a preview, or places the order. It borrows the wallet, so nothing changes in between |
 | `Series` | The order's transactions, offers and endings, all checked and none signed. Signing it changes nothing in the wallet, and recording it can't fail |
 | `Gate` | The check before any signature. It takes the series' earlier transactions as parents |
+| `Permit` | Shows that the wallet stands at a current block and is not stopping. One function makes it, and no transaction is signed without it |
 | `Overlay` | The coins that the next lot may spend |
 | `Clearance`, in `market` | Names the waits for the search, the clocks, the book and a provider, and refuses an order that lacks one. The node and the model both drive it |
 
@@ -30,9 +31,16 @@ An outside signer's order is a series of one step that is saved. When its signat
 
 A tag depends only on the coin that it is on, so moving an output leaves it as it was. The nonce is found again.
 
+## Why the permit and the clearance are two
+
+The first plan had one function check the key, the sync, a provider and the book. But the book belongs to `market`, which the wallet must not know, and a cancellation that is signed anew
+after a fork must wait for neither a provider nor the book. So the compiler holds every signature to the `Permit`, and the `Clearance` holds the wallet's orders to the rest.
+
 ## What is left
 
 The cancellation of a limit order still signs part by part behind a checkpoint. Whether a part needs a cancellation is read from the view after the earlier ones, and a view needs recorded transactions.
+
+Market orders, limit orders and quotes keep their own waits in the node, and do not use `Clearance`. The model's clearance takes a synced node's word for a provider, and sends no nonce.
 
 A market order's preview rehearses its swaps on made-up change, because no maker's share exists yet. A list still finds by a rehearsal how much its first transaction must leave for the others.
 

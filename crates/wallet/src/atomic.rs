@@ -1,8 +1,8 @@
-//! Orders of several transactions, which are saved whole or not at all.
+//! Undoes the cancellation of a limit order, if it fails or is only a preview.
 //!
-//! Each transaction is planned on the coins that the earlier ones have left, so only carrying an order
-//! out tells what it costs and whether it can be done. Nothing leaves the wallet before the next save.
-//! So the wallet carries the order out, and goes back to a checkpoint if it fails or is only a preview.
+//! Other orders are planned whole as a [series](crate::order::series). But whether a part needs a
+//! cancellation is read from the view that the earlier ones have left, so those must be recorded first.
+//! Nothing leaves the wallet before the next save.
 
 use crate::activity::Activities;
 use crate::batch::Batches;
@@ -14,6 +14,7 @@ use crate::limit_order::LimitOrders;
 use crate::outbox::Outbox;
 use crate::outside::Waiting;
 use crate::postings::Postings;
+use crate::provenance::Provenance;
 use crate::verdicts::Verdicts;
 use crate::{Error, Wallet};
 
@@ -21,6 +22,7 @@ use crate::{Error, Wallet};
 struct Checkpoint {
     keys: Keychain,
     graph: Graph,
+    provenance: Provenance,
     activities: Activities,
     batches: Batches,
     postings: Postings,
@@ -38,6 +40,7 @@ impl Checkpoint {
         Self {
             keys: wallet.keys.clone(),
             graph: wallet.graph.clone(),
+            provenance: wallet.provenance.clone(),
             activities: wallet.activities.clone(),
             batches: wallet.batches.clone(),
             postings: wallet.postings.clone(),
@@ -54,6 +57,7 @@ impl Checkpoint {
     fn restore(self, wallet: &mut Wallet) {
         wallet.keys = self.keys;
         wallet.graph = self.graph;
+        wallet.provenance = self.provenance;
         wallet.activities = self.activities;
         wallet.batches = self.batches;
         wallet.postings = self.postings;
@@ -69,7 +73,7 @@ impl Checkpoint {
 }
 
 impl Wallet {
-    /// Runs an order's `steps`, and undoes all of them if one fails. Call [`Wallet::ready_to_sign`]
+    /// Runs an order's `steps`, and undoes all of them if one fails. Get the [`Wallet::permit`]
     /// before this, since that follows the chain.
     pub(crate) fn atomically<T>(
         &mut self,

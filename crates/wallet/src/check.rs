@@ -18,6 +18,7 @@ use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
 use crate::keys::{KeyId, Keychain, SECP, owner};
 use crate::limits::{MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
 use crate::lineage::{Lineage, WithPending, too_long_chain};
+use crate::order::Permit;
 use crate::pending::{ancestry, cluster, progeny};
 use crate::plan::Plan;
 use crate::signing::{Sign, Unsigned};
@@ -52,8 +53,13 @@ impl Checked {
         &self.psbt
     }
 
-    pub fn signed_by(&self, keys: &Keychain, signer: &dyn Sign) -> Result<Transaction, Error> {
-        sign_inputs(keys, signer, &self.psbt, &self.prevouts)
+    pub fn signed_by(
+        &self,
+        permit: Permit,
+        keys: &Keychain,
+        signer: &dyn Sign,
+    ) -> Result<Transaction, Error> {
+        sign_inputs(permit, keys, signer, &self.psbt, &self.prevouts)
     }
 
     /// What one of the wallet's outputs will hold.
@@ -366,15 +372,15 @@ impl Wallet {
         check_chain(self, tx, foreign, &[])
     }
 
-    /// An order asks [`Wallet::ready_to_sign`] once for all of its signatures, so it never stops halfway.
-    pub(crate) fn sign(&self, checked: &Checked) -> Result<Transaction, Error> {
-        checked.signed_by(&self.keys, self.custody.signer()?)
+    pub(crate) fn sign(&self, permit: Permit, checked: &Checked) -> Result<Transaction, Error> {
+        checked.signed_by(permit, &self.keys, self.custody.signer()?)
     }
 }
 
 /// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses. Only a
 /// transaction that a block has held may come here without passing the gate.
 pub(crate) fn sign_inputs(
+    _: Permit,
     keys: &Keychain,
     signer: &dyn Sign,
     psbt: &Psbt,

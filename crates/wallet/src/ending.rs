@@ -28,6 +28,7 @@ use crate::draft::value_of;
 use crate::error::coin;
 use crate::graph::Made;
 use crate::limits::{CLOCK_TOLERANCE_SECONDS, OFFER_SECONDS, SPARE_BACKDATING_SECONDS};
+use crate::order::Permit;
 use crate::record::Record;
 use crate::reserve::Presigned;
 use crate::{Error, Ledger, Offer, Wallet, utc};
@@ -285,12 +286,12 @@ impl Wallet {
     }
 
     /// The wallet may well be locked by the offer's end. If the gate refuses, a later call tries again.
-    pub(crate) fn presign_prompt_ending(&mut self, ledger: &dyn Ledger, id: u64) {
+    pub(crate) fn presign_prompt_ending(&mut self, permit: Permit, id: u64) {
         let Ok(item) = self.activities.get(id) else { return };
         for lot in Vec::from_iter(self.lots_without_prompt_ending(item)) {
             let psbt = self.unsigned_copy(&self.endings.signed[&lot].tx);
             if let Some(Ok(psbt)) = psbt.map(|psbt| self.locked_until(psbt, 0)) {
-                let _ = self.enter_ending(ledger, psbt);
+                let _ = self.enter_ending(permit, psbt);
             }
         }
     }
@@ -320,9 +321,9 @@ impl Wallet {
     }
 
     /// Checks, signs and keeps an ending.
-    fn enter_ending(&mut self, ledger: &dyn Ledger, psbt: Psbt) -> Result<(), Error> {
-        let checked = Gate::new(self, ledger).check_kept_back(psbt)?;
-        let ending = Presigned::of(checked, &self.keys, self.custody.signer()?)?;
+    fn enter_ending(&mut self, permit: Permit, psbt: Psbt) -> Result<(), Error> {
+        let checked = Gate::new(self, permit.ledger()).check_kept_back(psbt)?;
+        let ending = Presigned::of(permit, checked, &self.keys, self.custody.signer()?)?;
         self.issue_paid_keys(&ending.tx);
         self.record(Record::Ending(ending.into()));
         Ok(())

@@ -1,6 +1,7 @@
 //! What a trader can order. A [`Proposal`] takes each order from its key to its signatures.
 
 pub(crate) mod overlay;
+mod permit;
 pub(crate) mod preview;
 mod proposal;
 pub(crate) mod series;
@@ -8,6 +9,7 @@ pub(crate) mod series;
 use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::permit::Permit;
 pub use self::proposal::Proposal;
 use self::series::Series;
 use crate::activity::Role;
@@ -295,21 +297,12 @@ impl Wallet {
     /// Signs a plan that needs no preview, and gives its item.
     pub(crate) fn carry_out(
         &mut self,
-        ledger: &dyn Ledger,
+        permit: Permit,
         time: u64,
         plan: Plan,
     ) -> Result<u64, Error> {
-        let signed = Series::of(self, ledger, plan, None)?.sign(self, self.custody.signer()?)?;
-        Ok(signed.record(self, ledger, time)[0])
-    }
-
-    /// Also refuses while the node shows an older block than the wallet has followed.
-    pub fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
-        if self.requests.is_closed {
-            return Err(Error::Stopping);
-        }
-        self.ready(ledger)?;
-        if self.is_at(ledger) { Ok(()) } else { Err(Error::Unsynced) }
+        let series = Series::of(self, permit.ledger(), plan, None)?;
+        Ok(series.sign(self, permit)?.record(self, time)[0])
     }
 
     pub fn check_unlocked(&self) -> Result<(), Error> {
@@ -337,13 +330,13 @@ impl Wallet {
     /// Signs a checked transaction, records it with its item, and queues it for after the save.
     pub(crate) fn commit(
         &mut self,
-        time: u64,
+        (permit, time): (Permit, u64),
         item: Item,
         role: Role,
         checked: &Checked,
         made: Made,
     ) -> Result<u64, Error> {
-        let tx = self.sign(checked)?;
+        let tx = self.sign(permit, checked)?;
         let id = self.item_for(time, &item);
         let txid = self.enter(id, role, tx, made, checked.moved.clone());
         if !checked.foreign.is_empty() {

@@ -21,7 +21,7 @@ pub struct Releases {
     pub withdrawn: BTreeSet<[u8; 32]>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Provenance {
     /// Each state of the releases that the wallet has run with, the present one last.
     eras: Vec<Releases>,

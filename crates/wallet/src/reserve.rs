@@ -20,10 +20,11 @@ use crate::keys::{Branch, Keychain};
 use crate::limits::{
     FEE_RATE_KVB, PRESIGNED_COINS, RESERVE_ESTIMATES, RESERVE_RATE_KVB, TRACED_FORK_BLOCKS,
 };
+use crate::order::Permit;
 use crate::pending::ancestry;
 use crate::record::Record;
 use crate::signing::Sign;
-use crate::{Error, Ledger, Wallet};
+use crate::{Error, Wallet};
 
 /// The most that a cancellation with one input counts for: its token output, payload and change.
 const CANCELLATION_VBYTES: u64 = 190;
@@ -39,9 +40,14 @@ pub(crate) struct Presigned {
 
 impl Presigned {
     /// Signs an ending, whose last output is its change.
-    pub fn of(checked: Checked, keys: &Keychain, signer: &dyn Sign) -> Result<Self, Error> {
+    pub fn of(
+        permit: Permit,
+        checked: Checked,
+        keys: &Keychain,
+        signer: &dyn Sign,
+    ) -> Result<Self, Error> {
         let fee = checked.psbt().fee().map_err(Error::unsafe_because)?.to_sat();
-        let (tx, made) = (checked.signed_by(keys, signer)?, checked.made(fee, true));
+        let (tx, made) = (checked.signed_by(permit, keys, signer)?, checked.made(fee, true));
         Ok(Self { tx, made, moved: checked.moved })
     }
 }
@@ -207,7 +213,7 @@ impl Wallet {
     }
 
     /// Sees to it that each output of a cancelled offer has a signed cancellation that outlasts the loss of a coin.
-    pub(crate) fn presign_cancellations(&mut self, ledger: &dyn Ledger, id: u64) {
+    pub(crate) fn presign_cancellations(&mut self, permit: Permit, id: u64) {
         let item = self.activities.get(id).ok();
         let Some(item) = item.filter(|item| item.is_cancel_asked(&self.graph)) else { return };
         let open = item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot);
@@ -221,12 +227,12 @@ impl Wallet {
             let spare =
                 self.pay_from_reserve(self.draft_withdrawal(lot), self.most_for_spare(&lot));
             let spare = spare.map(|(psbt, fee)| {
-                let psbt = self.draft_spare(ledger, psbt.clone()).unwrap_or(psbt);
+                let psbt = self.draft_spare(permit.ledger(), psbt.clone()).unwrap_or(psbt);
                 vec![Funded { psbt, fee, rate: fee * 1000 / CANCELLATION_VBYTES, change: true }]
             });
             for funded in spare.unwrap_or_else(|| self.spend_each_coin(lot)) {
                 // If the gate refuses it, the next order tries again.
-                let _ = self.presign(ledger, id, funded);
+                let _ = self.presign(permit, id, funded);
             }
         }
     }
@@ -254,7 +260,7 @@ impl Wallet {
     }
 
     /// Does nothing if the wallet has kept back a cancellation with the same several inputs.
-    fn presign(&mut self, ledger: &dyn Ledger, id: u64, funded: Funded) -> Result<(), Error> {
+    fn presign(&mut self, permit: Permit, id: u64, funded: Funded) -> Result<(), Error> {
         let Funded { psbt, fee, change, .. } = funded;
         let inputs = Vec::from_iter(spends(&psbt.unsigned_tx));
         let serves =
@@ -262,9 +268,9 @@ impl Wallet {
         if self.activities.get(id)?.presigned.iter().any(serves) {
             return Ok(());
         }
-        let checked = Gate::new(self, ledger).check_kept_back(psbt)?;
+        let checked = Gate::new(self, permit.ledger()).check_kept_back(psbt)?;
         let made = checked.made(fee, change);
-        let tx = self.sign(&checked)?;
+        let tx = self.sign(permit, &checked)?;
         self.issue_paid_keys(&tx);
         let cancellation = Presigned { tx, made, moved: checked.moved }.into();
         self.record(Record::SignedAhead { id, cancellation });

@@ -151,9 +151,10 @@ impl Wallet {
     pub fn restock(&mut self, ledger: &dyn Ledger, time: u64) -> Result<Vec<u64>, Error> {
         let quotes = self.quotes(time).filter(|quote| self.is_active(quote.id));
         let (quotes, mut items) = (quotes.collect::<Vec<_>>(), Vec::new());
-        if quotes.is_empty() || self.ready_to_sign(ledger).and(self.check_unlocked()).is_err() {
+        let permit = (!quotes.is_empty()).then(|| self.permit(ledger).ok()).flatten();
+        let Some(permit) = permit.filter(|_| self.check_unlocked().is_ok()) else {
             return Ok(items);
-        }
+        };
         for side in [Side::Sell, Side::Buy] {
             let own = || quotes.iter().filter(|quote| quote.rate.side == side);
             let for_stake = |quote: &Quote| {
@@ -168,7 +169,7 @@ impl Wallet {
                 own().filter(|&quote| self.wants_split(quote, takers(quote))).collect();
             let plan = self.plan_restock(side, &shared).or_else(|| own().find_map(for_stake));
             let Some((quote, plan)) = plan else { continue };
-            let id = self.carry_out(ledger, time, plan)?;
+            let id = self.carry_out(permit, time, plan)?;
             self.record(Record::Attached { id, quote, part: Part::Split });
             self.restate();
             items.push(id);

@@ -272,7 +272,7 @@ impl Wallet {
         fees: FeeLimit,
     ) -> Result<(u64, Psbt), Error> {
         let least = terms.net()?;
-        self.ready_to_sign(ledger)?;
+        let permit = self.permit(ledger)?;
         let (fee, item) = (self.tied_fee(ties, fees)?, self.tied_item(ties, terms.kind()));
         let (draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, theirs, fee)?;
         let mut funded = self.fund(draft, coin, fee)?;
@@ -293,7 +293,7 @@ impl Wallet {
             "the other side's share needs nothing from this wallet",
         )?;
         let made = checked.made(funded.fee, funded.change);
-        let id = self.commit(time, item, Role::Deal, &checked, made)?;
+        let id = self.commit((permit, time), item, Role::Deal, &checked, made)?;
         self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
         self.restate();
         let mut psbt = checked.psbt().clone();
@@ -362,7 +362,7 @@ impl Wallet {
         if let Some(signed) = self.accepted(&proposal) {
             return Ok(signed);
         }
-        self.ready_to_sign(ledger)?;
+        let permit = self.permit(ledger)?;
         let (quote, terms) = (share.quote, share.terms);
         // The taker has signed, so a chain that has filled since the share was given is no excuse.
         let Funds { coin, tokens } = Coins::within(self, usize::MAX).for_swap();
@@ -389,7 +389,7 @@ impl Wallet {
             &checked.psbt().unsigned_tx,
             terms.tokens,
         )?;
-        let signed = self.sign(&checked)?;
+        let signed = self.sign(permit, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;
         let fee = value_of(&checked.prevouts) - value_of(&signed.output);
         let at = |rate| Fee::at(rate).of(signed.vsize() as u64);
@@ -397,7 +397,7 @@ impl Wallet {
         require(fee <= at(MAX_RELAYED_FEE_KVB), "its fee is higher than full nodes take")?;
 
         let item = self.item_for_fill(self.posted(quote)?, terms);
-        let id = self.commit(time, item, Role::Deal, &checked, checked.made(0, false))?;
+        let id = self.commit((permit, time), item, Role::Deal, &checked, checked.made(0, false))?;
         // The quote shrinks in the same write as the signature, so no crash can fill it twice.
         self.record(Record::Attached { id, quote, part: Part::Fill });
         self.postings.note_filled(quote, ledger.block());

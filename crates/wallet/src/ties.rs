@@ -99,7 +99,7 @@ impl Wallet {
         offer: &Offer,
         fees: FeeLimit,
     ) -> Result<u64, Error> {
-        self.ready_to_sign(ledger)?;
+        let permit = self.permit(ledger)?;
         if self.purchase_of(offer).is_some() {
             return Err(Error::TAKEN_ALREADY);
         }
@@ -116,7 +116,7 @@ impl Wallet {
         let (tokens, coin) = (offer.tokens.0.into(), -i128::from(offer.price));
         let plan = Plan::new(Kind::Buy, None, funded, tokens, coin);
         let id =
-            self.carry_out(ledger, time, Plan { item: self.tied_item(ties, Kind::Buy), ..plan })?;
+            self.carry_out(permit, time, Plan { item: self.tied_item(ties, Kind::Buy), ..plan })?;
         self.restate();
         Ok(id)
     }

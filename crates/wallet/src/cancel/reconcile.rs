@@ -8,7 +8,7 @@ use crate::activity::{Activity, Role};
 use crate::check::Gate;
 use crate::draft::{Draft, Fee, Funded};
 use crate::limits::{BUDGET_SHARE, FEE_RATE_KVB, FEE_REDUCTIONS, RENEWAL_FEE_FACTOR};
-use crate::order::Item;
+use crate::order::{Item, Permit};
 use crate::pending::whole_fee;
 use crate::plan::Plan;
 use crate::postings::Part;
@@ -44,15 +44,15 @@ impl Wallet {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
-        self.ready_to_sign(ledger)?;
-        let answers = self.reconcile_with(ledger, &ids);
+        let permit = self.permit(ledger)?;
+        let answers = self.reconcile_with(permit, &ids);
         self.restate();
         Ok(answers)
     }
 
     /// The same for the items under way and some `others`, within an order. That may have taken the coin
     /// of a cancellation, and the wallet may be locked right after it.
-    pub(crate) fn reconcile_with(&mut self, ledger: &dyn Ledger, others: &[u64]) -> Answers {
+    pub(crate) fn reconcile_with(&mut self, permit: Permit, others: &[u64]) -> Answers {
         let ids = BTreeSet::from_iter(self.activities.unsettled.iter().chain(others).copied());
         let (mut tried, mut answers) = (Vec::new(), Vec::new());
         // One answer may settle further threats, or evict an earlier item's answer.
@@ -63,7 +63,7 @@ impl Wallet {
                     self.threats_due(id).into_iter().find(|it| !tried.contains(&(id, *it)))
                 {
                     tried.push((id, threat));
-                    answers.push((id, self.answer(ledger, id, threat)));
+                    answers.push((id, self.answer(permit, id, threat)));
                 }
             }
             if tried.len() == before {
@@ -72,8 +72,8 @@ impl Wallet {
         }
         if self.check_unlocked().is_ok() {
             for id in ids {
-                self.presign_cancellations(ledger, id);
-                self.presign_prompt_ending(ledger, id);
+                self.presign_cancellations(permit, id);
+                self.presign_prompt_ending(permit, id);
             }
         }
         answers
@@ -95,9 +95,9 @@ impl Wallet {
 
     /// Gives up a live swap that has stalled. What was built on it stops too.
     pub fn cancel_stalled_swap(&mut self, ledger: &dyn Ledger, id: u64) -> Result<(), Error> {
-        self.ready_to_sign(ledger)?;
-        let answered = self.answer(ledger, id, self.threat_to_cancel(id)?);
-        self.reconcile_with(ledger, &[]);
+        let permit = self.permit(ledger)?;
+        let answered = self.answer(permit, id, self.threat_to_cancel(id)?);
+        self.reconcile_with(permit, &[]);
         self.restate();
         answered
     }
@@ -108,15 +108,15 @@ impl Wallet {
         matches!(plan, Err(Error::Changed(_)))
     }
 
-    fn answer(&mut self, ledger: &dyn Ledger, id: u64, threat: Threat) -> Result<(), Error> {
+    fn answer(&mut self, permit: Permit, id: u64, threat: Threat) -> Result<(), Error> {
         let signed = self.check_unlocked().and_then(|()| {
             if let Some(plan) = self.plan_removed_cancellation(id)
-                && self.sign_answer(ledger, id, plan).is_ok()
+                && self.sign_answer(permit, id, plan).is_ok()
                 && !self.read(self.activities.get(id)?).unanswered().contains(&threat)
             {
                 return Ok(());
             }
-            self.sign_answer(ledger, id, self.plan_answer(id, threat)?)
+            self.sign_answer(permit, id, self.plan_answer(id, threat)?)
         });
         let is_sent = signed.is_err() && threat.lot.is_some_and(|lot| self.send_presigned(id, lot));
         // A seller with no coin would never get its tokens back. Their next spend ends the swap instead.
@@ -129,10 +129,10 @@ impl Wallet {
         if is_sent { Ok(()) } else { signed }
     }
 
-    fn sign_answer(&mut self, ledger: &dyn Ledger, id: u64, plan: Plan) -> Result<(), Error> {
-        let checked = Gate::new(self, ledger).check_plan(&plan)?;
+    fn sign_answer(&mut self, permit: Permit, id: u64, plan: Plan) -> Result<(), Error> {
+        let checked = Gate::new(self, permit.ledger()).check_plan(&plan)?;
         let made = checked.made(plan.funded.fee, plan.funded.change);
-        self.commit(0, plan.item, plan.role, &checked, made)?;
+        self.commit((permit, 0), plan.item, plan.role, &checked, made)?;
         plan.stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
         let item = self.activities.get(id)?;
         if let Some(quote) = item.quote.filter(|_| item.negotiation.is_some()) {

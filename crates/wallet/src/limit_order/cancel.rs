@@ -12,6 +12,7 @@ use crate::api::{Advice, Kind, Outcome, Preview, Units};
 use crate::check::Gate;
 use crate::error::coin;
 use crate::error::items;
+use crate::order::Permit;
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Error, Ledger, Order, Wallet};
@@ -26,19 +27,21 @@ impl Wallet {
         id: u64,
         request: &Order,
     ) -> Result<Outcome, Error> {
-        let (rate, ready) = (self.fee_rate(request.fee_rate)?, self.ready_to_sign(ledger));
+        let (rate, permit) = (self.fee_rate(request.fee_rate)?, self.permit(ledger));
         let parts = self.parts(id).filter(|(_, part)| self.is_to_be_cancelled(part));
         let parts = Vec::from_iter(parts.map(|(part, _)| part));
         let free = Preview::new(ledger.block(), Units(0), Units(0), Units(0));
-        let sign = |wallet: &mut Self| wallet.sign_cancellations(ledger, time, (id, &parts), rate);
+        let sign = |wallet: &mut Self| {
+            wallet.sign_cancellations(permit.clone()?, time, (id, &parts), rate)
+        };
         match (parts.iter().any(|&part| self.needs_signature(part)), request.dry_run) {
             (false, true) => {
                 return Ok(Outcome::Preview(Preview { fee_rate: rate as f64 / 1000.0, ..free }));
             }
             (false, false) => self.call_off(id, &parts),
-            (true, true) => return ready.and_then(|()| self.dry_run(sign)).map(Outcome::Preview),
+            (true, true) => return self.dry_run(sign).map(Outcome::Preview),
             (true, false) => {
-                ready.and(self.check_unlocked())?;
+                permit.clone().and(self.check_unlocked())?;
                 self.atomically(|wallet| request.agreed.allows(&sign(wallet)?, false))?;
             }
         }
@@ -88,7 +91,7 @@ impl Wallet {
     /// Carries the cancellation out, and says what it has done.
     fn sign_cancellations(
         &mut self,
-        ledger: &dyn Ledger,
+        permit: Permit,
         time: u64,
         (order, parts): (u64, &[u64]),
         rate: u64,
@@ -102,11 +105,11 @@ impl Wallet {
             if !self.read(part).is_unopposed() {
                 let may_return = !part.is_cancel_asked(&self.graph) && self.is_undecided(part);
                 dormant.extend(may_return.then_some(id));
-            } else if let Some(plan) = self.plan_cancel_of_part(ledger, id, rate) {
+            } else if let Some(plan) = self.plan_cancel_of_part(permit.ledger(), id, rate) {
                 slow.extend((plan.funded.rate < rate).then_some(id));
                 dear.extend((plan.funded.rate > rate).then_some(id));
                 stops.extend(plan.stops.iter().copied());
-                self.carry_out(ledger, time, plan)?;
+                self.carry_out(permit, time, plan)?;
             } else {
                 late.push(id);
             }
@@ -115,7 +118,7 @@ impl Wallet {
         let stops = Vec::from_iter(stops);
         self.leave_to_owner(&stops);
         self.call_off(order, parts);
-        self.reconcile_with(ledger, parts);
+        self.reconcile_with(permit, parts);
 
         let mut warn = |ids: &[u64], text: &str| {
             warnings.extend((!ids.is_empty()).then(|| text.replace("{}", &items(ids))));
@@ -138,7 +141,7 @@ impl Wallet {
             ));
         }
         let fee = fee.max(kept_back);
-        let mut preview = Preview::new(ledger.block(), Units(0), Units(0), fee.into());
+        let mut preview = Preview::new(permit.ledger().block(), Units(0), Units(0), fee.into());
         (preview.fee_rate, preview.agreed.stops) = (rate as f64 / 1000.0, stops);
         Ok(Preview { advice: Advice::new(None, warnings), ..preview })
     }

@@ -33,7 +33,7 @@ impl Wallet {
         time: u64,
         order: u64,
     ) -> Result<(), Error> {
-        self.ready_to_sign(ledger)?;
+        let permit = self.permit(ledger)?;
         let rate = self.limit_orders.get(order)?.mandate.fee_rate;
         let lots = self.revived_lots(order);
         if lots.is_empty() {
@@ -50,7 +50,7 @@ impl Wallet {
         }
         FeeLimit { rate, most: self.fees_left(order) }.check(series.fee())?;
         self.check_line(Some(order), series.first().transaction(), Tokens::ZERO)?;
-        series.sign(self, self.custody.signer()?)?.record(self, ledger, time);
+        series.sign(self, permit)?.record(self, time);
         self.restate();
         Ok(())
     }

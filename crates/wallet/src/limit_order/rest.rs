@@ -171,7 +171,7 @@ impl Wallet {
         mandate: &Mandate,
         tokens: Tokens,
     ) -> Result<(), Error> {
-        self.ready_to_sign(ledger)?;
+        let permit = self.permit(ledger)?;
         if mandate.lots.is_none() {
             let root = match ties.order {
                 Some(order) => self.line_coin(order)?,
@@ -194,7 +194,7 @@ impl Wallet {
         let series = self.plan_lots(ledger, ties, mandate, tokens);
         // The preview's refusal tells of all the lots.
         let series = series.map_err(|it| self.rest_cost(mandate, tokens, 0).err().unwrap_or(it))?;
-        for part in series.sign(self, self.custody.signer()?)?.record(self, ledger, time) {
+        for part in series.sign(self, permit)?.record(self, time) {
             ties.order = Some(self.add_to_order(ties, mandate, part)?);
         }
         Ok(())

@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 
 use super::series::{Series, Signed};
-use super::{Action, Order, fee_rate, preview};
+use super::{Action, Order, Permit, fee_rate, preview};
 use crate::api::{Outcome, Placement, Preview, Units};
 use crate::naming::Funding;
 use crate::{Error, Ledger, PreviewKey, Wallet};
@@ -16,10 +16,10 @@ pub struct Proposal<'a> {
     /// Unix seconds, for the history.
     time: u64,
     order: &'a Order,
-    work: Work,
+    work: Work<'a>,
 }
 
-enum Work {
+enum Work<'a> {
     /// The order's key has made this item, in this copy of the wallet or another.
     Repeat(u64),
     /// This item has taken the order's offer, under another key or none.
@@ -31,7 +31,7 @@ enum Work {
     /// It cancels a limit order.
     Stop(u64),
     /// With the coin that the order's key names, or should.
-    New(Series, Option<OutPoint>),
+    New(Series, Option<OutPoint>, Permit<'a>),
 }
 
 impl<'a> Proposal<'a> {
@@ -76,7 +76,7 @@ impl<'a> Proposal<'a> {
                 };
             }
             Work::Waiting(_, series) => (series, None),
-            Work::New(series, coin) => (series, *coin),
+            Work::New(series, coin, _) => (series, *coin),
         };
         let key = wallet.preview_key(key, coin, &action).amending(wallet.hash_amended(&action));
         let psbt = wallet.with_key_origins(series.first().checked.psbt().clone()).to_string();
@@ -108,13 +108,11 @@ impl<'a> Proposal<'a> {
                 wallet.cancel_order(ledger, time, id, order)?;
                 order.bind_key(wallet, id)
             }
-            Work::New(series, _) if wallet.vault().is_err() => {
+            Work::New(series, ..) if wallet.vault().is_err() => {
                 let number = wallet.prepare(time, (order, may_cross), &series)?;
                 return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
             }
-            Work::New(series, _) => {
-                series.sign(wallet, wallet.custody.signer()?)?.place(wallet, ledger, time, order)
-            }
+            Work::New(series, _, permit) => series.sign(wallet, permit)?.place(wallet, time, order),
         };
         Ok(Outcome::Placed(wallet.activity(id)?).into())
     }
@@ -122,7 +120,7 @@ impl<'a> Proposal<'a> {
     fn require_agreed(&self) -> Result<(), Error> {
         let Self { wallet, ledger, order, .. } = self;
         match &self.work {
-            Work::New(series, _) | Work::Waiting(_, series) => {
+            Work::New(series, ..) | Work::Waiting(_, series) => {
                 let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
                 let preview = preview::of_series(wallet, *ledger, &order.action.tidied(), series);
                 order.agreed.allows(&preview, is_sweep)
@@ -132,7 +130,7 @@ impl<'a> Proposal<'a> {
     }
 }
 
-impl Work {
+impl<'a> Work<'a> {
     /// What the order's key has done already, if anything.
     fn found_by_key(
         wallet: &mut Wallet,
@@ -161,7 +159,7 @@ impl Work {
 
     fn planned(
         wallet: &mut Wallet,
-        ledger: &dyn Ledger,
+        ledger: &'a dyn Ledger,
         time: u64,
         order: &Order,
     ) -> Result<Self, Error> {
@@ -183,7 +181,7 @@ impl Work {
             }
             _ => {}
         }
-        wallet.ready_to_sign(ledger)?;
+        let permit = wallet.permit(ledger)?;
         let fund = |wallet: &Wallet, wanted| {
             wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
         };
@@ -193,23 +191,17 @@ impl Work {
             true => wallet.fund_anew(&order.action.tidied(), fund)?,
             false => fund(wallet, None)?,
         };
-        Ok(Self::New(Series::of(wallet, ledger, plan, key)?, coin))
+        Ok(Self::New(Series::of(wallet, ledger, plan, key)?, coin, permit))
     }
 }
 
-impl Signed {
+impl Signed<'_> {
     /// Records it as all that `order` does, whoever has signed it. It gives the first item.
-    pub(crate) fn place(
-        self,
-        wallet: &mut Wallet,
-        ledger: &dyn Ledger,
-        time: u64,
-        order: &Order,
-    ) -> u64 {
+    pub(crate) fn place(self, wallet: &mut Wallet, time: u64, order: &Order) -> u64 {
         let first = self.first();
         let (stops, is_new) = (first.stops.clone(), first.opens_item());
         let ended = wallet.orders_ended_by(&first.funded.psbt.unsigned_tx);
-        let ids = self.record(wallet, ledger, time);
+        let ids = self.record(wallet, time);
         order.describe(wallet, &ids, is_new);
         wallet.leave_to_owner(&stops);
         ended.into_iter().for_each(|order| wallet.end_order(order));

@@ -10,7 +10,7 @@ use crate::batch::Later;
 use crate::check::{Checked, Gate, Net};
 use crate::coins::Spendable;
 use crate::keys::{Branch, KeyId};
-use crate::order::Item;
+use crate::order::{Item, Permit};
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::reserve::Presigned;
@@ -152,13 +152,23 @@ impl Series {
         wallet.keys.script(KeyId { branch, index })
     }
 
-    pub fn sign(self, wallet: &Wallet, signer: &dyn Sign) -> Result<Signed, Error> {
+    /// Signs with the wallet's own keys.
+    pub fn sign<'a>(self, wallet: &Wallet, permit: Permit<'a>) -> Result<Signed<'a>, Error> {
+        self.sign_with(wallet, permit, wallet.custody.signer()?)
+    }
+
+    pub fn sign_with<'a>(
+        self,
+        wallet: &Wallet,
+        permit: Permit<'a>,
+        signer: &dyn Sign,
+    ) -> Result<Signed<'a>, Error> {
         let sign = |Step { plan, checked, listing }| {
-            let tx = checked.signed_by(&wallet.keys, signer)?;
-            let listing = listing.map(|it| it.sign(wallet, signer)).transpose()?;
+            let tx = checked.signed_by(permit, &wallet.keys, signer)?;
+            let listing = listing.map(|it| it.sign(wallet, permit, signer)).transpose()?;
             Ok(SignedStep { plan, checked, tx, listing })
         };
-        self.0.into_iter().map(sign).collect::<Result<_, _>>().map(Signed)
+        Ok(Signed { steps: self.0.into_iter().map(sign).collect::<Result<_, _>>()?, permit })
     }
 }
 
@@ -208,10 +218,15 @@ impl Listing {
         Ok(Self { offer, ending: ending.map(|psbt| gate.check_kept_back(psbt)).transpose()? })
     }
 
-    pub fn sign(self, wallet: &Wallet, signer: &dyn Sign) -> Result<SignedListing, Error> {
+    pub fn sign(
+        self,
+        wallet: &Wallet,
+        permit: Permit,
+        signer: &dyn Sign,
+    ) -> Result<SignedListing, Error> {
         let key = wallet.keys.owner(&self.offer.prevout().script_pubkey);
         let offer = key.and_then(|key| self.offer.signed_by(&wallet.network, signer, key));
-        let sign = |checked| Presigned::of(checked, &wallet.keys, signer);
+        let sign = |checked| Presigned::of(permit, checked, &wallet.keys, signer);
         Ok(SignedListing {
             offer: offer.ok_or_else(|| Error::unsafe_because("the offer has no signature"))?,
             ending: self.ending.map(sign).transpose()?,
@@ -247,17 +262,20 @@ struct SignedStep {
     listing: Option<SignedListing>,
 }
 
-pub(crate) struct Signed(Vec<SignedStep>);
+pub(crate) struct Signed<'a> {
+    steps: Vec<SignedStep>,
+    permit: Permit<'a>,
+}
 
-impl Signed {
+impl Signed<'_> {
     pub fn first(&self) -> &Plan {
-        &self.0[0].plan
+        &self.steps[0].plan
     }
 
     /// Records every step and queues it for after the save. It gives their items.
-    pub fn record(self, wallet: &mut Wallet, ledger: &dyn Ledger, time: u64) -> Vec<u64> {
+    pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
         let mut ids = Vec::new();
-        for SignedStep { plan, checked, tx, listing } in self.0 {
+        for SignedStep { plan, checked, tx, listing } in self.steps {
             let made = checked.made(plan.funded.fee, plan.funded.change);
             let id = wallet.item_for(time, &plan.item);
             wallet.enter(id, plan.role, tx, made, checked.moved);
@@ -265,7 +283,7 @@ impl Signed {
             plan.record_effects(wallet, id);
             ids.push(id);
         }
-        wallet.reconcile_with(ledger, &ids);
+        wallet.reconcile_with(self.permit, &ids);
         ids
     }
 }

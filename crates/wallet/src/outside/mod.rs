@@ -214,19 +214,19 @@ impl Wallet {
     ) -> Result<Outcome, Error> {
         let prepared = self.waiting.get(number)?.clone();
         let signatures = Signatures::verified(&self.keys, &prepared.psbts(&self.network), psbts)?;
-        self.ready_to_sign(ledger)?;
+        let permit = self.permit(ledger)?;
         let (order, stale) = (prepared.order(), |cause: Error| Error::StalePsbt(cause.to_string()));
         let id = match self.item_that_placed(prepared.transaction().compute_txid()) {
             Some(id) => {
                 prepared.require_unexpired(time).map_err(stale)?;
-                self.save_signatures(ledger, id, &prepared, &signatures)?;
+                self.save_signatures(permit, id, &prepared, &signatures)?;
                 order.describe(self, &[id], false);
                 order.bind_key(self, id)
             }
             None if let Some(id) = self.item_of_key(&order)? => order.bind_key(self, id),
             None => {
                 let series = self.check_again(ledger, time, &prepared).map_err(stale)?;
-                series.sign(self, &signatures)?.place(self, ledger, time, &order)
+                series.sign_with(self, permit, &signatures)?.place(self, time, &order)
             }
         };
         self.record(Record::Unprepared(number));

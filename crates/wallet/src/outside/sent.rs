@@ -11,10 +11,11 @@ use crate::amounts::Amounts;
 use crate::check::{Gate, sign_inputs};
 use crate::graph::{Made, Moved};
 use crate::idempotency::is_bare;
+use crate::order::Permit;
 use crate::order::series::Listing;
 use crate::record::Record;
 use crate::versions::amounts;
-use crate::{Error, Ledger, Offer, Wallet};
+use crate::{Error, Offer, Wallet};
 
 impl Wallet {
     /// If a transaction from the chain is a waiting order's, records that order as placed, and says so.
@@ -45,18 +46,18 @@ impl Wallet {
     /// Saves the signatures of such an order in its item, so that the wallet can list its offer.
     pub(super) fn save_signatures(
         &mut self,
-        ledger: &dyn Ledger,
+        permit: Permit,
         id: u64,
         prepared: &Prepared,
         signatures: &Signatures,
     ) -> Result<(), Error> {
-        self.save_signed_transaction(prepared, signatures)?;
+        self.save_signed_transaction(permit, prepared, signatures)?;
         let signed = self.activities.get(id)?.offers.iter().filter(|(_, offer)| offer.is_some());
         let is_new = |offer: &Offer| signed.clone().all(|(lot, _)| *lot != offer.outpoint);
         let Some(offer) = prepared.offer.clone().filter(is_new) else { return Ok(()) };
         let outpoint = offer.outpoint;
-        match Listing::new(&Gate::new(self, ledger), offer, prepared.ending()) {
-            Ok(listing) => listing.sign(self, signatures)?.record(self, id),
+        match Listing::new(&Gate::new(self, permit.ledger()), offer, prepared.ending()) {
+            Ok(listing) => listing.sign(self, permit, signatures)?.record(self, id),
             // The offer must not stand without its ending.
             Err(_) => self.record(Record::Listed { id, outpoint, offer: None }),
         }
@@ -66,6 +67,7 @@ impl Wallet {
     /// The wallet can then send it again after a fork.
     fn save_signed_transaction(
         &mut self,
+        permit: Permit,
         prepared: &Prepared,
         signatures: &Signatures,
     ) -> Result<(), Error> {
@@ -76,7 +78,7 @@ impl Wallet {
         }
         let prevouts = funded.psbt.inputs.iter().filter_map(|input| input.witness_utxo.clone());
         let made = Made { prevouts: prevouts.collect(), fee: funded.fee, change: funded.change };
-        let tx = sign_inputs(&self.keys, signatures, &funded.psbt, &made.prevouts)?;
+        let tx = sign_inputs(permit, &self.keys, signatures, &funded.psbt, &made.prevouts)?;
         if known.moved.is_none() {
             // Without its amounts, no balance could count it after a fork.
             let Some(moved) = self.moved_as_planned(txid) else { return Ok(()) };
