@@ -77,3 +77,10 @@ Every promise held in all of them.
   answer take 909 times as long. We have not separated the two causes.
 - **A dissenter draws the whole fleet.** In the first 40 s of its lie, the provider that dissents from every block was offered up to 1,570 Mbit/s, and the others under 70. After a reorganisation of 20 blocks, in a void run of a debug build,
   it was offered 170 to 820 Mbit/s for three minutes, and blocks' base-coin totals took 48 s. That was not traced. The report's peak is of any provider, so read `load.json` before blaming the honest ones.
+
+## With nonces by datagram
+
+One more run of `scaled-wake` had datagrams and the new vote, in a debug build. The wake was valid, and its blocks were void.
+
+It took 4.0 s at the median and **27 s** at the p99, or 3.4 and 12 s for the tokens alone. A provider was still offered 331 Mbit/s, and 36% of the bytes were dropped.
+The full fleet sent 5.8 million datagrams on arrival, which is 29 for each node. It still made 1.2 million dials for wallets and 0.9 million for the start.
