@@ -200,7 +200,17 @@ impl Floor {
         }))
     }
 
+    /// They take bare keys, which spare many tests a preview.
     pub fn funded<'a, const N: usize>(&self, traders: [Trader<'a>; N]) -> [Trader<'a>; N] {
+        let traders = self.funded_undeclared(traders);
+        traders.iter().for_each(|trader| _ = trader.run::<Value>("wallet only-copy"));
+        traders
+    }
+
+    pub fn funded_undeclared<'a, const N: usize>(
+        &self,
+        traders: [Trader<'a>; N],
+    ) -> [Trader<'a>; N] {
         let traders = traders.map(|trader| {
             let to: Addresses = trader.run("receive");
             let coin = Payment { script: to.coin_script, sats: 5_000_000 - 216, tokens: 0 };
@@ -210,8 +220,6 @@ impl Floor {
         });
         self.mine(N);
         traders.iter().for_each(|trader| assert_eq!(trader.holdings(), (TOKENS, COIN)));
-        // Bare keys spare many tests a preview.
-        traders.iter().for_each(|trader| _ = trader.run::<Value>("wallet only-copy"));
         traders
     }
 

@@ -117,6 +117,33 @@ fn a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed() {
 }
 
 #[test]
+fn a_bare_key_is_refused_with_a_preview_whose_key_places_the_order() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.funded_undeclared(["maker", "trader"].map(|name| {
+        let trader = floor.newcomer(name);
+        trader.run::<Value>("wallet create --no-passphrase");
+        trader
+    }));
+    let to = maker.run::<Addresses>("receive").coin_address;
+    let Activity { id, .. } = trader.run(&format!("send {to} 0.0001 --yes"));
+    let amendments = ["bump", "cancel"].map(|verb| Kind {
+        command: format!("{verb} {id}"),
+        path: format!("/v1/wallet/history/{id}/{verb}"),
+        body: json!({}),
+    });
+    for Kind { command, path, body } in amendments.into_iter().chain(all_kinds(&maker, &trader)) {
+        let items = ordered(&trader);
+        let said = trader.text(&format!("{command} --yes --key mine")).unwrap_err();
+        assert!(said.contains("only-copy") && said.contains(": kstkey1"), "{command}: {said}");
+        let refusal: Value = trader.post_with_key(&path, Some("mine"), body.clone());
+        assert_eq!((&refusal["code"], ordered(&trader)), (&json!("bare_key"), items), "{path}");
+        let key = refusal["preview"]["key"].as_str().unwrap();
+        let placed: Value = trader.post_with_key(&path, Some(key), body);
+        assert_eq!(placed["message"], Value::Null, "{path}");
+    }
+}
+
+#[test]
 fn a_repeat_with_a_previews_key_may_name_other_fees_or_another_limit() {
     let floor = Floor::new();
     let [trader] = floor.traders(["trader"]);

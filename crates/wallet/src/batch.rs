@@ -5,11 +5,13 @@
 //! none can be short of funds, and all lie on the [line](crate::key_coin) of the order's key. A batch
 //! is saved whole or not at all.
 
+mod elsewhere;
 mod placed;
 mod versions;
 
 use kestrel_ledger::Tokens;
 
+pub(crate) use self::elsewhere::refusal_of_failed_list;
 pub(crate) use self::placed::{Batch, Batches};
 use self::versions::Versions;
 use crate::api::{Kind, Payee};

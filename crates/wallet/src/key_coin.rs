@@ -10,7 +10,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Script, Sequence, Txid};
+use bitcoin::{OutPoint, Script, Txid};
 use serde::Serialize;
 
 use crate::coins::{Coins, Line};
@@ -20,6 +20,147 @@ use crate::preview_key::Binding;
 use crate::tags::{Tagger, is_tag};
 use crate::versions::amounts;
 use crate::{Action, Error, PreviewKey, Tagged, Wallet};
+
+/// A key's coins, and what has spent them.
+pub(crate) struct KeyLine<'a> {
+    pub wallet: &'a Wallet,
+    key: &'a str,
+    pub tagger: Tagger,
+    /// The coin at which it begins.
+    pub named: OutPoint,
+}
+
+impl<'a> KeyLine<'a> {
+    fn new(wallet: &'a Wallet, key: &'a str, named: OutPoint) -> Self {
+        Self { wallet, key, tagger: wallet.tagger(key), named }
+    }
+
+    /// None unless it is a preview's key that names a coin.
+    pub fn of(wallet: &'a Wallet, key: Option<&'a str>) -> Option<Self> {
+        Some(Self::new(wallet, key?, PreviewKey::binding_of(key)?.coin))
+    }
+
+    /// The same, but it refuses a key that was given out for another `subject`.
+    pub fn for_subject(
+        wallet: &'a Wallet,
+        key: Option<&'a str>,
+        subject: &impl Serialize,
+    ) -> Result<Option<Self>, Error> {
+        match PreviewKey::binding_of(key) {
+            Some(binding) if binding.subject != wallet.hash_subject(subject) => {
+                Err(Error::KeyReused)
+            }
+            _ => Ok(Self::of(wallet, key)),
+        }
+    }
+
+    /// The coin for the swap that follows a transaction, if that is itself part of the key's order.
+    fn coin_after(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
+        let is_order =
+            self.tagger.has_tagged(txid, &known.tx) && !self.wallet.only_takes_back(known);
+        known.outpoints(txid).last().filter(|last| is_order && self.wallet.is_base_coin(last))
+    }
+
+    /// Its coins on every branch that the wallet knows of, parents first.
+    pub fn coins(&self) -> Vec<OutPoint> {
+        let (mut line, mut next) = (Vec::new(), vec![self.named]);
+        while let Some(coin) = next.pop() {
+            let spenders = self.wallet.graph.spenders(&coin);
+            next.extend(spenders.filter_map(|(txid, known)| self.coin_after(txid, known)));
+            line.push(coin);
+        }
+        line
+    }
+
+    /// The transactions that another copy has signed with the key, and their cancellations.
+    fn attempts_elsewhere(&self) -> Vec<&'a Known> {
+        let wallet = self.wallet;
+        let spenders = self.coins().into_iter().flat_map(|coin| wallet.graph.spenders(&coin));
+        let tagged = spenders.filter(|&(txid, known)| self.tagger.has_tagged(txid, &known.tx));
+        let attempts = tagged.map(|(_, known)| known);
+        match wallet.has_served(self.key) {
+            true => attempts.filter(|known| known.made.is_none()).collect(),
+            false => attempts.chain(self.cancellations_without_coin()).collect(),
+        }
+    }
+
+    /// The cancellations that had to leave out the key's coin, and have its tag on another input.
+    fn cancellations_without_coin(&self) -> impl Iterator<Item = &'a Known> {
+        let (wallet, coin, tag) = (self.wallet, self.named, self.tagger.tag(self.named));
+        wallet.graph.txs.values().filter(move |known| {
+            let mut tagged = known.tx.input.iter().filter(|input| input.sequence == tag);
+            tagged.any(|input| wallet.own_key(&input.previous_output).is_some())
+                && known.input_of(&coin).is_none()
+                && wallet.only_takes_back(known)
+        })
+    }
+
+    /// The items in which another copy has carried out the key's order. A cancellation keeps the order's
+    /// tag, so the caller tells the two apart.
+    pub fn items_elsewhere(
+        &self,
+        is_cancellation: impl Fn(&Known) -> bool,
+    ) -> Result<Vec<u64>, Error> {
+        let (wallet, mut attempts) = (self.wallet, self.attempts_elsewhere());
+        if wallet.has_served(self.key) {
+            // This copy's own item tells the rest.
+            attempts.retain(|known| known.block.is_some() && !is_cancellation(known));
+        } else if attempts.iter().any(|known| !known.dead) {
+            attempts.retain(|known| !known.dead);
+        }
+        // A market order has traded what is mined, even if a later swap was cancelled.
+        if attempts.iter().any(|known| known.block.is_some() && !is_cancellation(known)) {
+            attempts.retain(|known| !is_cancellation(known));
+        }
+        let item = |known: &Known| match known.activity {
+            Some(id) if is_cancellation(known) => {
+                let caveat = if wallet.is_final(known) { "" } else { MAY_YET_BE_MINED };
+                let order = format!("an order that it cancelled in item {id}{caveat}");
+                Err(Error::KeyUsedElsewhere(order))
+            }
+            Some(id) if !wallet.coverage().is_rescanning => Ok(id),
+            _ => Err(Error::Rescanning(wallet.scanned())),
+        };
+        attempts.into_iter().map(item).collect()
+    }
+
+    /// Refuses the key of a payment if a spender of its coin pays the same payee and has no tag.
+    /// Other software may have raised the order's fee, and dropped its tag in doing so.
+    pub fn require_no_untagged_payment(&self, payee: &Script) -> Result<(), Error> {
+        let alike = self.wallet.graph.spenders(&self.named).find(|(_, known)| {
+            known.made.is_none()
+                && !known.dead
+                && !Tagged::is_in(&known.tx)
+                && known.tx.output.iter().any(|output| output.script_pubkey == *payee)
+        });
+        alike.map_or(Ok(()), |(txid, _)| {
+            Err(Error::KeyUnverifiable(format!(
+                "transaction {txid} has spent its coin and pays the same address, but has no key. Look for the order in the history"
+            )))
+        })
+    }
+
+    /// The coin that the order's next transaction must spend.
+    fn free_coin(&self) -> Result<OutPoint, Error> {
+        let Self { wallet, named, .. } = *self;
+        if let Some(attempt) = self.attempts_elsewhere().first() {
+            let txid = attempt.tx.compute_txid();
+            return Err(Error::KeyUsedElsewhere(format!("transaction {txid}")));
+        }
+        let (coins, line) = (Coins::of(wallet), self.coins());
+        let free = coins.outputs().iter().filter(|(_, line)| *line <= Line::Contested);
+        let free = free.map(|(output, _)| output).chain(coins.uncounted());
+        let free = BTreeSet::from_iter(free.map(|output| output.outpoint));
+        match line.iter().find(|coin| free.contains(coin)) {
+            Some(&coin) => Ok(coin),
+            None if line == [named] && wallet.is_gone_for_good(named) => Err(Error::KeyExpired),
+            None if wallet.own_key(&named).is_none() => Err(Error::KeyUndecided(
+                "this copy of the wallet has not seen the coin that it names".into(),
+            )),
+            None => Err(COIN_IS_BUSY),
+        }
+    }
+}
 
 impl Wallet {
     /// The key for an order of `subject` whose first transaction spends `coin`. A key that the trader
@@ -53,46 +194,6 @@ impl Wallet {
         self.own_key(output).is_some_and(|key| key.branch.is_coin())
     }
 
-    /// The coin for the swap that follows a transaction, if that is itself part of the key's order.
-    pub(crate) fn next_coin(&self, tagger: &Tagger, txid: Txid, known: &Known) -> Option<OutPoint> {
-        let is_order = tagger.has_tagged(txid, &known.tx) && !self.only_takes_back(known);
-        known.outpoints(txid).last().filter(|last| is_order && self.is_base_coin(last))
-    }
-
-    /// A key's line on every branch that the wallet knows of, parents first.
-    pub(crate) fn line(&self, tagger: &Tagger, named: OutPoint) -> Vec<OutPoint> {
-        let (mut line, mut next) = (Vec::new(), vec![named]);
-        while let Some(coin) = next.pop() {
-            let spenders = self.graph.spenders(&coin);
-            next.extend(spenders.filter_map(|(txid, known)| self.next_coin(tagger, txid, known)));
-            line.push(coin);
-        }
-        line
-    }
-
-    /// The transactions that another copy has signed with a key, and their cancellations.
-    fn attempts_elsewhere(&self, key: &str, coin: OutPoint) -> Vec<&Known> {
-        let (tagger, has_served) = (self.tagger(key), self.has_served(key));
-        let line = self.line(&tagger, coin);
-        let spenders = line.into_iter().flat_map(|coin| self.graph.spenders(&coin));
-        let tagged = spenders.filter(|&(txid, known)| tagger.has_tagged(txid, &known.tx));
-        let attempts = tagged.map(|(_, known)| known);
-        match has_served {
-            true => attempts.filter(|known| known.made.is_none()).collect(),
-            false => attempts.chain(self.cancellations_without(coin, tagger.tag(coin))).collect(),
-        }
-    }
-
-    /// The cancellations that had to leave out a key's coin, and have its `tag` on another input.
-    fn cancellations_without(&self, coin: OutPoint, tag: Sequence) -> impl Iterator<Item = &Known> {
-        self.graph.txs.values().filter(move |known| {
-            let mut tagged = known.tx.input.iter().filter(|input| input.sequence == tag);
-            tagged.any(|input| self.own_key(&input.previous_output).is_some())
-                && known.input_of(&coin).is_none()
-                && self.only_takes_back(known)
-        })
-    }
-
     /// The items in which another copy of the wallet has carried out the order of a preview's key. It
     /// refuses a key that was given out for another `subject`.
     pub fn placed_elsewhere(
@@ -100,43 +201,14 @@ impl Wallet {
         key: Option<&str>,
         subject: &impl Serialize,
     ) -> Result<Vec<u64>, Error> {
-        self.items_elsewhere(key, subject, |known| self.only_takes_back(known))
+        let Some(line) = KeyLine::for_subject(self, key, subject)? else { return Ok(Vec::new()) };
+        line.items_elsewhere(|known| self.only_takes_back(known))
     }
 
-    /// The same, given a way to tell the order from its cancellation, which keeps its tag.
-    pub(crate) fn items_elsewhere(
-        &self,
-        key: Option<&str>,
-        subject: &impl Serialize,
-        is_cancellation: impl Fn(&Known) -> bool,
-    ) -> Result<Vec<u64>, Error> {
-        let Some((key, binding)) = key.zip(PreviewKey::binding_of(key)) else {
-            return Ok(Vec::new());
-        };
-        if binding.subject != self.hash_subject(subject) {
-            return Err(Error::KeyReused);
-        }
-        let mut attempts = self.attempts_elsewhere(key, binding.coin);
-        if self.has_served(key) {
-            // This copy's own item tells the rest.
-            attempts.retain(|known| known.block.is_some() && !is_cancellation(known));
-        } else if attempts.iter().any(|known| !known.dead) {
-            attempts.retain(|known| !known.dead);
-        }
-        // A market order has traded what is mined, even if a later swap was cancelled.
-        if attempts.iter().any(|known| known.block.is_some() && !is_cancellation(known)) {
-            attempts.retain(|known| !is_cancellation(known));
-        }
-        let item = |known: &Known| match known.activity {
-            Some(id) if is_cancellation(known) => {
-                let caveat = if self.is_final(known) { "" } else { MAY_YET_BE_MINED };
-                let order = format!("an order that it cancelled in item {id}{caveat}");
-                Err(Error::KeyUsedElsewhere(order))
-            }
-            Some(id) if !self.coverage().is_rescanning => Ok(id),
-            _ => Err(Error::Rescanning(self.scanned())),
-        };
-        attempts.into_iter().map(item).collect()
+    /// The coin that the next transaction of a key's order must spend, if the key has one.
+    pub(crate) fn key_coin(&self, key: Option<&str>) -> Result<Option<OutPoint>, Error> {
+        let of_unsigned = || Some(KeyLine::new(self, key?, self.coin_of_unsigned_order(key)?));
+        KeyLine::of(self, key).or_else(of_unsigned).map(|line| line.free_coin()).transpose()
     }
 
     /// Whether a transaction has the form of a cancellation: it pays nothing but one change output for
@@ -165,51 +237,6 @@ impl Wallet {
             self.own_key(&input.previous_output).is_some()
                 && same.is_some_and(|same| same.sequence == input.sequence)
         })
-    }
-
-    /// Refuses the key of a payment if a spender of its coin pays the same payee and has no tag.
-    /// Other software may have raised the order's fee, and dropped its tag in doing so.
-    pub(crate) fn require_no_untagged_payment(
-        &self,
-        key: Option<&str>,
-        payee: &Script,
-    ) -> Result<(), Error> {
-        let coin = PreviewKey::binding_of(key).map(|binding| binding.coin);
-        let alike = coin.iter().flat_map(|coin| self.graph.spenders(coin)).find(|(_, known)| {
-            known.made.is_none()
-                && !known.dead
-                && !Tagged::is_in(&known.tx)
-                && known.tx.output.iter().any(|output| output.script_pubkey == *payee)
-        });
-        alike.map_or(Ok(()), |(txid, _)| {
-            Err(Error::KeyUnverifiable(format!(
-                "transaction {txid} has spent its coin and pays the same address, but has no key. Look for the order in the history"
-            )))
-        })
-    }
-
-    /// The coin that the next transaction of a key's order must spend, if the key has one.
-    pub(crate) fn key_coin(&self, key: Option<&str>) -> Result<Option<OutPoint>, Error> {
-        let named = PreviewKey::binding_of(key).map(|binding| binding.coin);
-        let named = named.or_else(|| self.coin_of_unsigned_order(key));
-        let Some((key, named)) = key.zip(named) else { return Ok(None) };
-        if let Some(attempt) = self.attempts_elsewhere(key, named).first() {
-            let txid = attempt.tx.compute_txid();
-            return Err(Error::KeyUsedElsewhere(format!("transaction {txid}")));
-        }
-        let coins = Coins::of(self);
-        let free = coins.outputs().iter().filter(|(_, line)| *line <= Line::Contested);
-        let free = free.map(|(output, _)| output).chain(coins.uncounted());
-        let free = BTreeSet::from_iter(free.map(|output| output.outpoint));
-        let line = self.line(&self.tagger(key), named);
-        match line.iter().find(|coin| free.contains(coin)) {
-            Some(&coin) => Ok(Some(coin)),
-            None if line == [named] && self.is_gone_for_good(named) => Err(Error::KeyExpired),
-            None if self.own_key(&named).is_none() => Err(Error::KeyUndecided(
-                "this copy of the wallet has not seen the coin that it names".into(),
-            )),
-            None => Err(COIN_IS_BUSY),
-        }
     }
 
     /// Whether a final block has spent a coin, or has replaced one of its ancestors.

@@ -1,5 +1,6 @@
 //! What a trader can order. A [`Proposal`] takes each order from its key to its signatures.
 
+mod key;
 pub(crate) mod overlay;
 mod permit;
 pub(crate) mod preview;
@@ -13,15 +14,14 @@ pub(crate) use self::permit::Permit;
 pub use self::proposal::Proposal;
 use self::series::Series;
 use crate::activity::Role;
-use crate::api::{Agreed, Holding, Kind, Payee, Purpose, State, Units};
+use crate::api::{Agreed, Holding, Kind, Payee, Purpose, Units};
 use crate::check::Checked;
-use crate::graph::{Made, Moved, spends};
+use crate::graph::{Made, Moved};
 use crate::limits::FEE_RATE_KVB;
-use crate::naming::Funding;
 use crate::network::tidy_address;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Destination, Error, Ledger, Offer, PreviewKey, Wallet};
+use crate::{Error, Offer, PreviewKey, Wallet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
@@ -158,14 +158,6 @@ impl Order {
         }
     }
 
-    /// Makes its key give item `id` from now on.
-    pub(crate) fn bind_key(&self, wallet: &mut Wallet, id: u64) -> u64 {
-        let (key, action) = (self.key.as_deref(), &self.action.tidied());
-        let request = wallet.request_under(key, (action, self.fee_rate), (action, None));
-        wallet.remember(key, &request, id);
-        id
-    }
-
     /// The last step of an order that has made or changed item `id`.
     pub(crate) fn conclude(&self, wallet: &mut Wallet, id: u64) -> u64 {
         if let Action::Cancel(_) = self.action {
@@ -184,94 +176,6 @@ pub(crate) enum Item {
 }
 
 impl Wallet {
-    /// The item that an order's key has already made, in this copy of the wallet or another.
-    pub(crate) fn item_of_key(&self, order: &Order) -> Result<Option<u64>, Error> {
-        let (key, action) = (order.key.as_deref(), order.action.tidied());
-        // The key of an offer's second taking names no coin, but is a preview's, and so holds at any fee rate.
-        if let (Action::Take(offer), Some(key)) = (&action, key)
-            && key.parse::<PreviewKey>().is_ok_and(|key| !key.names_coin())
-            && let Some(id) = self.item_under(key)
-            && self.graph.spenders(&offer.outpoint).any(|(_, it)| it.activity == Some(id))
-        {
-            return Ok(Some(id));
-        }
-        if let Some(id) = self.item_sent_under(key) {
-            return self.waiting.require_same_action(key, &action).map(|()| Some(id));
-        }
-        let recall = |action: &Action| {
-            let request = self.request_under(key, (action, order.fee_rate), (action, None));
-            self.recall(key, &request)
-        };
-        // A saved key may stand for the address as it was typed.
-        let own = recall(&action).or_else(|_| recall(&order.action))?;
-        if let Some(batch) = self.batch_elsewhere(order)? {
-            return Ok(batch.items().first().copied());
-        }
-        let elsewhere = self.items_elsewhere(key, &action, |known| {
-            !action.may_only_take_back() && self.only_takes_back(known)
-        })?;
-        if let (Action::SendMany(_), Some(&id)) = (&action, elsewhere.first())
-            && self.batches.of(id).is_none()
-            && matches!(self.activities.get(id)?.state, Some(State::Conflicted | State::Cancelled))
-        {
-            // The item would tell nothing of the payees in parts that this copy has never seen.
-            return Err(self.refusal_of_failed_list(id));
-        }
-        Ok(elsewhere.first().copied().or(own))
-    }
-
-    /// A plan that spends the coin of `key`, and has its tag. If the key has no coin, the plan spends the
-    /// `wanted` one where it can.
-    pub(crate) fn plan_for_key(
-        &self,
-        ledger: &dyn Ledger,
-        (time, action): (u64, &Action),
-        rate: Option<u64>,
-        key: Option<&str>,
-        wanted: Option<OutPoint>,
-    ) -> Result<Funding<Plan>, Error> {
-        let coin = self.coin_of_order(action, key)?;
-        // Another coin would change what a split or a merge makes, and those pay nobody.
-        let wanted = wanted.filter(|_| action.pays());
-        let mut plan = self.plan(ledger, (time, action), rate, coin.or(wanted))?;
-        let tx = &plan.funded.psbt.unsigned_tx;
-        // An amendment's first input is that of its item.
-        let named = match action.is_amendment() {
-            true => spends(tx).find(|from| self.own_key(from).is_some()),
-            false => self.coin_to_name(tx, wanted),
-        };
-        // Copies number their items differently, so the id does not tell which item was meant.
-        let amended = PreviewKey::binding_of(key).filter(|_| action.is_amendment());
-        if amended.is_some_and(|binding| {
-            (Some(binding.coin), binding.amended) != (named, self.hash_amended(action))
-        }) {
-            return Err(Error::Changed("that item is not as it was in the preview".into()));
-        }
-        self.tag_plan(&mut plan, key, coin)?;
-        Ok(Funding { fee: plan.funded.fee, coin: named, order: plan })
-    }
-
-    /// The coin that an order with `key` must spend. It refuses a key that may have been used.
-    pub(crate) fn coin_of_order(
-        &self,
-        action: &Action,
-        key: Option<&str>,
-    ) -> Result<Option<OutPoint>, Error> {
-        if let Action::SendMany(payees) = action {
-            // Only this refusal says which payee's address is bad.
-            self.pack(payees)?;
-        }
-        for to in action.addresses() {
-            match self.network.destination(to)? {
-                Destination::Coin(script) => self.require_no_untagged_payment(key, &script)?,
-                Destination::Tokens(owner) => {
-                    self.require_no_untagged_payment(key, owner.script())?
-                }
-            }
-        }
-        self.key_coin(key.filter(|_| !action.is_amendment()))
-    }
-
     /// Gives a plan its order's tag. A bare key does not fix an offer's price, so the opening then has a
     /// second tag that does. Otherwise offers at two prices could be signed for one output.
     pub(crate) fn tag_plan(

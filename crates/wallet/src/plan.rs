@@ -54,61 +54,69 @@ impl Network {
     }
 }
 
-impl Wallet {
-    pub(crate) fn plan(
-        &self,
-        ledger: &dyn Ledger,
-        (time, action): (u64, &Action),
+/// Plans the first transaction of any action, at one fee rate.
+pub(crate) struct Planner<'a> {
+    wallet: &'a Wallet,
+    ledger: &'a dyn Ledger,
+    /// What the trader has named. An amendment's default depends on what it replaces.
+    rate: Option<u64>,
+    fee: Fee,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(
+        wallet: &'a Wallet,
+        ledger: &'a dyn Ledger,
         rate: Option<u64>,
         key_coin: Option<OutPoint>,
-    ) -> Result<Plan, Error> {
-        let fee = Fee { key_coin, ..Fee::at(rate.unwrap_or(self.fee_estimate())) };
+    ) -> Self {
+        let fee = Fee { key_coin, ..Fee::at(rate.unwrap_or(wallet.fee_estimate())) };
+        Self { wallet, ledger, rate, fee }
+    }
+
+    /// `time` is in Unix seconds.
+    pub fn plan(&self, time: u64, action: &Action) -> Result<Plan, Error> {
+        let Self { wallet, ledger, rate, fee } = *self;
         match action {
-            Action::Send { to, amount } => match self.network.destination(to)? {
-                Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
-                Destination::Coin(script) => self.plan_coin(script, to, *amount, fee),
+            Action::Send { to, amount } => match wallet.network.destination(to)? {
+                Destination::Tokens(owner) => self.pay_tokens(owner, *amount),
+                Destination::Coin(script) => self.pay_coin(script, to, *amount),
             },
-            Action::SendMany(payees) => self.plan_batch(payees, fee),
+            Action::SendMany(payees) => wallet.plan_batch(payees, fee),
             Action::Sell { tokens, price, seconds } => {
-                let ends = seconds.map(|seconds| self.end_after(time, seconds)).transpose()?;
+                let ends = seconds.map(|seconds| wallet.end_after(time, seconds)).transpose()?;
                 let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
                 let (coins, plan) =
-                    (Coins::of(self), |funds| self.plan_sell(lot, ends, funds, fee));
+                    (Coins::of(wallet), |funds| wallet.plan_sell(lot, ends, funds, fee));
                 // An offer that is lost with the purchase of its tokens costs nothing, and nobody can have taken it.
                 plan(coins.for_payment()).or_else(|_| plan(coins.for_trade()))
             }
             Action::Resell { id, tokens, price } => {
                 let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
-                self.plan_sell(lot, None, self.returned_by_cancellation(*id)?, fee)
+                wallet.plan_sell(lot, None, wallet.returned_by_cancellation(*id)?, fee)
             }
-            Action::Take(offer) => self.plan_take(ledger, offer, fee),
-            Action::Reattach => self.plan_reattach(ledger, fee),
-            Action::Cancel(id) => self.plan_cancel(*id, rate),
-            Action::Migrate => self.plan_migrate(fee),
-            Action::Split { asset, output, parts } => self.plan_split(*asset, *output, *parts, fee),
-            Action::Merge { asset, outputs } => self.plan_merge(*asset, outputs, fee),
-            Action::Bump(id) => self.plan_bump(ledger, *id, rate),
+            Action::Take(offer) => self.take(offer),
+            Action::Reattach => wallet.plan_reattach(ledger, fee),
+            Action::Cancel(id) => wallet.plan_cancel(*id, rate),
+            Action::Migrate => wallet.plan_migrate(fee),
+            Action::Split { asset, output, parts } => {
+                wallet.plan_split(*asset, *output, *parts, fee)
+            }
+            Action::Merge { asset, outputs } => wallet.plan_merge(*asset, outputs, fee),
+            Action::Bump(id) => wallet.plan_bump(ledger, *id, rate),
         }
     }
 
-    pub(crate) fn carrier_for(&self, to: &kestrel_ledger::Owner) -> TxOut {
-        output(self.network.dust_for(to.script()).max(self.network.dust), to.script().into())
-    }
-
-    fn plan_tokens(
-        &self,
-        to: kestrel_ledger::Owner,
-        units: Option<Units>,
-        fee: Fee,
-    ) -> Result<Plan, Error> {
-        let funds = self.funds();
+    fn pay_tokens(&self, to: kestrel_ledger::Owner, units: Option<Units>) -> Result<Plan, Error> {
+        let Self { wallet, fee, .. } = *self;
+        let funds = wallet.funds();
         let all = funds.tokens.iter().map(|output| output.tokens).sum::<u64>().max(1);
         let tokens = units.map_or(Ok(all), |units| amount(units, u64::MAX))?;
         let mut draft = Draft::default();
-        draft.pay_tokens(self.carrier_for(&to), tokens);
+        draft.pay_tokens(wallet.carrier_for(&to), tokens);
         let carrier = draft.outputs[0].value.to_sat();
-        self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
-        let funded = self.fund(draft, funds.coin, fee)?;
+        wallet.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
+        let funded = wallet.fund(draft, funds.coin, fee)?;
         Ok(Plan::new(
             Kind::Send,
             Some(to.to_string()),
@@ -118,18 +126,13 @@ impl Wallet {
         ))
     }
 
-    fn plan_coin(
-        &self,
-        script: ScriptBuf,
-        to: &str,
-        units: Option<Units>,
-        fee: Fee,
-    ) -> Result<Plan, Error> {
-        let mut coins = self.funds().coin;
+    fn pay_coin(&self, script: ScriptBuf, to: &str, units: Option<Units>) -> Result<Plan, Error> {
+        let Self { wallet, fee, .. } = *self;
+        let mut coins = wallet.funds().coin;
         let mut draft = Draft { outputs: vec![output(0, script.clone())], ..Draft::default() };
         let (value, funded) = if let Some(units) = units {
-            draft.outputs[0] = self.network.coin_payment(script, units)?;
-            (draft.outputs[0].value.to_sat(), self.fund(draft, coins, fee)?)
+            draft.outputs[0] = wallet.network.coin_payment(script, units)?;
+            (draft.outputs[0].value.to_sat(), wallet.fund(draft, coins, fee)?)
         } else {
             coins.retain(|coin| {
                 coin.value > fee.of(INPUT_VBYTES) || Some(coin.outpoint) == fee.key_coin
@@ -137,12 +140,28 @@ impl Wallet {
             if coins.len() > MAX_INPUTS {
                 return Err(Error::TooManyInputs);
             }
-            self.spend(&mut draft, &coins);
-            self.fund_from_payment(draft, fee)?
+            wallet.spend(&mut draft, &coins);
+            wallet.fund_from_payment(draft, fee)?
         };
         let to = Some(kestrel_ledger::unpaste(to));
         let plan = Plan::new(Kind::Send, to, funded, 0, -i128::from(value));
         Ok(Plan { is_sweep: units.is_none(), ..plan })
+    }
+
+    fn take(&self, offer: &Offer) -> Result<Plan, Error> {
+        let Self { wallet, ledger, fee, .. } = *self;
+        let funded = wallet.fund(
+            wallet.draft_take(ledger, offer)?,
+            Coins::of(wallet).for_trade().coin,
+            fee,
+        )?;
+        Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
+    }
+}
+
+impl Wallet {
+    pub(crate) fn carrier_for(&self, to: &kestrel_ledger::Owner) -> TxOut {
+        output(self.network.dust_for(to.script()).max(self.network.dust), to.script().into())
     }
 
     pub(crate) fn plan_sell(
@@ -159,12 +178,6 @@ impl Wallet {
         let plan = Plan::new(Kind::Sell, None, funded, 0, 0);
         let (offer, warnings) = (Some((Tokens(tokens), price)), vec![self.offer_warning(ends, 1)]);
         Ok(Plan { role: Role::Split, offer, ends, warnings, ..plan })
-    }
-
-    fn plan_take(&self, ledger: &dyn Ledger, offer: &Offer, fee: Fee) -> Result<Plan, Error> {
-        let funded =
-            self.fund(self.draft_take(ledger, offer)?, Coins::of(self).for_trade().coin, fee)?;
-        Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
     }
 
     /// The purchase of an offer, still without this wallet's coin.

@@ -9,11 +9,9 @@ use crate::activity::Role;
 use crate::api::Payee;
 use crate::error::items;
 use crate::graph::Known;
-use crate::key_coin::MAY_YET_BE_MINED;
 use crate::keys::Branch;
 use crate::record::Record;
-use crate::tags::Tagger;
-use crate::{Action, Error, Order, PreviewKey, Wallet};
+use crate::{Error, Wallet};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -28,7 +26,7 @@ impl Batch {
         self.parts.iter().map(|(id, _)| *id).collect()
     }
 
-    fn partly_placed(&self, fate: &str) -> Error {
+    pub(super) fn partly_placed(&self, fate: &str) -> Error {
         let count: usize = self.parts.iter().map(|(_, payees)| payees.len()).sum();
         Error::PartlyPlaced(format!(
             "only the first {count} payees are in {}; {fate}",
@@ -168,7 +166,7 @@ impl Wallet {
     }
 
     /// Whether a transaction spends a part's `change` as the next part, or as the cancellation of that.
-    fn continues(&self, known: &Known, change: OutPoint) -> bool {
+    pub(super) fn continues(&self, known: &Known, change: OutPoint) -> bool {
         let tag = self.continuation().tag(change);
         known.input_of(&change).is_some_and(|at| known.tx.input[at].sequence == tag)
     }
@@ -179,95 +177,6 @@ impl Wallet {
             self.requests.bound_to(first).chain(self.batches.keys.get(&first).map(String::as_str))
         });
         keys.any(|key| self.tagger(key).has_tagged(known.tx.compute_txid(), &known.tx))
-    }
-
-    /// The batch that another copy has placed with an order's key. It refuses while the wallet knows only
-    /// the first of its transactions, or can't tell which items will have them.
-    pub(crate) fn batch_elsewhere(&self, order: &Order) -> Result<Option<Batch>, Error> {
-        let (key, action) = (order.key.as_deref(), order.action.tidied());
-        let binding = PreviewKey::binding_of(key);
-        let (Action::SendMany(payees), Some(key), Some(binding)) = (&action, key, binding) else {
-            return Ok(None);
-        };
-        if binding.subject != self.hash_subject(&action) {
-            return Err(Error::KeyReused);
-        }
-        let tagger = self.tagger(key);
-        let path = self.parts_from(&tagger, binding.coin, false);
-        let is_signed_here = |txid: &Txid| self.graph.txs[txid].made.is_some();
-        let Some(&last) = path.last().filter(|_| !path.iter().all(is_signed_here)) else {
-            return Ok(None);
-        };
-        let (mut batch, mut rest) = (Batch { parts: Vec::new(), cut_short: None }, &payees[..]);
-        for (txid, draft) in path.iter().zip(self.pack(payees)?) {
-            let id = self.graph.txs[txid].activity.filter(|_| !self.coverage().is_rescanning);
-            let own =
-                rest.split_off(..draft.outputs.len()).expect("the drafts are of these payees");
-            batch.parts.push((id.ok_or(Error::Rescanning(self.scanned()))?, own.to_vec()));
-        }
-        if rest.is_empty() {
-            if self.may_move_to_other_items(&batch, &tagger, binding.coin) {
-                return Err(Error::PartlyPlaced(format!(
-                    "all {} payees are in {}, but a fork could move some to other items; repeat the key once they are final",
-                    payees.len(),
-                    items(&batch.items())
-                )));
-            }
-            return Ok(Some(batch));
-        }
-        Err(batch.partly_placed(&self.fate_of_parts_after(last)))
-    }
-
-    /// A client may pay the other payees anew once it is told that their coin is spent. So that waits
-    /// until the spender is final.
-    fn fate_of_parts_after(&self, last: Txid) -> String {
-        let change = self.coin_change(last, &self.graph.txs[&last]);
-        let open = "another copy may have signed payments to the others, which may yet be mined";
-        match change.and_then(|change| self.graph.mined_spender(&change)) {
-            Some((txid, spender)) if self.is_final(spender) => {
-                format!("transaction {txid} has spent the coin for the others")
-            }
-            Some((txid, _)) => format!("{open} until transaction {txid} is final"),
-            None => change.map_or(open.into(), |change| {
-                format!("{open}; to rule that out, split output {change}, and repeat the key once that is final")
-            }),
-        }
-    }
-
-    /// The reply to the key of another copy's list whose first part, item `id`, has failed.
-    pub(crate) fn refusal_of_failed_list(&self, id: u64) -> Error {
-        let item = self.activities.get(id).into_iter();
-        let mut versions = item.flat_map(|item| item.versions(&self.graph, Role::Deal));
-        let is_final = versions.all(|(txid, _)| self.is_gone_for_good(OutPoint::new(txid, 0)));
-        let caveat = if is_final { "" } else { MAY_YET_BE_MINED };
-        Error::KeyUsedElsewhere(format!("a list that failed whole in item {id}{caveat}"))
-    }
-
-    /// Whether a fork could bring back a version of a part that none of a batch's items has. That takes
-    /// parts that release 0.5.0 has signed, or that were found before the parts whose change they spend.
-    fn may_move_to_other_items(&self, batch: &Batch, tagger: &Tagger, coin: OutPoint) -> bool {
-        let items = batch.items();
-        self.line(tagger, coin).into_iter().filter(|&change| change != coin).any(|change| {
-            self.graph.txs[&change.txid].activity.is_none_or(|id| !items.contains(&id))
-                && !self.is_gone_for_good(change)
-        })
-    }
-
-    /// The parts that follow from `coin`: the mined ones, and then the longest chain that can still be
-    /// mined. A key may name the change of another list, so only the key's own tag shows a first part.
-    fn parts_from(&self, tagger: &Tagger, coin: OutPoint, is_change_of_part: bool) -> Vec<Txid> {
-        let parts = self.graph.spenders(&coin).filter(|&(txid, known)| {
-            let is_tagged = tagger.has_tagged(txid, &known.tx)
-                || is_change_of_part && self.continues(known, coin);
-            is_tagged && !known.dead && !self.only_takes_back(known)
-        });
-        let paths = parts.map(|(txid, known)| {
-            // A higher fee may have used up the last part's change.
-            let change = self.coin_change(txid, known);
-            let later = change.map(|change| self.parts_from(tagger, change, true));
-            [vec![txid], later.unwrap_or_default()].concat()
-        });
-        paths.max_by_key(Vec::len).unwrap_or_default()
     }
 }
 

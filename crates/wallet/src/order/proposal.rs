@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 
 use super::series::{Series, Signed};
-use super::{Action, Order, Permit, fee_rate, preview};
+use super::{Action, Order, Permit, preview};
 use crate::api::{Outcome, Placement, Preview, Units};
 use crate::naming::Funding;
 use crate::{Error, Ledger, PreviewKey, Wallet};
@@ -140,8 +140,8 @@ impl<'a> Work<'a> {
     ) -> Result<Option<Self>, Error> {
         let key = order.key.as_deref();
         wallet.waiting.require_same_action(key, &order.action)?;
-        if let Some(id) = wallet.item_of_key(order)? {
-            if let Some((batch, key)) = wallet.batch_elsewhere(order)?.zip(key)
+        if let Some(id) = order.item_of_key(wallet)? {
+            if let Some((batch, key)) = order.batch_elsewhere(wallet)?.zip(key)
                 && !wallet.batches.contains(&batch)
             {
                 wallet.adopt_batch(batch, key);
@@ -153,7 +153,7 @@ impl<'a> Work<'a> {
         prepared.is_for(order).then_some(()).ok_or(Error::KeyReused)?;
         wallet.ready_to_sign(ledger)?;
         // A repeat gives the same PSBTs at any fee rate, unless those are stale.
-        let series = wallet.check_again(ledger, time, wallet.waiting.get(number)?);
+        let series = wallet.waiting.get(number)?.check_again(wallet, ledger, time);
         Ok(series.ok().map(|series| Self::Waiting(number, series)))
     }
 
@@ -163,7 +163,8 @@ impl<'a> Work<'a> {
         time: u64,
         order: &Order,
     ) -> Result<Self, Error> {
-        let (key, rate) = (order.key.as_deref(), order.fee_rate.map(fee_rate).transpose()?);
+        let key = order.key.as_deref();
+        wallet.fee_rate(order.fee_rate)?;
         match &order.action {
             &Action::Cancel(id) if wallet.limit_orders.contains(id) => return Ok(Self::Stop(id)),
             &Action::Cancel(id) if wallet.activities.get(id)?.txs.is_empty() => {
@@ -182,9 +183,7 @@ impl<'a> Work<'a> {
             _ => {}
         }
         let permit = wallet.permit(ledger)?;
-        let fund = |wallet: &Wallet, wanted| {
-            wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
-        };
+        let fund = |wallet: &Wallet, wanted| order.plan(wallet, ledger, time, wanted);
         let is_unbound = !order.action.is_amendment() && PreviewKey::binding_of(key).is_none();
         let Funding { order: plan, coin, .. } = match is_unbound {
             true if order.dry_run => wallet.fund_for_new_key(&order.action.tidied(), fund)?,

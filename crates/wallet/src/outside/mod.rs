@@ -18,6 +18,7 @@ use bitcoin::{OutPoint, Psbt};
 pub(crate) use self::prepared::Prepared;
 pub use self::review::{Paid, Review};
 use self::signatures::Signatures;
+use self::stale::Footing;
 pub use self::text::read_psbts;
 pub(crate) use self::waiting::Waiting;
 use crate::api::{Outcome, UnsignedOrder, UnsignedOrders};
@@ -47,7 +48,7 @@ impl Wallet {
         series: &Series,
     ) -> Result<u64, Error> {
         let [step] = series.steps() else { return Err(Error::WatchOnly) };
-        let footing = self.footing(step.transaction());
+        let footing = Footing::of(self, step.transaction());
         self.forget_carried_out();
         if let Some((stale, _)) = self.waiting.under(order.key.as_deref()) {
             self.record(Record::Unprepared(stale));
@@ -110,7 +111,7 @@ impl Wallet {
         let psbts = psbts.map(|psbt| self.with_key_origins(psbt).to_string()).collect();
         let stale = match self.item_that_placed(prepared.transaction().compute_txid()) {
             Some(_) => prepared.require_unexpired(time).err(),
-            None => self.check_again(ledger, time, prepared).err(),
+            None => prepared.check_again(self, ledger, time).err(),
         };
         let carriers = self.carriers_in(prepared.transaction());
         Ok(prepared.describe(number, psbts, carriers, stale.map(|cause| cause.to_string())))
@@ -223,9 +224,9 @@ impl Wallet {
                 order.describe(self, &[id], false);
                 order.bind_key(self, id)
             }
-            None if let Some(id) = self.item_of_key(&order)? => order.bind_key(self, id),
+            None if let Some(id) = order.item_of_key(self)? => order.bind_key(self, id),
             None => {
-                let series = self.check_again(ledger, time, &prepared).map_err(stale)?;
+                let series = prepared.check_again(self, ledger, time).map_err(stale)?;
                 series.sign_with(self, permit, &signatures)?.place(self, time, &order)
             }
         };

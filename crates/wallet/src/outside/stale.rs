@@ -20,6 +20,15 @@ pub(super) struct Footing {
     doubts: BTreeSet<Txid>,
 }
 
+impl Footing {
+    pub fn of(wallet: &Wallet, tx: &Transaction) -> Self {
+        Self {
+            evicted: wallet.graph.evicted_by(spends(tx)),
+            doubts: wallet.view().doubts(spends(tx).map(|from| from.txid)),
+        }
+    }
+}
+
 impl Prepared {
     /// Refuses an offer whose end has passed.
     pub(super) fn require_unexpired(&self, time: u64) -> Result<(), Error> {
@@ -28,59 +37,50 @@ impl Prepared {
             Err(Error::WrongState(format!("the offer was to end at {}", utc(end))))
         })
     }
-}
-
-impl Wallet {
-    pub(super) fn footing(&self, tx: &Transaction) -> Footing {
-        Footing {
-            evicted: self.graph.evicted_by(spends(tx)),
-            doubts: self.view().doubts(spends(tx).map(|from| from.txid)),
-        }
-    }
 
     /// Passes a saved transaction through the gate at the present block, if its order could still be placed.
     pub(crate) fn check_again(
         &self,
+        wallet: &Wallet,
         ledger: &dyn Ledger,
         time: u64,
-        prepared: &Prepared,
     ) -> Result<Series, Error> {
-        let order = prepared.order();
-        self.check_footing(prepared, &order.action).map_err(Error::WrongState)?;
-        prepared.require_unexpired(time)?;
-        self.coin_of_order(&order.action, order.key.as_deref())?;
+        let order = self.order();
+        self.check_footing(wallet, &order.action).map_err(Error::WrongState)?;
+        self.require_unexpired(time)?;
+        order.key_coin(wallet)?;
         // An amendment's fee has only to beat what it evicts, and its footing shows that no more has come.
         match &order.action {
-            Action::Take(offer) => drop(self.draft_take(ledger, offer)?),
-            Action::Bump(id) => drop(self.version_to_bump(*id)?),
-            Action::Cancel(id) => drop(self.threat_to_cancel(*id)?),
+            Action::Take(offer) => drop(wallet.draft_take(ledger, offer)?),
+            Action::Bump(id) => drop(wallet.version_to_bump(*id)?),
+            Action::Cancel(id) => drop(wallet.threat_to_cancel(*id)?),
             _ => {}
         }
-        let listing = prepared.offer.clone().map(|offer| (offer, prepared.ending()));
-        Series::of_saved(self, ledger, prepared.plan(), listing)
+        let listing = self.offer.clone().map(|offer| (offer, self.ending()));
+        Series::of_saved(wallet, ledger, self.plan(), listing)
     }
 
-    fn check_footing(&self, prepared: &Prepared, action: &Action) -> Result<(), String> {
-        let (tx, then) = (prepared.transaction(), &prepared.footing);
+    fn check_footing(&self, wallet: &Wallet, action: &Action) -> Result<(), String> {
+        let (tx, then) = (self.transaction(), &self.footing);
         let name = |txid: Txid| {
-            let item = self.graph.txs[&txid].activity;
+            let item = wallet.graph.txs[&txid].activity;
             item.map_or(format!("transaction {txid}"), |id| format!("item {id}"))
         };
-        if let Some((txid, _)) = spends(tx).find_map(|from| self.graph.mined_spender(&from)) {
+        if let Some((txid, _)) = spends(tx).find_map(|from| wallet.graph.mined_spender(&from)) {
             return Err(format!("{} is mined, and has spent one of its coins", name(txid)));
         }
-        let now = self.footing(tx);
+        let now = Footing::of(wallet, tx);
         if let Some(&txid) = now.evicted.difference(&then.evicted).next() {
             return Err(format!("it would now replace a later transaction, of {}", name(txid)));
         }
         let is_dead = |from: bitcoin::OutPoint| {
-            self.graph.txs.get(&from.txid).is_some_and(|parent| parent.dead)
+            wallet.graph.txs.get(&from.txid).is_some_and(|parent| parent.dead)
         };
         if spends(tx).any(is_dead) || !now.doubts.is_subset(&then.doubts) {
             return Err("it spends from a transaction that has been replaced or refused".into());
         }
         if let (Action::Reattach, Some(entry)) = (action, recovered_by(tx))
-            && !self
+            && !wallet
                 .unrecovered()
                 .any(|(_, input, proof)| (input, &proof.spender) == (entry.0, &entry.1))
         {
@@ -91,14 +91,14 @@ impl Wallet {
             _ if action.is_trade() => Line::Contested,
             _ => Line::Spendable,
         };
-        let coins = Coins::of(self);
+        let coins = Coins::of(wallet);
         let usable = coins.outputs().iter().filter(|(_, line)| *line <= worst);
         let mut free = BTreeSet::from_iter(usable.map(|(coin, _)| coin.outpoint));
         if let Action::Migrate = action {
-            let funds = self.funds_to_migrate();
+            let funds = wallet.funds_to_migrate();
             free.extend(funds.coin.iter().chain(&funds.tokens).map(|coin| coin.outpoint));
         }
-        match spends(tx).all(|from| free.contains(&from) || self.own_key(&from).is_none()) {
+        match spends(tx).all(|from| free.contains(&from) || wallet.own_key(&from).is_none()) {
             true => Ok(()),
             false => Err("one of its coins can't be spent now, and may wait for a block".into()),
         }
