@@ -36,7 +36,7 @@ An offset that outlives the error makes the clock slow. The node drops it at any
 |---|---|
 | The wall clock moves by over a minute against elapsed time | A clock that is set while the node runs |
 | The wall clock at a start is below the last one saved, which is at most a minute old | A clock that is set back during a short stop |
-| Most of the roster are heard, and all are over a minute ahead of the corrected clock | A clock that is set back during a longer stop |
+| Most of the roster are over a minute ahead of the corrected clock. Until the node restarts, so must be all that it hears | A clock that is set back during a longer stop. At first it always took all, and [one liar could keep the offset](bugs/slow-liar-keeps-clock-offset.md) |
 
 A header that is ahead of the corrected clock is no such sign. Miners may be two hours fast, and would then cost the owner the cure again and again.
 
@@ -44,8 +44,8 @@ A header that is ahead of the corrected clock is no such sign. Miners may be two
 
 - A fast clock no longer recovers at the next block. Its owner acts once.
 - A provider whose clock is about 14 minutes fast now [ages every block](bugs/lone-fast-provider-ages-new-block.md) while no right clock is heard. The table of leads covered most of that case. It is a refusal, and `provider check` reports such a clock.
-- One liar with a fast clock can make the node refuse the owner's step. Setting the clock still works.
-- An offset survives if the clock was set back during a stop that was longer than the step, and a provider with a slow clock is heard or most are not. The providers' clocks then decide, as for any slow laptop.
+- One liar with a fast clock can make the node refuse the owner's step, or make that step too short, which the command reports. After a restart, most of the roster can undo it. Setting the clock still works.
+- An offset survives if the clock was set back during a stop that was longer than the step, for as long as most of the roster are not heard with the right time. The providers' clocks then decide, as for any slow laptop.
 - A jump forwards drops the offset too, although keeping it would be safe. A virtual machine with a fast clock needs its owner after each long pause.
 
 The rule and the offset take 182 lines, and the age no longer depends on anything that an earlier block left behind.

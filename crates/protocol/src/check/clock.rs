@@ -47,12 +47,14 @@ pub(super) struct OwnClock {
     saved: Option<ClockOffset>,
     /// The node's two clocks at its start, or when the offset was accepted. They keep pace until one is set.
     compared_at: Now,
+    /// The node has stopped since the offset was accepted, so the clock may have been set unseen.
+    has_stopped: bool,
 }
 
 impl OwnClock {
     pub fn new(now: Now, saved: Option<ClockOffset>) -> Self {
         let offset = saved.filter(|it| it.seen_unix <= now.unix.as_secs());
-        Self { offset, saved, compared_at: now }
+        Self { offset, saved, compared_at: now, has_stopped: true }
     }
 
     /// How far the system clock is taken to be ahead.
@@ -79,13 +81,13 @@ impl OwnClock {
             return Err(ClockRefusal::NotAhead);
         }
         self.offset = Some(ClockOffset { ahead_s: ahead.as_secs(), seen_unix: now.unix.as_secs() });
-        self.compared_at = now;
+        (self.compared_at, self.has_stopped) = (now, false);
         Ok(self.offset())
     }
 
     /// Drops the offset if the system clock has been set. Returns what to save, if that has changed.
     pub fn review(&mut self, now: Now, roster: &Roster) -> Option<Option<ClockOffset>> {
-        if self.offset.is_some() && (self.has_jumped(now) || self.is_behind_all(now, roster)) {
+        if self.offset.is_some() && (self.has_jumped(now) || self.is_behind(now, roster)) {
             self.offset = None;
         }
         if let Some(offset) = &mut self.offset
@@ -101,9 +103,11 @@ impl OwnClock {
         (now.unix + then.elapsed).abs_diff(then.unix + now.elapsed) > MINER_CLOCK_SLACK
     }
 
-    /// Only the providers can show that the system clock was set back during a longer stop.
-    fn is_behind_all(&self, now: Now, roster: &Roster) -> bool {
-        let clocks = credible_clocks(now.elapsed, roster);
-        roster.is_majority(clocks.len()) && clocks[0] > self.read(now) + MINER_CLOCK_SLACK
+    /// Only the providers can show that the system clock was set back during a longer stop. If that took all of
+    /// them, one slow liar could keep the offset, and pass off an old tip when it is next heard alone.
+    fn is_behind(&self, now: Now, roster: &Roster) -> bool {
+        let (clocks, own) = (credible_clocks(now.elapsed, roster), self.read(now));
+        let ahead = clocks.iter().filter(|it| **it > own + MINER_CLOCK_SLACK).count();
+        roster.is_majority(ahead) && (self.has_stopped || ahead == clocks.len())
     }
 }

@@ -165,9 +165,26 @@ fn an_offset_is_dropped_when_the_system_clock_is_set() {
 }
 
 #[test]
+fn one_slow_liar_keeps_no_offset_by_which_to_pass_off_an_old_tip_later() {
+    let mut bench = fast_node();
+    bench.now += Duration::from_secs(2 * DAY_S as u64);
+    bench.mine("b", "a2");
+    bench.providers.iter_mut().for_each(|script| script.tip = "b3".into());
+    (bench.clock_error_s, bench.providers[0].clock_error_s) = (0, -DAY_S);
+    bench.restart();
+    bench.wait(5);
+    assert_eq!(bench.shows(), Ok("b3"));
+    bench.providers[1..].iter_mut().for_each(|script| script.mute = true);
+    bench.now += Duration::from_secs(40_000);
+    bench.restart();
+    bench.wait(30);
+    assert_eq!(bench.shows(), Err(Reason::Clock));
+}
+
+#[test]
 fn an_offset_is_dropped_if_the_clock_was_set_back_during_a_stop() {
-    // Either the node sees that its clock has gone back, or every provider shows it.
-    for (stop_s, slow_providers, offset) in [(60, 3, 0), (2 * DAY_S, 0, 0), (2 * DAY_S, 1, 1_440)] {
+    // Either the node sees that its clock has gone back, or most of the roster show it.
+    for (stop_s, slow_providers, offset) in [(60, 3, 0), (2 * DAY_S, 1, 0), (2 * DAY_S, 2, 1_440)] {
         let mut bench = fast_node();
         bench.now += Duration::from_secs(2 * DAY_S as u64);
         bench.wait(1);
