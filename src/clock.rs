@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use indicatif::HumanDuration;
-use kestrel_node::api::AcceptedClock;
+use kestrel_node::api::{AcceptedClock, StatusReply};
+use kestrel_protocol::Reason;
 use serde_json::json;
 
 use crate::cli::Context;
@@ -17,7 +19,14 @@ pub enum Command {
 }
 
 pub fn run(Command::Accept: Command, context: &Context) -> anyhow::Result<()> {
-    let reply = context.client()?.post("/v1/clock/accept", &json!({}))?;
+    let client = context.client()?;
+    let reply = client.post("/v1/clock/accept", &json!({}))?;
+    let status: StatusReply = client.get("/v1/status", &[])?;
+    ensure!(
+        status.condition.code != Reason::Clock,
+        "{}, but the providers' clocks differ, and the newest block is still old by the latest of them: set this computer's clock",
+        offset_line(status.clock_offset_s)
+    );
     context.show(&reply, |AcceptedClock { clock_offset_s, .. }| {
         format!("Accepted: {}.", offset_line(*clock_offset_s))
     })
