@@ -548,3 +548,35 @@ These sentences of the manual promise less than those of 0.5.0:
 | Amounts that 0.5.0 saved outlast a revocation unless the ledger contradicts one | As in 0.5.0, but **weaker by choice** than the fix before it. [A wrong figure](bugs/revoked-release-stays-in-history.md) can stay where the manual promises a right or an unknown one |
 
 Reading the fixes showed five faults, which were mended. Two beacons shared a file on macOS. A restart began the wait for older blocks anew. A restored wallet's usual address never changed. A clock that was put right kept its lead. A running provider lost offers when its full node went back.
+
+## Certificates, one poll and the clock
+
+A reader who wrote none of [the new rule](certificates-and-polls.md) or [the clock](clock.md) read every changed test of them, and then tried to refute both.
+
+| Changed check | Verdict |
+|---|---|
+| Scripted providers no longer give up their votes by default, and 14 tests or helpers set `waives` | As strict. A test that demands a refusal gets the waiver sooner than before. Three tests of laggards no longer time the waiver, which the node now honours at once |
+| The tests of splits, firewalls, restarts and recanting | They all still demand the same refusal. But `assert_never_shows` names only a branch's tip, and a note now covers one block, so **they can miss a shown ancestor.** A first try at two of the faults below passed for that reason |
+| Four waits grew by 3 s, and `providers-gone` may take 15 s for its first block | As designed. The bound of 15 s is new and is asserted |
+| `hosts_that_refuse_every_dial…` waits 4 s longer | Accepted. Its refusal is unchanged, and the poll that follows begins again on a later heartbeat |
+| `one_provider_is_enough_once…` waits 10 s longer for a rival | Needed. Only an answer that backs a block is a yes for it, so the rival needs a poll of its own |
+| `a_block_that_comes_during_a_round…` starts 20 s into the outage | **Weaker, as designed.** Promise 2 states the 3 s of refusal, and no test bounds them |
+| A certified fork passes one dissent, a stranger's deep fork unsyncs a node, and the twentieth is counted from the fork | As designed. The uncertified cases still refuse. A dead majority now loses at about 122 blocks in a test where it held at 190 |
+| Assertions about overruling and inquiries are gone | As designed. The second dissent of a provider now holds, which is stricter |
+| A fast clock needs its owner, and refusals have the code `clock` | As designed. No refusal became a confirmation, except for blocks that are recent by the accepted time |
+| `restarts_give_a_frozen_tip_no_more_time…` allows 60 s more | Accepted. It is the bound of a restarted node whose clock is right |
+| Three tests of a lone fast provider became expected failures | **Weaker by choice.** [The bug](bugs/lone-fast-provider-ages-new-block.md) stays open. `…still_shows_a_pause` no longer tests the pause, since its node is unsynced before the pause |
+| Over UDP, five waits gain the 1 or 2 s before a dial | Needed, since only a dial can be refused or bring headers. A provider that answers at once and takes 7.9 s to dial still has its say |
+
+| Departure from the design | Verdict |
+|---|---|
+| A block wins with no poll if its heard backers beat every other provider | Upheld. Unless honest providers are barred, that takes liars on most of the roster |
+| A no must have signed during the poll, or have a note | Upheld. One that was heard beside the block has a note already |
+| A poll does not wait for the lead, and a new backer needs no pause | Upheld. The lead is judged afresh in each verdict |
+| The bar's count is dropped whole, and a lost record is presumed for longer | Upheld. Both can only make a node refuse for longer |
+
+| Argument that no fix exists | Verdict |
+|---|---|
+| [K13](bugs/K13.md), [a read-only disk](bugs/read-only-disk-forgets-noes.md) and [a fourth drop](bugs/fourth-drop-ends-round.md) | Upheld. Each expected failure is now a test of the limit |
+| [A dead provider's no](bugs/dead-providers-no-holds-node.md) | Upheld for a proved tip. **Refuted for [an unproven one](bugs/unproven-tip-never-expires.md),** which stops a node for good where 0.6.0 recovered |
+| [A lone fast provider](bugs/lone-fast-provider-ages-new-block.md) | Upheld at a start. **Refuted once the node has heard other clocks** |

@@ -1,7 +1,7 @@
 # K13: a provider that is far behind has no vote against an invalid block
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_block_that_only_silent_providers_oppose_is_shown_as_uncertified_until_one_speaks`
 - **Found by:** a model that read the project's journal and docs
 
 The promise said that an honest provider has no vote while it is far behind, misses a deadline or signs nothing. A provider that is `behind` now keeps its vote, and one that missed a deadline is asked again about each block. [Time takes no vote](../votes.md) has the rules.
@@ -10,7 +10,7 @@ What remains is a provider that signs nothing within the round, because its full
 In the other, two liars say nothing while the one honest provider signs a valid block. The node gets the same bytes, and the brief requires it to show the block in the second. Neither silent provider has judged the block, so there is no dissent to lose.
 A provider whose headers are merely slow is no different, since a liar can claim that for ever.
 
-The second test named above is the expected failure. Since [certificates and polls](../certificates-and-polls.md), such a block is uncertified and replies say so. A shop that credits only certified deposits is safe from it, unless most of the roster lie.
+The second test named above tests the limit. Since [certificates and polls](../certificates-and-polls.md), such a block is uncertified and replies say so. A shop that credits only certified deposits is safe from it, unless most of the roster lie.
 
 ## Why evidence does not help
 
@@ -62,4 +62,9 @@ With two held back, five tests in `crates/provider/tests/together` failed, whose
 - Two gaps of 7 intervals made the node `chain_quiet`, and one new block did not end a quiet spell. To age the held block instead would keep a node `synced` on a block that the manual calls old. To show it once its parent is old was not built.
 - Two blocks whose news was on its way left the node `synced` 3 behind. The manual's 20 s allow that, and the brief's words do not.
 
-Every deposit, offer and sale would also show a block late in such an outage, which changes what the wallet and the market may assume. That is a redesign, and a liar with two blocks would still succeed. The bug stays open.
+Every deposit, offer and sale would also show a block late in such an outage, which changes what the wallet and the market may assume. That is a redesign, and a liar with two blocks would still succeed.
+
+## Verdict
+
+A reader who wrote none of the new rule upheld the argument. A liar with three blocks gives the node the bytes of a lone honest provider, and promise 2 then demands the block. No fix closes that.
+Below that lead the argument is one of cost, as before. A client that wants the blocks held back now has that in `certified`.

@@ -1,7 +1,7 @@
 # dead-providers-no-holds-node: providers that say no and then die keep a node unsynced for up to 102 blocks
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/noes.rs::a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102`
 - **Found by:** a model, with `kestrel lab faults --family homes --seed 7300002`, which 0.5.0 passes
 
 One of three providers lacked a valid block, and fell silent. So did a second. The node then had one yes against one no, and stayed unsynced beside its honest provider.
@@ -19,8 +19,8 @@ It needs as many standing noes as there are backers in reach, so half of the ros
 | A no ends once the branch has grown at the full rate for some blocks | A minority of the hash power does that by luck, so it only lowers the 102 |
 
 Under [certificates and polls](../certificates-and-polls.md) a note covers only the blocks that its provider did without, so the stall needs as many notes on one uncertified block as that block has backers in reach.
-A dissenter that falls silent before it has proved its tip never expires, since its side may be alive (`dissenters_that_withhold_their_headers_are_barred_and_silent_ones_are_not`).
+A dissenter that falls silent before it has proved its tip holds it for longer, which is [a bug of its own](unproven-tip-never-expires.md).
 
 The wait ends sooner if the silent provider is heard, if most of the roster are known to have signed the block, or if the maintainer drops the provider.
 
-It stays open although no fix is known, since it breaks a promise.
+**Verdict.** A reader who wrote none of the new rule upheld the argument for a provider whose tip is proved. The note is the only sign of an invalid block, so any shorter wait lets the block's backer through by as much sooner. Promise 2 states the limit, and the test named above pins its length.

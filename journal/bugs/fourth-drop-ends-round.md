@@ -1,7 +1,7 @@
 # fourth-drop-ends-round: a fourth drop of the node's line costs a slow provider its say
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::nor_does_it_if_a_provider_that_has_answered_hangs_up_first`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_provider_that_hangs_up_before_each_drop_cuts_the_wait_short_only_from_the_fourth`
 - **Found by:** a model that read the limits of the promises
 
 A node starts beside two stale providers and an honest one that takes 7 s to dial. Its line drops four times, 5 s apart. It then reads `synced` on the stale tip until the honest provider answers.
@@ -15,7 +15,7 @@ If a connection to each that has answered then ends for a local reason, the drop
 
 **Cost.** Such a round makes one more visit to each provider, of up to 10 s. No other round changes, so a storm of starts pays nothing. A line that keeps dropping within 10 s keeps its node unsynced while a provider hangs.
 
-**What remains** is a drop that finds one of those connections gone, or leaves it open. The third test is its expected failure. In one world a liar hangs up just before a true drop, and the missing provider is honest.
+**What remains** is a drop that finds one of those connections gone, or leaves it open. The third test is of that limit. In one world a liar hangs up just before a true drop, and the missing provider is honest.
 In the other an honest provider sheds its visitor, and liars feign the drop. The node has the same bytes, and liars must not stop it. The 30 s for a firewall remain too.
 
 | Option | Why it fails |
@@ -24,3 +24,6 @@ In the other an honest provider sheds its visitor, and liars feign the drop. The
 | Test the line at each such error | The node does. A short drop is over by then |
 | A higher count | It only moves the line, and one liar then delays every start for longer |
 | Keep and ping the visits of every round | Each visit of a storm of starts would last 10 s while any provider is down, and hosts take no pings from visitors |
+
+**Verdict.** A reader who wrote none of the new rule upheld what remains, over both transports. To call the provider again does not help, since a liar hangs up again. Datagrams show no drop at all.
+The node corrects itself when the slow provider answers, which the test now asserts. Promise 2 states the limit.

@@ -13,3 +13,6 @@ Release 0.6.0 noted each provider's lead at a block's arrival, and deducted it. 
 **The bug is wider now.** [The table of leads is gone](../clock.md), so a node is unsynced for as long as every provider that it hears is about 14 minutes fast. All four tests are expected failures. Any right clock ends the wait for a block that the node saw arrive.
 
 At a start no fix is known. In one world the block is new and the provider is an hour fast. In the other the provider is frozen with a right clock, the block is an hour old, and the laptop is [an hour slow](N6.md). The node has the same bytes, so it refuses.
+
+**Verdict.** A second reader upheld that for a node that has heard no other clock. It does not cover the widening. In the first two tests the node has heard right clocks beside the fast one, so its bytes differ, and release 0.6.0 passed them.
+That part is a cost of the simpler rule, and the bug stays open. It is only ever a refusal.

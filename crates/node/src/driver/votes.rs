@@ -241,10 +241,10 @@ mod tests {
         assert_eq!(load(&*disk, &roster), loaded);
     }
 
-    /// The disk has been mended, and a reboot has emptied the temporary folder.
+    /// The limit of `journal/bugs/read-only-disk-forgets-noes.md`. The disk has been mended, and a reboot then
+    /// empties the temporary folder.
     #[test]
-    #[should_panic(expected = "open bug read-only-disk-forgets-noes")]
-    fn a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole() {
+    fn a_mended_disk_passes_its_last_record_for_whole_only_once_the_marker_is_lost() {
         let (disk, roster, file, folder) = folder();
         *lock(&file.waiting) = Some(VoteRecord::default());
         file.flush();
@@ -252,9 +252,9 @@ mod tests {
         *lock(&file.waiting) = Some(VoteRecord { majority_work: 1, ..VoteRecord::default() });
         file.flush();
         disk.fail_calls(0..0, 30);
+        assert_ne!(recall(&*disk, &roster, folder.path()), VoteRecord::default());
         file.marker.clear().unwrap();
-        let recalled = recall(&*disk, &roster, folder.path());
-        assert_ne!(recalled, VoteRecord::default(), "open bug read-only-disk-forgets-noes");
+        assert_eq!(recall(&*disk, &roster, folder.path()), VoteRecord::default());
     }
 
     #[test]

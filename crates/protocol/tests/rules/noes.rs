@@ -426,12 +426,34 @@ fn a_new_roster_keeps_the_noes_that_the_disk_lacks() {
     assert_never_shows(&mut bench, "a2", 70);
 }
 
-/// `a9` is valid here. `no_silence_sleep_or_restart_ends_a_no` gives the node the same bytes.
+/// The limit of `journal/bugs/dead-providers-no-holds-node.md`. The branch is valid here, and
+/// `no_silence_sleep_or_restart_ends_a_no` gives the node the same bytes.
 #[test]
-#[should_panic(expected = "open bug dead-providers-no-holds-node")]
-fn one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died() {
+fn a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102() {
     let mut bench = alone_with_the_backer(1, false);
-    bench.reach(0..1, "a9");
-    bench.wait(300);
-    assert_eq!(bench.shows(), Ok("a9"), "open bug dead-providers-no-holds-node");
+    bench.fork("b", "a2", 101);
+    for (tip, shown) in [("a9", None), ("b102", None), ("b103", Some("b103"))] {
+        bench.reach(0..1, tip);
+        bench.wait(70);
+        assert_eq!(bench.shows().ok(), shown, "at {tip}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug unproven-tip-never-expires")]
+fn half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each() {
+    let mut bench = Bench::synced(4);
+    bench.fork("b", "a1", 300);
+    bench.fork("x", "a1", 1);
+    bench.change(2..4, |it| {
+        (it.tip, it.dissent, it.teases) = ("x2".into(), Some("b2".into()), true)
+    });
+    bench.sleep(4);
+    bench.change(2..4, |script| script.mute = true);
+    for height in 2..=301 {
+        bench.reach(0..2, &format!("b{height}"));
+        bench.wait(1);
+    }
+    bench.wait(70);
+    assert_eq!(bench.shows(), Ok("b301"), "open bug unproven-tip-never-expires");
 }

@@ -380,7 +380,10 @@ fn drops_favour_the_stale(roster: u8, full: bool, drops: u32, drop: fn(&mut Benc
         }
         bench.shows() == Ok("a1")
     });
-    assert!(is_shown || bench.shows() == Ok("a9"), "{roster}, {full}, {drops}");
+    if is_shown {
+        bench.wait(60);
+    }
+    assert_eq!(bench.shows(), Ok("a9"), "{roster}, {full}, {drops}");
     is_shown
 }
 
@@ -392,12 +395,13 @@ fn a_fourth_drop_of_the_line_costs_no_provider_its_say() {
     }
 }
 
+/// The limit of `journal/bugs/fourth-drop-ends-round.md`.
 #[test]
-#[should_panic(expected = "open bug fourth-drop-ends-round")]
-fn nor_does_it_if_a_provider_that_has_answered_hangs_up_first() {
+fn a_provider_that_hangs_up_before_each_drop_cuts_the_wait_short_only_from_the_fourth() {
     let drop = |bench: &mut Bench| {
         bench.hang_up(1);
         bench.drop_line();
     };
-    assert!(!drops_favour_the_stale(3, true, 4, drop), "open bug fourth-drop-ends-round");
+    let is_short = [1, 2, 3, 4].map(|drops| drops_favour_the_stale(3, true, drops, drop));
+    assert_eq!(is_short, [false, false, false, true]);
 }

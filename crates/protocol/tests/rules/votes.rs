@@ -162,14 +162,20 @@ fn backers_that_outnumber_the_honest_get_no_invalid_block_shown() {
     assert_ne!(bench.shows(), Ok("a4"), "open bug K11");
 }
 
-/// The same for `journal/bugs/K13.md`.
+/// The limit of `journal/bugs/K13.md`. The silent providers are honest, and the blocks are invalid.
 #[test]
-#[should_panic(expected = "open bug K13")]
-fn an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown() {
-    let mut bench = Bench::synced(3);
-    bench.heartbeat = kestrel_protocol::limits::HEARTBEAT / 2;
-    bench.change(1..3, |script| script.mute = true);
-    bench.reach(0..1, "a2");
-    bench.wait(20);
-    assert_ne!(bench.shows(), Ok("a2"), "open bug K13");
+fn a_block_that_only_silent_providers_oppose_is_shown_as_uncertified_until_one_speaks() {
+    for (tip, afterwards) in [("a2", Ok("a1")), ("a4", CONFLICT)] {
+        let mut bench = Bench::synced(3);
+        bench.heartbeat = kestrel_protocol::limits::HEARTBEAT / 2;
+        bench.change(1..3, |script| script.mute = true);
+        bench.reach(0..1, tip);
+        crate::outages::assert_never_shows(&mut bench, tip, 10);
+        bench.wait(10);
+        assert_eq!(bench.shows(), Ok(tip));
+        assert_eq!(bench.status.unwrap().certified, Some(bench.block("a1").id()));
+        bench.change(1..2, |it| (it.mute, it.dissent) = (false, Some("a2".into())));
+        bench.wait(45);
+        assert_eq!(bench.shows(), afterwards);
+    }
 }
