@@ -36,11 +36,13 @@ A provider sees the mempool at the moment of relaying, which no wallet does. So 
 A wallet can't name a version of its order that another copy has signed. Litecoin Core has no call that gives a coin's spender, and reading the whole mempool was the survey's cost.
 So a provider remembers in memory which transaction it last relayed with each tag. When it has forgotten, it refuses the replacement, and the earlier version pays.
 
-An order on free coins costs the provider one more batch of `gettxout`. A repeat or a replacement costs up to five more batches. That load has not been measured on a fleet.
+An order on free coins costs the provider one more batch of `gettxout`. A repeat or a replacement costs about five more batches, and a refusal twice that. That load has not been measured on a fleet.
+
+The full node answers each call at another moment. The first check took that too lightly, and refused a transaction whose parent, or which itself, had entered the mempool between two calls. A refusal now takes two rounds that agree.
 
 The refusal has a cause of its own, `Taken`. With `Conflict`, a market order would call its swap lost and sign a replacement on the same coins, which would be refused in turn.
 
-**What it costs.** The survey let the later order choose another coin. Now that order is refused, and waits for a block before it reads `conflicted`. It can't be signed anew on other coins meanwhile,
+**What it costs.** The survey let the later order choose another coin. Now that order is refused, and reads `conflicted` only once its rival is mined. It can't be signed anew on other coins meanwhile,
 because a liar could refuse it and mine it later.
 
 ## The fee to beat

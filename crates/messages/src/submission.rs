@@ -96,16 +96,20 @@ impl Replaces {
     ) -> Option<Vec<Option<Refusal>>> {
         let named = BTreeSet::from_iter(&self.coins);
         let unnamed = transactions.iter().flat_map(spends).filter(|coin| !named.contains(coin));
-        let mut taken = BTreeSet::from_iter(mempool.spent(unnamed.collect())?);
-        if !taken.is_empty() {
-            let own = transactions.iter().filter(|tx| spends(tx).any(|it| taken.contains(&it)));
-            let others = self.txids.iter().chain(versions).copied();
-            let harmless = BTreeSet::from_iter(own.map(Transaction::compute_txid).chain(others));
-            let held = mempool.held(Vec::from_iter(harmless))?;
-            held.iter().flat_map(spends).for_each(|coin| _ = taken.remove(&coin));
-            // A harmless spender may have been mined between the first two questions.
-            taken = BTreeSet::from_iter(mempool.spent(Vec::from_iter(taken))?);
-        }
+        let taken_of = |coins: BTreeSet<OutPoint>| {
+            let mut taken = BTreeSet::from_iter(mempool.spent(Vec::from_iter(coins))?);
+            if !taken.is_empty() {
+                let own = transactions.iter().filter(|tx| spends(tx).any(|it| taken.contains(&it)));
+                let others = self.txids.iter().chain(versions).copied();
+                let harmless =
+                    BTreeSet::from_iter(own.map(Transaction::compute_txid).chain(others));
+                let held = mempool.held(Vec::from_iter(harmless))?;
+                held.iter().flat_map(spends).for_each(|coin| _ = taken.remove(&coin));
+            }
+            Some(taken)
+        };
+        // The mempool may change between two questions, so a refusal takes two rounds that agree.
+        let taken = taken_of(taken_of(unnamed.collect())?)?;
         let refusal = |tx| spends(tx).any(|coin| taken.contains(&coin)).then(Refusal::taken);
         Some(transactions.iter().map(refusal).collect())
     }
@@ -113,6 +117,8 @@ impl Replaces {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use bitcoin::absolute::LockTime;
     use bitcoin::hashes::Hash;
     use bitcoin::{TxIn, transaction::Version};
@@ -170,6 +176,41 @@ mod tests {
             let (sent, mempool) = ([tx], vec![held.clone(), other.clone()]);
             let refusals = replaces.check(&sent, &relayed.versions_of(&sent), &mempool);
             assert_eq!(refusals, Some(vec![(!passes).then(Refusal::taken)]), "{what}");
+        }
+    }
+
+    /// A mempool that changes once, after so many questions.
+    struct Changing(Cell<usize>, [Vec<Transaction>; 2]);
+
+    impl Changing {
+        fn now(&self) -> &Vec<Transaction> {
+            &self.1[usize::from(self.0.replace(self.0.get().saturating_sub(1)) == 0)]
+        }
+    }
+
+    impl Mempool for Changing {
+        fn spent(&self, coins: Vec<OutPoint>) -> Option<Vec<OutPoint>> {
+            self.now().spent(coins)
+        }
+
+        /// A full node answers for one transaction at a time.
+        fn held(&self, txids: Vec<Txid>) -> Option<Vec<Transaction>> {
+            Some(txids.into_iter().flat_map(|txid| self.now().held(vec![txid])).flatten().collect())
+        }
+    }
+
+    #[test]
+    fn a_replacement_passes_whenever_it_or_a_block_takes_its_rivals_place() {
+        let versions = [spending(&[(0, 0)]), spending(&[(0, 1)])];
+        for ([old, new], questions) in
+            [[0, 1], [1, 0]].into_iter().flat_map(|it| (0..8).map(move |at| (it, at)))
+        {
+            let (old, new) = (versions[old].clone(), [versions[new].clone()]);
+            let replaces = Replaces { txids: vec![old.compute_txid()], coins: Vec::new() };
+            for after in [new.to_vec(), Vec::new()] {
+                let mempool = Changing(questions.into(), [vec![old.clone()], after]);
+                assert_eq!(replaces.check(&new, &[], &mempool), Some(vec![None]), "{questions}");
+            }
         }
     }
 
