@@ -37,6 +37,16 @@ The rule was first checked on a model with no clock. These points came up when i
 - **A saved side rises to its provider's last tip.** The search found two restarts between which an honest provider moved on while the node lacked the invalid branch, and whose old side then passed for dead.
 - **A lost record is not noted only once.** A liar could show the tip round a short chain, and its invalid blocks afterwards. So the presumption lasts as long as it did in 0.6.0, and it also reads that release's noes.
 
+A second reader, a model, then found five faults that 0.6.0 did not have. `tests/rules/notes.rs` has its tests.
+
+| Fault | Cure |
+|---|---|
+| A restart dropped the tip of a provider whose newest header had not come, which lengthened the lead over it | The tip is saved, with a mark that the provider has left it |
+| A migrated no had no tip at all, with the same result | Its saved side stands in for the tip |
+| Liars that followed each known tip with a made-up one had unknown sides even when barred, and held a node for good | A tip that was proved in the last 45 s counts, and so does a barred provider's last one |
+| The blocks of the node's own outage counted towards the bars of 13 honest providers | A no counts only if it is dated after the last tip round opened |
+| Honest providers that rejected a shown block in turn were each erased on falling silent | A note is erased only at the moment that its block comes to be shown |
+
 A wrong guess was that the 3 s wait for a certificate could start whenever the backers would beat the notes. One lagging provider's heartbeat then began it again, so it runs from the first such instant.
 
 ## A provider that begins to dissent

@@ -232,12 +232,7 @@ impl Rule {
         }
         for it in node.providers_mut() {
             let mut kept = self.notes.borrow_mut();
-            let mut notes = kept[it.notes as usize].clone();
-            // An old tip would pass for the side of a provider that has left it.
-            if it.signed != it.placed && !notes.is_empty() {
-                it.placed = None;
-                notes.forget_sides();
-            }
+            let notes = kept[it.notes as usize].clone();
             it.notes = if self.has(Fault::NotesAreNotSaved) {
                 0
             } else {
@@ -300,8 +295,10 @@ impl Sitting<'_> {
         (0..self.notes.len()).for_each(|provider| self.note_lacks(provider));
         let ballots = close.map(|close| self.ballots(close));
         let verdict = self.read(|facts| Facts { poll: ballots.as_ref(), ..facts }.verdict());
+        let (tree, before) = (&self.rule.tree, self.node.shown);
         let stands = self.show(verdict);
-        self.tend_notes(stands);
+        let shared = tree.header(self.node.shown).fork_point(tree.header(before));
+        self.tend_notes(stands.then(|| shared.map_or(0, Chain::height)));
         let mut kept = self.rule.notes.borrow_mut();
         for (it, notes) in self.node.providers.iter_mut().zip(self.notes) {
             if kept[it.notes as usize] != notes {
@@ -423,11 +420,12 @@ impl Sitting<'_> {
         verdict.is_near && tree.includes(chosen, self.node.shown)
     }
 
-    fn tend_notes(&mut self, stands: bool) {
+    fn tend_notes(&mut self, earlier: Option<u32>) {
         let noted = (0..).zip(&self.notes).filter(|(_, notes)| !notes.is_empty());
         let changes = self.read(|facts| {
             let facts = Facts { won: None, ..facts };
-            let settled = |provider| if stands { facts.settled(provider) } else { Vec::new() };
+            let settled =
+                |provider| earlier.map(|it| facts.settled(provider, it)).unwrap_or_default();
             Vec::from_iter(noted.map(|(id, _)| (id, facts.sides(id), settled(id))))
         });
         for (provider, sides, settled) in changes {

@@ -11,16 +11,19 @@ use super::verdict::{Ballots, Expiry, Facts, Obstruction, Row, Verdict};
 use super::watch::Watch;
 use crate::limits::MINER_CLOCK_SLACK;
 use crate::sync::tree::Tree;
-use crate::{Ground, ProviderId};
+use crate::{Ground, Now, ProviderId};
 
 /// What one review's verdicts read beside the roster.
 #[derive(Clone, Copy)]
 pub(super) struct Dossier<'a> {
+    pub now: Now,
     pub tree: &'a Tree,
     pub shown: &'a Chain,
     pub won: Option<&'a Chain>,
     /// As [`Roster::voting`].
     pub heard: ProviderSet,
+    /// When the newest tip round began.
+    pub online_since: Duration,
 }
 
 impl Dossier<'_> {
@@ -48,11 +51,12 @@ impl Dossier<'_> {
             Some(noted) => tip.ancestor(noted.height - 1),
             None => Some(tip),
         });
+        let is_unplaced = watch.has_unknown_side(self.now.elapsed, self.online_since);
         Row {
             backs,
             work: last.map(|(_, work)| work),
-            is_unplaced: watch.is_unplaced(),
-            withholds: watch.failed_to_prove && watch.is_unplaced(),
+            is_unplaced,
+            withholds: watch.failed_to_prove && is_unplaced,
             deep_fork: watch.deep_fork.as_ref().and_then(|it| it.shared),
             waives: is_heard && watch.waives(),
             ..row
@@ -71,11 +75,13 @@ impl Dossier<'_> {
     }
 
     /// Notes what the providers lack that have just spoken, or have spoken in a poll that is open.
-    pub fn note_lacks(&self, now: Duration, roster: &mut Roster, polled: ProviderSet) {
+    pub fn note_lacks(&self, roster: &mut Roster, polled: ProviderSet) {
         let heaviest = self.tree.heaviest();
         for provider in roster.ids() {
             let watch = &mut roster[provider];
-            if !(watch.take_speech(now) || polled.contains(provider) && !watch.is_unplaced()) {
+            if !(watch.take_speech(self.now.elapsed)
+                || polled.contains(provider) && !watch.is_unplaced())
+            {
                 continue;
             }
             if watch.waives() {
@@ -102,14 +108,16 @@ impl Dossier<'_> {
         }
     }
 
-    /// Keeps each provider's sides with its notes. It erases those that are settled if the shown block `stands`.
-    pub fn tend_notes(&self, roster: &mut Roster, stands: bool) {
+    /// Keeps each provider's sides with its notes. If the shown block stands, it erases those that are settled, and
+    /// `earlier` is the height up to which the node had shown that branch before this review.
+    pub fn tend_notes(&self, roster: &mut Roster, earlier: Option<u32>) {
         let noted = roster.those(|watch| !watch.notes().is_empty());
         if noted.is_empty() {
             return;
         }
         let changes = self.read(roster, |facts| {
-            let settled = |provider| if stands { facts.settled(provider) } else { Vec::new() };
+            let settled =
+                |provider| earlier.map(|it| facts.settled(provider, it)).unwrap_or_default();
             Vec::from_iter(noted.iter().map(|id| (id, facts.sides(id), settled(id))))
         });
         for (provider, sides, settled) in changes {
@@ -121,16 +129,19 @@ impl Dossier<'_> {
 
     /// Counts the new blocks towards the bars of these providers. Returns whether any has been barred.
     pub fn count(&self, roster: &mut Roster, obstructions: &[Obstruction]) -> bool {
-        let (heaviest, awake_since) = (self.tree.heaviest(), roster.awake_since);
+        let heaviest = self.tree.heaviest();
+        let online_unix = self.now.unix.saturating_sub(self.now.elapsed - self.online_since);
         let mut has_barred = false;
         for &obstruction in obstructions {
             let watch = &mut roster[obstruction.provider];
-            // A provider answers for a no that it has said since the node last woke. A new block dates a no as a
+            // A provider answers for a no that it has said since the node came online. A new block dates a no as a
             // nonce does. Any other may have been withdrawn long ago.
             let is_new = heaviest.ancestor(obstruction.block.height).is_some_and(|block| {
-                Duration::from_secs(block.header().time.into()) + MINER_CLOCK_SLACK > awake_since
+                Duration::from_secs(block.header().time.into()) + MINER_CLOCK_SLACK > online_unix
             });
-            if (is_new || watch.heard.is_some()) && watch.bar.count(obstruction, heaviest) {
+            if (is_new || watch.is_heard_on_arrival(self.online_since))
+                && watch.bar.count(obstruction, heaviest)
+            {
                 has_barred |= watch.bar.is_in_force();
                 // It must withhold its headers from another call before the next block counts.
                 watch.failed_to_prove &= watch.bar.is_in_force();

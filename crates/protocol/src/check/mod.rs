@@ -564,7 +564,7 @@ impl CrossCheck {
 
     /// Nothing said before a sleep is current after it.
     pub fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
-        self.roster.on_wake(now, keeps_anchors);
+        self.roster.on_wake(keeps_anchors);
         self.quickest_dial = Duration::MAX;
         self.proofs.on_absence();
         self.polls = Polls::starting(now.elapsed, &self.roster, self.polls.schedule().afresh());
@@ -610,7 +610,7 @@ impl CrossCheck {
         let (now, choice) = (view.now.elapsed, Choice::undisputed(target.clone()));
         self.roster.assess(now, &mut self.alarm, &choice, &view.replay.tip);
         self.polls.advance_without_asking(now, &mut self.alarm, &self.roster, target);
-        self.review_shown(view, false);
+        self.review_shown(view, None);
         self.review_mismatch(view);
         // Its own full node shows it the chain, so it is never out of touch.
         self.review_downtime(now, Some(self.polls.online_since()), None);
@@ -636,6 +636,7 @@ impl CrossCheck {
         } else if verdict.shown == Fate::Withdrawn {
             self.showing.unconfirm();
         }
+        let before = self.showing.block().clone();
         let is_held = self.review_proofs(view, &choice, wanted);
         // While the ledger is held, the providers' hashes say nothing for or against it.
         if !is_held && self.review_mismatch(view) && view.replay.may_revalidate() {
@@ -650,7 +651,9 @@ impl CrossCheck {
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &verdict, is_believed);
         let is_agreed = self.polls.knows_tip() && self.roster.most_are_near(now, &choice.target);
         let is_chosen = wanted.is_some_and(|wanted| wanted.contains(self.showing.block().id()));
-        self.review_shown(view, is_chosen && verdict.is_near && self.showing.confirmed().is_some());
+        let standing = self.showing.confirmed().filter(|_| is_chosen && verdict.is_near);
+        let earlier = standing.map(|it| it.fork_point(&before).map_or(0, Chain::height));
+        self.review_shown(view, earlier);
         if self.record.update(self.showing.block(), &self.roster) {
             self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
         }
@@ -695,9 +698,16 @@ impl CrossCheck {
             let knows_tip = self.polls.knows_tip();
             let (shown, won) = (self.showing.block(), self.won.take().filter(|_| knows_tip));
             let heard = self.roster.voting(now, &mut self.alarm);
-            let dossier = Dossier { tree, shown, won: won.as_ref(), heard };
+            let dossier = Dossier {
+                now: view.now,
+                tree,
+                shown,
+                won: won.as_ref(),
+                heard,
+                online_since: self.polls.online_since(),
+            };
             let roster = &mut self.roster;
-            dossier.note_lacks(now, roster, self.polls.answered());
+            dossier.note_lacks(roster, self.polls.answered());
             if knows_tip {
                 dossier.presume_lacks(roster, roster.most_are_near(now, tree.heaviest()));
             }
@@ -722,20 +732,27 @@ impl CrossCheck {
             let Some(Closed { ballots: closed, absent, since }) = progress.closed else {
                 return (verdict, choice);
             };
-            dossier.note_lacks(now, roster, closed.spoke);
+            dossier.note_lacks(roster, closed.spoke);
             absent.iter().for_each(|provider| roster[provider].miss_deadline(since));
             ballots = Some(closed);
         }
     }
 
-    /// Works out how much of the shown block is certified, and erases the notes that it has settled if it `stands`.
-    fn review_shown(&mut self, view: &View, stands: bool) {
+    /// Works out how much of the shown block is certified, and [tends the notes](Dossier::tend_notes).
+    fn review_shown(&mut self, view: &View, earlier: Option<u32>) {
         let (tree, shown) = (view.tree, self.showing.block());
         let heard = self.roster.voting(view.now.elapsed, &mut self.alarm);
-        let dossier = Dossier { tree, shown, won: None, heard };
+        let dossier = Dossier {
+            now: view.now,
+            tree,
+            shown,
+            won: None,
+            heard,
+            online_since: self.polls.online_since(),
+        };
         let certified = dossier.read(&self.roster, |facts| facts.certified(shown));
         self.certified = certified.and_then(|height| shown.ancestor(height)).map(Chain::id);
-        dossier.tend_notes(&mut self.roster, stands);
+        dossier.tend_notes(&mut self.roster, earlier);
     }
 
     /// Whether the node has reason to doubt the providers' word that no newer block exists.

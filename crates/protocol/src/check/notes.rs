@@ -103,11 +103,6 @@ impl Notes {
         }
     }
 
-    /// The provider has named a tip that the node can't place.
-    pub fn forget_sides(&mut self) {
-        self.sides.clear();
-    }
-
     /// The provider signs `tip`.
     pub fn take_back(&mut self, tip: &Chain) {
         self.erase(|block| tip.contains(block));

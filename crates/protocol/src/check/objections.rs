@@ -18,6 +18,9 @@ pub struct Objections {
     pub(super) boots: Vec<u32>,
     /// Its newest dissents that were erased while it was silent. Only its fresh word brings one back.
     pub(super) outvoted: Vec<BlockId>,
+    /// Its last statement before the restart named a tip that the node could not place.
+    #[serde(default)]
+    pub(super) was_unplaced: bool,
     /// The node may have had more notes, and has lost its record of those, by this Unix time.
     pub(super) lost_by: Option<u64>,
 }

@@ -62,8 +62,7 @@ impl VoteRecord {
             depths.map_while(|depth| verified.ancestor(verified.height().checked_sub(depth)?));
         let mut tips = BTreeMap::<_, Vec<_>>::new();
         for (provider, watch) in roster.iter() {
-            // An old tip would pass for the side of a provider that has left it.
-            if let Some(tip) = watch.last_tip().filter(|_| !watch.has_unknown_side()) {
+            if let Some(tip) = watch.last_tip() {
                 tips.entry(tip).or_default().push(provider);
             }
         }
@@ -83,7 +82,7 @@ impl VoteRecord {
         let has_kept_tip = |&(provider, _): &(ProviderId, Objections)| {
             let kept = self.tips.iter().find(|tip| tip.signers.contains(&provider));
             let watch = &roster[provider];
-            let tip = watch.last_tip().filter(|_| !watch.has_unknown_side());
+            let tip = watch.last_tip();
             watch.notes().is_empty() || kept.map(|it| it.block) == tip.map(|(block, _)| block)
         };
         let is_same = self.verified.first() == Some(&verified.id())
@@ -101,9 +100,7 @@ impl VoteRecord {
 fn objections(roster: &Roster) -> impl Iterator<Item = (ProviderId, Objections)> {
     roster.iter().filter_map(|(provider, watch)| {
         let mut objections = watch.objections.as_deref()?.clone();
-        if watch.has_unknown_side() {
-            objections.notes.forget_sides();
-        }
+        objections.was_unplaced = !objections.notes.is_empty() && watch.is_unplaced();
         Some((provider, objections))
     })
 }

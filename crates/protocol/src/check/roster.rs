@@ -25,8 +25,6 @@ pub(crate) struct Roster {
     pub(super) majority_work: u128,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
-    /// The Unix time at which the node last started or woke.
-    pub(super) awake_since: Duration,
 }
 
 impl Index<ProviderId> for Roster {
@@ -72,7 +70,6 @@ impl Roster {
             growth: Growth::new(now.elapsed, tip),
             majority_work: kept.votes.majority_work,
             headers_came_at: Duration::ZERO,
-            awake_since: now.unix,
         }
     }
 
@@ -186,8 +183,7 @@ impl Roster {
         narrow(lowest.work()).max(self.majority_work)
     }
 
-    pub(super) fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
-        self.awake_since = now.unix;
+    pub(super) fn on_wake(&mut self, keeps_anchors: bool) {
         self.watches.iter_mut().for_each(|watch| watch.on_wake(keeps_anchors));
     }
 

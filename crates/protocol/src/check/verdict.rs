@@ -68,7 +68,10 @@ impl Row<'_> {
     fn is_led_by(&self, branch: &Chain, stand_in: Option<&Chain>) -> bool {
         let is_known = self.work.is_some() && !self.is_unplaced;
         let stand_in = stand_in.filter(|_| !is_known).map(|it| narrow(it.work()));
-        self.work.max(stand_in).is_none_or(|work| lead_over(branch, work, MAX_LAG + 1) > MAX_LAG)
+        // Without a saved tip, its saved side is the most that it can have reached.
+        let sides = self.notes.sides().filter(|(lacked, _)| branch.contains(*lacked));
+        let work = self.work.or_else(|| sides.map(|(_, side)| side.work).max());
+        work.max(stand_in).is_none_or(|work| lead_over(branch, work, MAX_LAG + 1) > MAX_LAG)
     }
 }
 
@@ -371,9 +374,10 @@ impl<'a> Facts<'a> {
 
     /// The notes of a provider to erase, while the shown block is confirmed and passes.
     ///
-    /// Those on shown blocks go once the branch leads by 3 and the provider is silent. A provider that is heard keeps
-    /// its dissents and its uncertified lacks, which count again if the backers dwindle.
-    pub fn settled(&self, provider: ProviderId) -> Vec<BlockId> {
+    /// A note goes if its block has just been shown in spite of it, above the height `earlier`, and its provider is
+    /// silent. One that comes later stays, or noes that are in reach by turns would never add up. A lack also goes
+    /// once its block is certified. Either needs a lead of 3.
+    pub fn settled(&self, provider: ProviderId, earlier: u32) -> Vec<BlockId> {
         let (row, shown) = (&self.rows[usize::from(provider)], self.shown);
         let is_led = |block: &BlockId| {
             let parent = shown.ancestor(block.height).and_then(Chain::parent);
@@ -381,10 +385,13 @@ impl<'a> Facts<'a> {
             shown.contains(*block) && branches.next().is_some_and(|it| row.is_led_by(it, parent))
         };
         let certified = self.certified(shown);
+        let outvoted = row.notes.blocks().filter(|it| !row.is_heard && it.height > earlier);
+        let lacks = row.notes.lacks().filter(|it| Some(it.height) <= certified);
         let dissents = row.notes.dissents().map(Dissent::block).filter(|_| !row.is_heard);
-        let lacks = row.notes.lacks().filter(|it| !row.is_heard || Some(it.height) <= certified);
-        let forgotten = row.notes.lacks().filter(|it| it.height + HEADERS_BEHIND < shown.height());
-        dissents.chain(lacks).filter(is_led).chain(forgotten).collect()
+        let forgotten = dissents.chain(row.notes.lacks());
+        let forgotten =
+            forgotten.filter(|it| it.height.saturating_add(HEADERS_BEHIND) < shown.height());
+        outvoted.chain(lacks).filter(is_led).chain(forgotten).collect()
     }
 
     fn most_back(&self, heights: impl Iterator<Item = Option<u32>>) -> Option<u32> {

@@ -45,6 +45,8 @@ pub(crate) struct Watch {
     pub(super) early_tip: Option<Chain>,
     /// That block and its work, while the node has yet to find the header again, as after a restart.
     pub(super) kept_tip: Option<Box<(BlockId, u128)>>,
+    /// When it had last been heard at the time that a tip of its was last placed.
+    placed_at: Option<Duration>,
     pub(super) deep_fork: Option<Box<DeepFork>>,
     pub(super) objections: Option<Box<Objections>>,
     /// It has been heard since the node last noted what it lacks.
@@ -90,6 +92,7 @@ impl Watch {
             tip: None,
             early_tip: None,
             kept_tip: None,
+            placed_at: None,
             deep_fork: None,
             objections: None,
             has_spoken: false,
@@ -290,7 +293,7 @@ impl Watch {
         }
         let has_moved = self.last_tip().is_none_or(|(last, _)| last != tip.id());
         (self.tip, self.early_tip, self.kept_tip) = (Some(tip.clone()), None, None);
-        self.unresolved_since = None;
+        (self.unresolved_since, self.placed_at) = (None, self.heard);
         self.deep_fork.take_if(|fork| !tip.contains(fork.tip));
         if let Some(objections) = &mut self.objections {
             // An older tip would lengthen the lead over it.
@@ -314,12 +317,17 @@ impl Watch {
     /// Whether its latest statement names another block than that, or may be older than a note on it.
     pub(super) fn is_unplaced(&self) -> bool {
         let (latest, tip) = (self.latest.as_ref(), self.tip.as_ref());
-        latest.is_some_and(|latest| Some(latest.claim.block) != self.last_tip().map(|it| it.0))
+        let was_unplaced = self.objections.as_ref().is_some_and(|it| it.was_unplaced);
+        latest.map_or(was_unplaced, |it| Some(it.claim.block) != self.last_tip().map(|it| it.0))
             || tip.is_some_and(|tip| self.notes().first_on(tip, 0).is_some())
     }
 
-    pub(super) fn has_unknown_side(&self) -> bool {
-        !self.notes().is_empty() && self.is_unplaced()
+    /// Whether it names a tip that the node can't place, and has proved none lately. Its last known tip may then be
+    /// far behind a live side. That tip does count for a barred provider, or it could hide behind made-up ones.
+    pub(super) fn has_unknown_side(&self, now: Duration, online_since: Duration) -> bool {
+        let is_recent = self.placed_at >= Some(online_since.max(now.saturating_sub(SILENCE)));
+        let is_barred = self.bar.is_in_force() && self.last_tip().is_some();
+        self.is_unplaced() && !is_recent && !is_barred
     }
 
     pub(super) fn waives(&self) -> bool {

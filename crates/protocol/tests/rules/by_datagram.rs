@@ -12,6 +12,7 @@ mod downtime;
 mod false_dissents;
 mod monitors;
 mod noes;
+mod notes;
 mod outages;
 mod pauses;
 mod polls;

@@ -16,6 +16,7 @@ mod gate;
 mod joining;
 mod monitors;
 mod noes;
+mod notes;
 mod outages;
 mod pauses;
 mod polls;

@@ -6,10 +6,11 @@ use crate::bench::Bench;
 use crate::outages::assert_never_shows;
 
 const CONFLICT: Result<&str, Reason> = Err(Reason::DisputedBranch);
-const BREAKS: [fn(&mut Bench); 4] = [|_| {}, |bench| bench.sleep(4), Bench::resume, Bench::restart];
+pub const BREAKS: [fn(&mut Bench); 4] =
+    [|_| {}, |bench| bench.sleep(4), Bench::resume, Bench::restart];
 
 /// An invalid branch `x` and a valid one `v` leave `a1`.
-fn forked(roster: u8, length: u32) -> Bench {
+pub fn forked(roster: u8, length: u32) -> Bench {
     let mut bench = Bench::synced(roster);
     bench.fork("x", "a1", length);
     bench.fork("v", "a1", length);
