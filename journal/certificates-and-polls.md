@@ -47,6 +47,8 @@ A second reader, a model, then found five faults that 0.6.0 did not have. `tests
 | The blocks of the node's own outage counted towards the bars of 13 honest providers | A no counts only if it is dated after the last tip round opened |
 | Honest providers that rejected a shown block in turn were each erased on falling silent | A note is erased only at the moment that its block comes to be shown |
 
+It also found that a datagram's answer with an unknown tip is lost to a split in the second before the node asks for that header. A block's poll now asks at once. A tip round still waits for relays, since every start would otherwise dial its providers.
+
 A wrong guess was that the 3 s wait for a certificate could start whenever the backers would beat the notes. One lagging provider's heartbeat then began it again, so it runs from the first such instant.
 
 ## A provider that begins to dissent

@@ -625,6 +625,7 @@ impl CrossCheck {
         }
         self.roster.review_majority_work(now);
         let (verdict, choice) = self.vote(view);
+        self.roster.owe_poll = self.polls.unproven();
         let brakes = verdict.holds.iter().filter(|hold| hold.is_brake);
         self.minority_dissents = brakes.map(|hold| (hold.provider, hold.block)).collect();
         self.events.extend(self.contact.review(now, &mut self.alarm, &self.roster));

@@ -226,6 +226,14 @@ impl Polls {
         self.open.iter().fold(ProviderSet::default(), |all, open| all.with(open.round.answered()))
     }
 
+    /// The providers that have answered the first sending of a block's poll, and have proved no tip since.
+    pub fn unproven(&self) -> ProviderSet {
+        let rounds = self.open.iter().filter(|open| open.subject.is_some()).map(|open| &open.round);
+        let each =
+            rounds.filter_map(|it| Some(it.first_sending()?.answered().without(it.answered())));
+        each.fold(ProviderSet::default(), ProviderSet::with)
+    }
+
     /// Whether the nonces of a start or a wake are too new for any answer to be overdue.
     pub fn has_just_asked(&self, now: Duration, alarm: &mut Alarm) -> bool {
         let asked = self.open.first().and_then(|open| open.round.unanswered_since());

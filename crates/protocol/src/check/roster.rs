@@ -23,6 +23,8 @@ pub(crate) struct Roster {
     pub(super) growth: Growth,
     /// The work that most of the roster were last known to have reached. Only most of them can lower it.
     pub(super) majority_work: u128,
+    /// A block's poll awaits their headers. Each may be a no, which a split would lose if the node waited for relays.
+    pub owe_poll: ProviderSet,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
 }
@@ -69,6 +71,7 @@ impl Roster {
             watches,
             growth: Growth::new(now.elapsed, tip),
             majority_work: kept.votes.majority_work,
+            owe_poll: ProviderSet::default(),
             headers_came_at: Duration::ZERO,
         }
     }

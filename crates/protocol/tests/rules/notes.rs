@@ -134,3 +134,16 @@ fn liars_that_follow_each_known_tip_with_a_made_up_one_hold_a_node_for_a_hundred
         }
     }
 }
+
+/// A datagram brings no header, and a tip that stays unproven counts as silence.
+#[test]
+fn a_split_just_after_the_answers_to_a_poll_does_not_hide_their_tips() {
+    for tenths in 30..60 {
+        let mut bench = forked(5, 5);
+        bench.change(1..5, |it| (it.is_unrelayed, it.full, it.tip) = (true, true, "v2".into()));
+        bench.reach(0..1, "x5");
+        bench.wait_tenths(tenths);
+        bench.change(1..5, |script| script.mute = true);
+        assert_shows_no_invalid_block(&mut bench);
+    }
+}

@@ -364,6 +364,13 @@ impl ProviderVisits {
         let unproven = unproven.map_or(Duration::MAX, |since| {
             view.roster.owes_header(since) + self.wait_for_header(view, provider)
         });
+        // The poll's own question has just earned the provider a rest, which the first visit skips.
+        let backoff = self.providers[usize::from(provider)].backoff;
+        let is_urgent = view.roster.owe_poll.contains(provider)
+            && view.asks_by_datagram()
+            && !watch.failed_to_prove
+            && backoff.attempts == 0;
+        let unproven = if is_urgent { Duration::ZERO } else { unproven };
         let due = match watch.heard {
             // Providers stay connected to each other.
             _ if matches!(view.needs, Needs::Provider { .. }) && member().is_none() => {
@@ -372,7 +379,7 @@ impl ProviderVisits {
             Some(heard) => unproven.min(heard + self.ask_delay),
             None => Duration::ZERO,
         };
-        let due = due.max(self.providers[usize::from(provider)].backoff.next);
+        let due = if is_urgent { due } else { due.max(backoff.next) };
         let is_under_way = |peer: &Peer| peer.nonce.is_some() || peer.headers.is_busy();
         if !plan.alarm.reached(view.now, due)
             || connections(view, provider).any(is_under_way)
