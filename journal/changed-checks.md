@@ -580,3 +580,25 @@ A reader who wrote none of [the new rule](certificates-and-polls.md) or [the clo
 | [K13](bugs/K13.md), [a read-only disk](bugs/read-only-disk-forgets-noes.md) and [a fourth drop](bugs/fourth-drop-ends-round.md) | Upheld. Each expected failure is now a test of the limit |
 | [A dead provider's no](bugs/dead-providers-no-holds-node.md) | Upheld for a proved tip. **Refuted for [an unproven one](bugs/unproven-tip-never-expires.md),** which stops a node for good where 0.6.0 recovered |
 | [A lone fast provider](bugs/lone-fast-provider-ages-new-block.md) | Upheld at a start. **Refuted once the node has heard other clocks** |
+
+The reader found these faults with the rule bench. Release 0.6.0 passes the tests of the first, third, fourth and fifth, and no release had any of them.
+
+| Fault | Outcome |
+|---|---|
+| A restart dropped the tip of a dissenter whose next tip was unproven, so an invalid block passed at a lead of 1 | Mended. This and the next four have tests in `notes.rs` |
+| The same happened with 0.6.0's `votes.json`, as a real upgrade showed | Mended |
+| The node's own outage of 108 blocks barred 13 honest providers, and one liar then carried an invalid block against them | Mended |
+| Twelve honest noes that came one at a time were each erased, so two backers kept their block | Mended |
+| Liars that followed each known tip with a made-up one were barred, and still stopped the node for good | Mended |
+| Providers that had answered by datagram lost their say to a split before their headers came | Mended for a block's poll, and [open for a tip round](bugs/split-hides-answered-tips.md) |
+| [One slow liar kept a clock's offset](bugs/slow-liar-keeps-clock-offset.md) | Mended |
+| `kestrel clock accept` claimed success although one provider's fast clock left the node unsynced | Mended. Only a run by hand tests it |
+
+The reader also found promise 3's limits narrower than the rule. They left out a dissenter with no brake, a certified block under a longer branch of headers, a win with no poll, and a tip whose header can't be had.
+
+Nothing else was found by these means:
+
+- In 1,500 drawn histories of splits, restarts, boots and new rosters, no node showed an invalid block that 0.6.0 refused, over either transport.
+- In over 120 drawn runs of 260 blocks on each transport, liars left the node synced for at least 32 of the last 40. They trailed, dissented, restarted, refused calls and fell silent, and could prove their tips.
+- With real processes and 10 to 20 nodes, every promise held in `liars`, `invalid-branch`, `long-invalid-branch` and five variants with splits, power loss, few survivors and barred or stale majorities. Each ran before and after datagrams came, and before the cures above.
+- No test in `rivals.rs`, `noes.rs`, `polls.rs` or `outages.rs` showed an invalid ancestor of the tip that it names.

@@ -26,6 +26,7 @@ mod rounds;
 mod splits;
 mod stale_minority;
 mod udp;
+mod unproven;
 mod votes;
 mod world;
 
