@@ -1,9 +1,10 @@
 //! The store's folder: what its files are called, and how each comes to be.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kestrel_chain::BlockHash;
+use kestrel_chain::{BlockHash, BlockId};
 
 use crate::abandoned::Abandoned;
 use crate::disk::{Disk, discard, is_unreadable};
@@ -12,6 +13,7 @@ use crate::layer::{Layer, combine};
 use crate::limits::OPEN_TRIES;
 use crate::release::Pin;
 use crate::table::{Draft, Span, SumKind, Table};
+use crate::view::read_headers;
 
 /// A durable table, named by the block that it leads to.
 const SNAPSHOT_SUFFIX: &str = ".table";
@@ -94,11 +96,23 @@ impl Files {
     pub fn write_snapshot(&self, layers: &[Arc<Layer>]) -> Result<Table> {
         let (span, source) = combine(layers)?;
         let name = snapshot_name(&span);
-        // A rival that was kept for a missing release would tie with this one at the next start.
-        let block = span.to.id.hash.to_string();
-        self.retire_if(|height, name| height == span.height() && !name.contains(&block));
+        self.retire_rivals(span.to.id);
         Draft::new(SumKind::Fast, span, source).save(&*self.disk, &self.scratch_name(), &name)?;
         self.open_just_written(&name)
+    }
+
+    /// Removes the durable tables that have another block in the place of `block`. One that was kept
+    /// for a missing or unreadable file is a snapshot again once a replay has rebuilt what it stands
+    /// on, and could win the next start. A table that can't be read just now stays, unless its name tells.
+    fn retire_rivals(&self, block: BlockId) {
+        let hash = block.hash.to_string();
+        self.retire_if(|height, name| match height.cmp(&block.height) {
+            Ordering::Less => false,
+            Ordering::Equal => !name.contains(&hash),
+            Ordering::Greater => (self.open(name))
+                .and_then(|table| read_headers(&[Layer::of_table(table)], block.height, 1))
+                .is_ok_and(|headers| headers.iter().any(|it| it.block_hash() != block.hash)),
+        });
     }
 
     /// Removes a durable table that is no longer needed. The pinned release stays, for peers.

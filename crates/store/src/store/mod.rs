@@ -306,6 +306,9 @@ impl Store {
         condemned: &BTreeSet<String>,
         acceptable: impl Fn(BlockId) -> bool,
     ) -> Result<()> {
+        // A snapshot of the old branch that came after the sweep could win the next start, or remove
+        // the new branch's tables as its rivals.
+        self.running.take().inspect(|snapshot| snapshot.cancel());
         let Resumed { layers, chain, release, on_release } =
             resume(&self.files, &self.params, &self.limits, &self.genesis, condemned, acceptable)?;
         (self.release, self.on_release) = (release, on_release);

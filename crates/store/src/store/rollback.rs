@@ -163,8 +163,6 @@ impl Store {
 
     /// Goes to the newest snapshot whose block is `acceptable`, and sees that the next start does too.
     pub fn resume_lower(&mut self, acceptable: impl Fn(BlockId) -> bool) -> Result<()> {
-        // A snapshot of the old branch that came after the sweep would win the next start.
-        self.running.take().inspect(|snapshot| snapshot.cancel());
         self.resume(&BTreeSet::new(), acceptable)?;
         self.retire_orphans();
         // The notes and removals decide which branch the next start takes, and the next snapshot

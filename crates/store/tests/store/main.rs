@@ -6,6 +6,7 @@ mod damage;
 mod false_release;
 mod format;
 mod journal;
+mod orphans;
 mod power;
 mod release;
 mod routes;
