@@ -1,6 +1,6 @@
 # fleet-that-wakes-together-takes-over-a-minute: if a full fleet wakes in one instant, a few nodes stay unsynced for over a minute
 
-- **State:** open
+- **State:** fixed
 - **Test:** `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute`
 - **Found by:** a model that tested the fix of [the fleet's collapse](full-fleet-does-not-recover.md)
 
@@ -24,4 +24,6 @@ The upper rows have seeds 1 to 3. The lower have seed 1, and ran before [the mod
 | Only: a node keeps its last dialable relay until it knows the tip | 70 and 71 | |
 | Only: the first dials after a wake are sparing | 116 and 156 | |
 
-**Why it stays.** None of those keeps the limit, so none was kept. The first gains about 5 s, but the relay may have left hours ago. Ending such a round sooner would let a stale minority decide it. [A nonce in one datagram](../gate.md#the-budget) would make the visits far cheaper, and is the fix left to try.
+None of those keeps the limit, so none was kept. The first gains about 5 s, but the relay may have left hours ago. Ending such a round sooner would let a stale minority decide it.
+
+**Fixed.** A wake now sends each provider [one datagram](../datagrams.md), and the test passes with its scenario, seed and limit unchanged. No real fleet has been run at that size.

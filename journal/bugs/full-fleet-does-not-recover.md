@@ -13,7 +13,7 @@ A full block saturated the machines at second 395. No sampled node was synced fr
 **Fix.** [One gate](../gate.md) keeps a budget for all dials to each provider. Dials are sparing after any failure, and a provider rations its replies to knocks. A stall keeps the anchors.
 
 **Cost.** A round waits up to 14 s for each call to a provider whose budget is spent. For 5 minutes after a failure, a visit to that provider takes one more round trip.
-A fleet that wakes from a sleep in one instant recovers, but [a few nodes take over a minute](fleet-that-wakes-together-takes-over-a-minute.md).
+A fleet that woke from a sleep in one instant then recovered, but until datagrams [a few nodes took over a minute](fleet-that-wakes-together-takes-over-a-minute.md).
 
 ## What the real run shows
 

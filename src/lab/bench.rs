@@ -16,6 +16,8 @@ pub enum Command {
     Node(super::bench_node::Args),
     /// Start a provider on loopback, and count whom it serves of ever more callers
     Callers(super::bench_callers::Args),
+    /// Start a provider on loopback, and count how many datagrams it answers of ever more
+    Questions(super::bench_questions::Args),
     /// Time each command of a large wallet
     Wallet {
         /// Swaps in its history. It has as many token outputs, and as many coins
@@ -84,6 +86,7 @@ impl Traffic {
 pub fn run(command: Command, context: &Context) -> Result<()> {
     match command {
         Command::Node(args) => super::bench_node::run(args, context),
+        Command::Questions(args) => super::bench_questions::run(args, context),
         Command::Callers(args) => super::bench_callers::run(args, context),
         Command::Wallet { swaps, rounds } => {
             context.show(&kestrel_bench::wallet(swaps, rounds.get())?, wallet_text)

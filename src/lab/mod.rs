@@ -4,6 +4,7 @@ mod basechain;
 mod bench;
 mod bench_callers;
 mod bench_node;
+mod bench_questions;
 mod explore;
 mod faucet;
 mod faults;

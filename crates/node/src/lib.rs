@@ -49,7 +49,7 @@ pub use limits::LEASE;
 pub use market::Market;
 pub use net::proxy::Proxy;
 pub use net::udp::Udp;
-pub use net::visit::{visit, visit_over_quic};
+pub use net::visit::{ask_by_datagram, visit};
 pub use node::Node;
 pub use platform::{allow_many_files, interrupted};
 pub use services::release::Trust;

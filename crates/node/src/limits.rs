@@ -26,24 +26,20 @@ pub const MAIL_PER_TURN: usize = 32;
 pub const CALLERS_PER_TURN: usize = 256;
 /// What it takes from the UDP socket and gives to it, and what one connection sends before the next.
 pub const DATAGRAMS_PER_TURN: usize = 256;
-/// The responder reads so many batches, and then sends so many replies. Reading costs far less than signing.
-pub(crate) const QUESTIONS_PER_TURN: usize = 128;
-pub(crate) const ANSWERS_PER_TURN: usize = 16;
+/// What the responder reads before it hands out replies. It stays under the runtime's budget for a task.
+pub(crate) const QUESTIONS_PER_TURN: usize = 64;
+/// The threads that sign its replies, and what may wait for each: about 2 ms of work.
+pub(crate) const SIGNERS: usize = 2;
+pub(crate) const BATCHES_PER_SIGNER: usize = 8;
+pub(crate) const REPLIES_PER_BATCH: usize = 8;
 /// Its tallies that may wait for the machine.
 pub(crate) const WAITING_TALLIES: usize = 1_024;
 pub const DATAGRAMS_PER_BATCH: usize = 16;
 
 /// A dial tries TCP as well when QUIC has not connected in this time (RFC 8305, section 5).
 pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
-/// A sparing dial that TCP has yet to settle looks this often for a reply to its knock.
-pub const KNOCK_POLL: Duration = Duration::from_millis(500);
-pub const KNOCKED_ADDRESSES: usize = 128;
-/// A provider replies to this many knocks at once, and then to one for each so many bytes that its line can carry.
-/// The dials that those draw then take a twentieth of it at most.
-pub const KNOCK_REPLY_BURST: u32 = 8;
-pub const LINE_BYTES_PER_KNOCK_REPLY: u64 = 240_000;
-/// The bytes a second of that line, if the provider has no upload cap.
-pub const PROVIDERS_LINE: u64 = 12_500_000;
+/// A node joins several relays at once, and saves their addresses together.
+pub const RELAYS_SAVED_AFTER: Duration = Duration::from_secs(5);
 /// How many addresses are remembered at which TCP won.
 pub const TCP_ONLY_ADDRESSES: usize = 64;
 /// Where QUIC has connected and then not delivered, TCP gets this head start, for so long.

@@ -101,6 +101,8 @@ pub struct Records {
     pub clock: Option<ClockOffset>,
     /// As [`Event::Voted`](crate::Event::Voted) last gave it.
     pub votes: VoteRecord,
+    /// As [`Event::KnownRelays`](crate::Event::KnownRelays) last gave them.
+    pub relays: Vec<std::net::SocketAddr>,
 }
 
 /// Where the ledger on disk stands.

@@ -180,9 +180,9 @@ pub enum Output {
     Dial {
         peer: PeerId,
         target: Target,
-        /// The host is probably down, and the whole fleet is dialling it. So the driver begins with TCP,
+        /// The host may well not answer, and the whole fleet may be dialling it. So the driver uses TCP alone,
         /// whose first packet is a sixteenth of QUIC's.
-        sparing: bool,
+        tcp_only: bool,
     },
     /// Answers a caller's handshake. Only a few of these at a time await their [`Input::CaughtUp`].
     Answer {
@@ -324,6 +324,8 @@ pub enum Event {
     ClockOffset(Option<ClockOffset>),
     /// The same, in place of the last one. No provider gives it.
     Voted(Box<VoteRecord>),
+    /// The same, in place of the last list.
+    KnownRelays(Box<[SocketAddr]>),
     RolledBack {
         from: BlockId,
         to: BlockId,

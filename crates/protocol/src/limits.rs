@@ -351,11 +351,9 @@ pub const DIAL_PRICE_PER_PROVIDER: Duration = secs(1);
 pub const HIGHEST_DIAL_PRICE: Duration = secs(14);
 /// Each block that adds to the most work seen pays for this many, which is what its round needs.
 pub const DIALS_PER_BLOCK: u32 = 2;
-/// So many sparing dials that are refused have the price of one that fails, and so have so many that are served.
+/// So many dials by TCP alone that are refused have the price of one that fails, and so have so many that are served.
 pub const REFUSED_PER_DIAL: u32 = 4;
 pub const SERVED_PER_DIAL: u32 = 32;
-/// How long dials are sparing after one has failed or been slow, and after a stall.
-pub const SPARING_FOR: Duration = secs(300);
 /// A node that has heard nobody for this long takes its own line for down. It then dials one provider
 /// after another, as often as their budgets allow for good.
 pub(crate) const OUTAGE_AFTER: Duration = ms(1_500);

@@ -166,6 +166,10 @@ impl Machine {
             _ => (OUTBOUND_RELAYS, FEEDS),
         };
         let (tip, held_from, work) = (resume.tip.clone(), resume.held_from, resume.tip.work());
+        let mut dialler =
+            Dialler::new(&mut out.rng, rules.roster.len(), rules.private_addresses, work);
+        records.relays.iter().for_each(|address| dialler.book.remember(*address));
+        dialler.book.recall(relays, &mut out.rng);
         Self {
             sendings: Sendings::new(has_udp, rules.network, rules.roster.len()),
             verifier,
@@ -195,7 +199,7 @@ impl Machine {
             effort: Effort::default(),
             reach,
             introducer: Introducer::new(rules.private_addresses),
-            dialler: Dialler::new(&mut out.rng, rules.roster.len(), rules.private_addresses, work),
+            dialler,
             directory,
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
@@ -530,7 +534,7 @@ impl Machine {
         self.drop_silent_source();
         self.reconnect(slept >= LONG_SLEEP);
         if is_stall {
-            self.dialler.gate.on_stall(self.out.now);
+            self.dialler.gate.on_stall();
         }
         self.check.on_wake(self.out.time(), is_stall);
         self.progress.on_wake(self.out.now);

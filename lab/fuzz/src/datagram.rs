@@ -30,7 +30,7 @@ fn replies(word: Word, bytes: &[u8]) -> Vec<Vec<u8>> {
     responder.receive(at, Asker { remote, local: None }, bytes);
     responder.brief(Some(briefing));
     assert!(responder.poll_tally(at).is_none_or(|tally| tally.registered.is_empty()));
-    std::iter::from_fn(|| responder.poll(at)).map(|(_, reply)| reply).collect()
+    std::iter::from_fn(|| responder.poll(at)).map(Reply::finish).collect()
 }
 
 fn words() -> [Word; 2] {

@@ -318,11 +318,11 @@ impl Links {
         self.engine.input(Input::Secured { peer, link });
     }
 
-    pub fn dial(self: &Rc<Self>, peer: PeerId, target: Target, sparing: bool) {
+    pub fn dial(self: &Rc<Self>, peer: PeerId, target: Target, tcp_only: bool) {
         if target == Target::Source {
             return self.dial_source(peer);
         }
-        let Some(route) = self.route(target, sparing) else {
+        let Some(route) = self.route(target, tcp_only) else {
             return self.engine.input(Input::Closed { peer, reason: CloseReason::Local });
         };
         let links = self.clone();
@@ -355,7 +355,7 @@ impl Links {
         self.all.borrow_mut().insert(peer, Link::Opening(task.abort_handle()));
     }
 
-    fn route(&self, target: Target, sparing: bool) -> Option<Route> {
+    fn route(&self, target: Target, tcp_only: bool) -> Option<Route> {
         let private = self.driver.handle.network().private_addresses;
         let (address, pin, over) = match target {
             Target::Source => return None,
@@ -363,7 +363,7 @@ impl Links {
             Target::Probe(address) => (address, None, Over::Tcp),
             Target::Punched { address, key } => (address, Some(key.0), Over::Quic),
             Target::Provider(id) => {
-                let over = if sparing { Over::TcpFirst } else { Over::Either };
+                let over = if tcp_only { Over::Tcp } else { Over::Either };
                 return Some(Route { over, ..self.route_to_listed(Listed::Provider(id))? });
             }
             Target::Monitor(id) => return self.route_to_listed(Listed::Monitor(id)),

@@ -10,7 +10,6 @@ use super::Driver;
 use super::callers::Files;
 use super::location::{ANY_PUBLIC_HOST, Location};
 use crate::Error;
-use crate::limits::PROVIDERS_LINE;
 use crate::net::answering::Answering;
 use crate::net::dial::Dialler;
 use crate::net::mapping::Mapping;
@@ -72,8 +71,7 @@ impl Ports {
             (None, None)
         });
         let quic = socket.map(|socket| Quic::new(socket, &identity, porch.is_some()));
-        let rate = driver.handle.config().upload_rate.unwrap_or(PROVIDERS_LINE);
-        quic.iter().filter(|_| expects_crowds).for_each(|quic| quic.expect_crowds(rate));
+        quic.iter().filter(|_| expects_crowds).for_each(Quic::expect_crowds);
         let dialler = Dialler::new(driver.transport.clone(), quic.clone());
         let roster = driver.handle.newest_roster();
         let endpoints = roster.providers.iter().flat_map(|provider| &provider.addresses);

@@ -30,7 +30,7 @@ use crate::alarm::Deadline;
 use crate::handle::Request;
 use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
-use crate::services::{blame, clock_offset};
+use crate::services::{blame, clock_offset, known_relays};
 use crate::{Call, Error, Mail, Peer, clock};
 
 pub enum End {
@@ -229,7 +229,7 @@ impl Session {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Dial { peer, target, sparing } => self.links.dial(peer, target, sparing),
+            Output::Dial { peer, target, tcp_only } => self.links.dial(peer, target, tcp_only),
             Output::Answer { peer } => self.links.answer(peer),
             Output::Punch { to } => self.links.punch(to),
             Output::Send { peer, message, confirm } => self.links.send(peer, message, confirm),
@@ -407,6 +407,7 @@ fn records(driver: &Driver, roster: &Roster, is_provider: bool) -> Records {
     let (disk, folder) = (&*driver.disk, &driver.handle.config().folder);
     Records {
         clock: clock_offset::load(disk),
+        relays: known_relays::load(disk),
         votes: if is_provider { Default::default() } else { votes::recall(disk, roster, folder) },
         ..blame::load(disk, roster)
     }

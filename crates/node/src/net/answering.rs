@@ -1,7 +1,8 @@
-//! Runs a provider's or a monitor's [`Responder`] on a thread of its own.
+//! Runs a provider's or a monitor's [`Responder`] on threads of its own.
 //!
-//! Questions share their port with QUIC. So this thread reads the socket, and passes QUIC's datagrams on to the
-//! machine's thread. A crowd of questions then costs that thread nothing, and a busy machine delays no signature.
+//! Questions share their port with QUIC. So one thread reads the socket, and passes QUIC's datagrams on to the
+//! machine's thread. A crowd of questions then costs the machine nothing. Others sign, since a flood can take a
+//! whole core to read.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -10,15 +11,17 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
-use kestrel_protocol::{Asker, Briefing, Datagram, Questioned, Responder};
+use kestrel_protocol::{Asker, Briefing, Datagram, Questioned, Reply, Responder};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::udp::Udp;
 use crate::alarm::Deadline;
 use crate::limits::{
-    ANSWERS_PER_TURN, PULSE, QUESTIONS_PER_TURN, UDP_RECEIVE_BYTES, WAITING_TALLIES,
+    ALARM_STEP, BATCHES_PER_SIGNER, PULSE, QUESTIONS_PER_TURN, REPLIES_PER_BATCH, SIGNERS,
+    UDP_RECEIVE_BYTES, WAITING_TALLIES,
 };
 use crate::{Batch, Datagrams, Handle, Transport};
 
@@ -62,7 +65,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub struct Answering {
     shared: Arc<Shared>,
     tallies: Mutex<mpsc::Receiver<Questioned>>,
-    thread: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Answering {
@@ -83,8 +86,8 @@ impl Answering {
                 Err(error) => return drop(opened.send(Err(error))),
             };
             let _ = opened.send(runtime.block_on(async { Udp::new(socket) }));
-            if let Ok(shared) = sharing.recv() {
-                let mut turns = Turns { shared, responder, handle, tally };
+            if let Ok((shared, signers)) = sharing.recv() {
+                let mut turns = Turns { shared, responder, handle, tally, signers };
                 runtime.block_on(turns.run());
             }
         })?;
@@ -97,9 +100,18 @@ impl Answering {
             for_quic: for_quic.into(),
             for_responder: Mutex::default(),
         });
-        share.send(shared.clone()).map_err(|_| io::Error::other("the responder has stopped"))?;
+        let (mut threads, mut signers) = (vec![thread], Vec::new());
+        for _ in 0..SIGNERS {
+            let (shared, (signer, batches)) = (shared.clone(), mpsc::channel(BATCHES_PER_SIGNER));
+            let builder = std::thread::Builder::new().name("signer".into());
+            threads.push(builder.spawn(move || sign_and_send(&shared, batches))?);
+            signers.push(signer);
+        }
+        share
+            .send((shared.clone(), signers))
+            .map_err(|_| io::Error::other("the responder has stopped"))?;
         let rest = Box::new(QuicSide { shared: shared.clone(), lent: None });
-        Ok(Some((Self { shared, tallies: tallies.into(), thread: Some(thread) }, rest)))
+        Ok(Some((Self { shared, tallies: tallies.into(), threads }, rest)))
     }
 
     /// With `None` it answers nothing more.
@@ -122,7 +134,7 @@ impl Drop for Answering {
     /// The port must be free once the node has stopped.
     fn drop(&mut self) {
         self.tell(|mail| mail.is_stopping = true);
-        self.thread.take().into_iter().for_each(|thread| _ = thread.join());
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
@@ -131,6 +143,7 @@ struct Turns {
     responder: Responder,
     handle: Handle,
     tally: mpsc::Sender<Questioned>,
+    signers: Vec<mpsc::Sender<Vec<Reply>>>,
 }
 
 impl Drop for Turns {
@@ -155,14 +168,15 @@ impl Turns {
                 mail.waker = Some(cx.waker().clone());
             }
             let has_read_all = self.read(cx);
-            let has_sent_all = self.reply();
             let now = self.handle.clock().elapsed();
+            self.reply(now);
             // A question whose tally is lost is served with the next one's.
             self.responder.poll_tally(now).into_iter().for_each(|it| _ = self.tally.try_send(it));
             match self.responder.deadline().saturating_sub(now) {
-                _ if !has_read_all || !has_sent_all => cx.waker().wake_by_ref(),
+                _ if !has_read_all => cx.waker().wake_by_ref(),
                 wait if wait > PULSE => {}
-                wait => deadline.wake_at(Instant::now() + wait, cx),
+                // The signers may have had no room.
+                wait => deadline.wake_at(Instant::now() + wait.max(ALARM_STEP), cx),
             }
             Poll::Pending
         })
@@ -196,19 +210,32 @@ impl Turns {
         false
     }
 
-    /// Returns whether no more replies are due.
-    fn reply(&mut self) -> bool {
-        // A reply that finds no room is dropped. QUIC does wait for room, and the socket keeps one waker.
-        let waker = lock(&self.shared.for_quic).waker.clone();
-        let now = self.handle.clock().elapsed();
-        for _ in 0..ANSWERS_PER_TURN {
-            let Some((Asker { remote, local }, bytes)) = self.responder.poll(now) else {
-                return true;
-            };
-            let batch = Batch { remote, local, bytes: &bytes, stride: bytes.len() };
-            let _ = lock(&self.shared.socket).poll_send(&mut Context::from_waker(&waker), batch);
+    /// Gives the signers the replies that are due. The rest wait in the responder, which so learns of the overload.
+    fn reply(&mut self, now: Duration) {
+        loop {
+            let idlest = self.signers.iter().max_by_key(|signer| signer.capacity());
+            let Some(room) = idlest.and_then(|signer| signer.try_reserve().ok()) else { return };
+            let replies = Vec::from_iter(
+                std::iter::from_fn(|| self.responder.poll(now)).take(REPLIES_PER_BATCH),
+            );
+            if replies.is_empty() {
+                return;
+            }
+            room.send(replies);
         }
-        false
+    }
+}
+
+/// A signer's thread.
+fn sign_and_send(shared: &Shared, mut batches: mpsc::Receiver<Vec<Reply>>) {
+    while let Some(replies) = batches.blocking_recv() {
+        // A reply that finds no room is dropped. QUIC does wait for room, and the socket keeps one waker.
+        let waker = lock(&shared.for_quic).waker.clone();
+        for reply in replies {
+            let (Asker { remote, local }, bytes) = (reply.asker, reply.finish());
+            let batch = Batch { remote, local, bytes: &bytes, stride: bytes.len() };
+            let _ = lock(&shared.socket).poll_send(&mut Context::from_waker(&waker), batch);
+        }
     }
 }
 

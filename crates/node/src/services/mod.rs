@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod blame;
 pub mod clock_offset;
+pub mod known_relays;
 pub mod release;
 pub mod roster;
 
@@ -14,6 +15,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     setup.open_routes(crate::page::routes());
     blame::attach(setup);
     clock_offset::attach(setup);
+    known_relays::attach(setup);
     roster::attach(setup)?;
     let releases = release::attach(setup, transport)?;
     let purse = crate::wallet::attach(setup, releases)?;

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-pub use self::responder::{Asker, Briefing, Questioned, Responder, Word};
+pub use self::responder::{Asker, Briefing, Questioned, Reply, Responder, Word};
 use crate::limits::{DATAGRAM_BYTES, MAX_REFERRALS, QUESTION_BYTES};
 use crate::{MonitorId, NetworkId, Nonce, ProviderId, SignedReport, Statement, VERSION};
 

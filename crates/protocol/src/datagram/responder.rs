@@ -72,6 +72,50 @@ pub struct Asker {
     pub local: Option<IpAddr>,
 }
 
+/// An answer's kind, tag and signature.
+const ANSWER_FRAME_BYTES: usize = 1 + size_of::<Tag>() + ed25519_dalek::SIGNATURE_LENGTH;
+
+fn size(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0)
+}
+
+/// A datagram that has its place on the line. Signing is most of the work, so any thread may do that.
+pub struct Reply {
+    pub asker: Asker,
+    content: Content,
+}
+
+enum Content {
+    Cookie(Vec<u8>),
+    Answer(Box<Draft>),
+}
+
+struct Draft {
+    question: (Tag, QuestionHash),
+    remarks: Remarks,
+    word: Word,
+    rules: Arc<Rules>,
+    key: Arc<SigningKey>,
+}
+
+impl Reply {
+    /// Its bytes, which cost one signature at most.
+    pub fn finish(self) -> Vec<u8> {
+        let Draft { question, remarks, word, rules, key } = match self.content {
+            Content::Cookie(bytes) => return bytes,
+            Content::Answer(draft) => *draft,
+        };
+        Answer::encode(question, &remarks, |nonce| match word {
+            Word::Claim(claim) => {
+                Signed::Statement(Claim { nonce: Some(nonce), ..claim }.sign(&rules.network, &key))
+            }
+            Word::Report(report) => {
+                Signed::Report(OutageReport { nonce, ..report }.sign(&rules, &key))
+            }
+        })
+    }
+}
+
 struct Pending {
     asker: Asker,
     question: (Tag, QuestionHash),
@@ -98,11 +142,10 @@ impl Lane {
 }
 
 pub struct Responder {
-    key: SigningKey,
+    key: Arc<SigningKey>,
     cookie_key: CookieKey,
     briefing: Option<Briefing>,
-    /// How many questions' bytes an answer has at most.
-    answer_size: u32,
+    word_bytes: usize,
     proven: Lane,
     unproven: Lane,
     cookies: VecDeque<(Asker, Vec<u8>)>,
@@ -120,10 +163,10 @@ impl Responder {
     pub fn new(key: SigningKey, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
         Self {
-            key,
+            key: key.into(),
             cookie_key: CookieKey(rng.random()),
             briefing: None,
-            answer_size: 0,
+            word_bytes: 0,
             proven: Lane::new(rng.random()),
             unproven: Lane::new(rng.random()),
             cookies: VecDeque::new(),
@@ -142,10 +185,7 @@ impl Responder {
         for Lane { held, ready, .. } in [&mut self.proven, &mut self.unproven] {
             ready.extend(held.drain(..held.partition_point(|it| it.came_at <= checked_at)));
         }
-        let word = briefing.as_ref().map(|it| &it.word);
-        let bytes = postcard::serialize_with_flavor(&word, postcard::ser_flavors::Size::default());
-        // The signature and the remarks are about as long as a question.
-        self.answer_size = 1 + bytes.unwrap_or(0).div_ceil(QUESTION_BYTES) as u32;
+        self.word_bytes = briefing.iter().flat_map(|it| &it.word).map(size).sum();
         self.briefing = briefing;
     }
 
@@ -191,6 +231,7 @@ impl Responder {
         let fitting = |time: Duration| time.div_duration_f32(each) as usize;
         let places = fitting(QUESTION_PLACES_FOR).max(LEAST_QUESTION_PLACES);
         let backlog = fitting(LONGEST_BACKLOG).max(1);
+        let answer_size = self.answer_size();
         let (proven, unproven) = (&mut self.proven, &mut self.unproven);
         if is_proven {
             // One group may have the whole line while nobody else wants it.
@@ -202,7 +243,7 @@ impl Responder {
         // The address may be forged, and an answer is larger than its question.
         unproven.len() < places
             && proven.ready.len() + unproven.ready.len() < backlog
-            && unproven.shares.of(ip).take(now, self.answer_size, UNPROVEN_BURST, UNPROVEN_INTERVAL)
+            && unproven.shares.of(ip).take(now, answer_size, UNPROVEN_BURST, UNPROVEN_INTERVAL)
     }
 
     fn turn_away(&mut self, now: Duration, asker: Asker, tag: Tag, is_proven: bool) {
@@ -222,27 +263,34 @@ impl Responder {
         Duration::from_nanos(nanos.max(1))
     }
 
-    /// The next reply to send. It costs one signature at most.
-    pub fn poll(&mut self, now: Duration) -> Option<(Asker, Vec<u8>)> {
-        let (asker, bytes) = match self.cookies.pop_front() {
-            Some(cookie) => {
+    /// The next reply to send.
+    pub fn poll(&mut self, now: Duration) -> Option<Reply> {
+        let reply = match self.cookies.pop_front() {
+            Some((asker, bytes)) => {
                 self.tally.cookies += 1;
-                cookie
+                Reply { asker, content: Content::Cookie(bytes) }
             }
             None => self.answer_next(now)?,
         };
-        self.free_at = self.free_at.max(now) + self.time_to_send(bytes.len());
-        self.tally.bytes += (bytes.len() + DATAGRAM_FRAMING_BYTES) as u64;
-        Some((asker, bytes))
+        let bytes = match &reply.content {
+            Content::Cookie(bytes) => bytes.len(),
+            Content::Answer(it) => ANSWER_FRAME_BYTES + self.word_bytes + size(&it.remarks),
+        };
+        self.free_at = self.free_at.max(now) + self.time_to_send(bytes);
+        self.tally.bytes += (bytes + DATAGRAM_FRAMING_BYTES) as u64;
+        Some(reply)
     }
 
-    fn answer_next(&mut self, now: Duration) -> Option<(Asker, Vec<u8>)> {
+    fn answer_next(&mut self, now: Duration) -> Option<Reply> {
         while self.free_at <= now + ANSWER_BURST {
             let next = self.proven.ready.pop_front().or_else(|| self.unproven.ready.pop_front())?;
             match self.answer(now, &next) {
-                Some(bytes) => {
+                Some(draft) => {
                     self.tally.answered += 1;
-                    return Some((next.asker, bytes));
+                    return Some(Reply {
+                        asker: next.asker,
+                        content: Content::Answer(draft.into()),
+                    });
                 }
                 None => self.tally.shed += 1,
             }
@@ -250,7 +298,12 @@ impl Responder {
         None
     }
 
-    fn answer(&mut self, now: Duration, pending: &Pending) -> Option<Vec<u8>> {
+    /// How many questions' bytes an answer has at most. The signature and the remarks are about as long as one.
+    fn answer_size(&self) -> u32 {
+        1 + self.word_bytes.div_ceil(QUESTION_BYTES) as u32
+    }
+
+    fn answer(&mut self, now: Duration, pending: &Pending) -> Option<Draft> {
         let Pending { asker: Asker { remote, .. }, question, came_at } = *pending;
         // A machine that hangs must fall silent, and nobody waits for so old a question.
         let briefing =
@@ -258,7 +311,7 @@ impl Responder {
         let Briefing { rules, word, at, referrals, .. } = briefing;
         let word = word
             .clone()
-            .filter(|_| self.answer_size as usize * QUESTION_BYTES <= DATAGRAM_BYTES)?;
+            .filter(|_| self.answer_size() as usize * QUESTION_BYTES <= DATAGRAM_BYTES)?;
         self.referred = (self.referred + PROVIDER_REFERRALS) % referrals.len().max(1);
         let (earlier, later) = referrals.split_at(self.referred);
         let usable = later.iter().chain(earlier).filter(|it| it.is_ipv4() || remote.is_ipv6());
@@ -278,14 +331,7 @@ impl Responder {
             wants_relays: briefing.wants_relays,
             unfollowed: briefing.unfollowed,
         };
-        Some(Answer::encode(question, &remarks, |nonce| match word {
-            Word::Claim(claim) => Signed::Statement(
-                Claim { nonce: Some(nonce), ..claim }.sign(&rules.network, &self.key),
-            ),
-            Word::Report(report) => {
-                Signed::Report(OutageReport { nonce, ..report }.sign(rules, &self.key))
-            }
-        }))
+        Some(Draft { question, remarks, word, rules: rules.clone(), key: self.key.clone() })
     }
 
     /// What to give the machine as [`Input::Questioned`](crate::Input::Questioned).

@@ -52,7 +52,7 @@ impl Machine {
             skipped: 0,
         };
         self.queries.0.insert(peer, query);
-        self.out.queue.push_back(Output::Dial { peer, target, sparing: false });
+        self.out.queue.push_back(Output::Dial { peer, target, tcp_only: false });
     }
 
     /// A lite node asks them for their reports, and a provider tells them that it is back.

@@ -15,7 +15,9 @@ use crate::{
 
 impl Machine {
     pub(crate) fn tend_sendings(&mut self) {
-        self.sendings.run(&mut self.out, self.reach.outside_port());
+        // A node that is still dialable is still listed.
+        let port = self.reach.outside_port().filter(|_| !self.reach.profile().reach.is_dialable());
+        self.sendings.run(&mut self.out, port);
         while let Some((host, purpose)) = self.sendings.poll_dial() {
             match host {
                 Listed::Provider(provider) => self.dialler.stand_in(provider, errand(purpose)),
@@ -49,7 +51,11 @@ impl Machine {
         if !is_signed {
             return;
         }
-        self.sendings.on_answer(&mut self.out, socket, &sent, &answer, self.reach.outside_port());
+        // A provider that has restarted lists nobody, and hears from the relays when they anchor its clock again.
+        let is_worth_calling =
+            sent.purpose == Purpose::Arrival || self.reach.profile().reach.is_dialable();
+        let port = self.reach.outside_port().filter(|_| is_worth_calling);
+        self.sendings.on_answer(&mut self.out, socket, &sent, &answer, port);
         self.out.event(Event::Replied { host: sent.to, from });
         match (sent.to, answer.signed) {
             (Listed::Provider(provider), Signed::Statement(statement)) => {

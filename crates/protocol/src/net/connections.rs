@@ -156,10 +156,10 @@ impl Machine {
             self.check.on_visit_began(self.out.now);
         }
         let is_unanswered = self.sendings.has_udp && self.sendings.needs_dial(provider);
-        let sparing = is_unanswered
-            || ticket.is_sparing
+        let tcp_only = is_unanswered
+            || ticket.is_tcp_only
             || dialler::seems_down(&self.check.roster, self.out.now, provider);
-        let id = self.open(target, errand, hello, sparing);
+        let id = self.open(target, errand, hello, tcp_only);
         self.peers.update(id, |peer| peer.ticket = Some(ticket));
         id
     }
@@ -189,7 +189,10 @@ impl Machine {
         self.out.uplink.meter().filter(|_| all_dead).into_iter().for_each(Meter::start_over);
         self.peers.on_wake();
         self.restart_monitoring();
-        self.dialler.on_wake(self.out.now, all_dead);
+        self.dialler.on_wake(self.out.now);
+        if all_dead {
+            self.dialler.book.recall(self.peers.wanted_relays(), &mut self.out.rng);
+        }
     }
 
     /// The relays are still where they were, so the node calls them without waiting for referrals.
@@ -213,7 +216,7 @@ impl Machine {
         target: Target,
         errand: Errand,
         hello: Option<Hello>,
-        sparing: bool,
+        tcp_only: bool,
     ) -> PeerId {
         let id = self.peers.next_dial();
         let (kind, address) = match target {
@@ -235,7 +238,7 @@ impl Machine {
         peer.hello = hello.map(Box::new);
         peer.kept_until = self.out.now + DIAL_TIMEOUT;
         self.peers.insert(id, peer);
-        self.out.queue.push_back(Output::Dial { peer: id, target, sparing });
+        self.out.queue.push_back(Output::Dial { peer: id, target, tcp_only });
         id
     }
 

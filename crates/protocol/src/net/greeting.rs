@@ -247,6 +247,10 @@ impl Machine {
         let stays = admitted && self.wants_to_stay(id, welcome.admission);
         if stays {
             self.dialler.on_joined(&self.peers[&id]);
+            if let Some(Target::Relay(address)) = self.peers[&id].dialled {
+                self.dialler.book.remember(address);
+                self.out.event(Event::KnownRelays(self.dialler.book.known().into()));
+            }
             self.make_member(id);
         } else if errand == Errand::Join {
             self.dialler.on_turned_away(&self.peers[&id]);

@@ -347,7 +347,7 @@ impl Sendings {
         self.cookies.insert(sent.to, cookie);
         self.due = Duration::ZERO;
         let Listed::Provider(provider) = sent.to else { return };
-        if is_news && sending.purpose == Purpose::Arrival {
+        if is_news {
             match (answer.remarks.wants_relays, &mut sending.registrars) {
                 (true, _) => register(out, socket, (provider, sent.turn, cookie), port),
                 (false, Some(answered)) => answered.push((provider, sent.turn, cookie)),

@@ -91,7 +91,7 @@ pub struct Bench {
     pub hearings_ended: usize,
     pub clock_accepted: Option<Result<Duration, ClockRefusal>>,
     pub sent: Vec<Message>,
-    /// When each provider was dialled, and whether sparingly.
+    /// When each provider was dialled, and whether by TCP alone.
     pub dialled: Vec<(Duration, ProviderId, bool)>,
     /// Providers name these too.
     pub more_relays: Vec<SocketAddr>,
@@ -457,9 +457,9 @@ impl Bench {
             Output::Dial {
                 peer,
                 target: Target::Provider(provider) | Target::Sounding { provider, .. },
-                sparing,
+                tcp_only,
             } => {
-                self.dialled.push((self.now, provider, sparing));
+                self.dialled.push((self.now, provider, tcp_only));
                 let script = &self.providers[usize::from(provider)];
                 if script.refuses {
                     self.inputs.push_back(Input::Closed { peer, reason: CloseReason::Refused });
@@ -500,6 +500,7 @@ impl Bench {
             Output::Event(Event::ConflictCounted(record)) => self.records.conflicts.push(*record),
             Output::Event(Event::ClockOffset(offset)) => self.records.clock = offset,
             Output::Event(Event::ClockAccepted(outcome)) => self.clock_accepted = Some(outcome),
+            Output::Event(Event::KnownRelays(relays)) => self.records.relays = relays.into(),
             Output::Event(Event::Voted(record)) => self.records.votes = *record,
             Output::Datagram { socket, to, bytes, .. } => {
                 let held_up = self.send_datagram(socket, to, &bytes);

@@ -152,7 +152,7 @@ fn visitors_that_came_for_a_nonce_keep_nobody_out_by_timing_out() {
 }
 
 #[test]
-fn a_dead_provider_is_dialled_sparingly_and_seldom_and_is_still_heard_soon_after_it_returns() {
+fn a_dead_provider_is_dialled_by_tcp_alone_and_seldom_and_is_still_heard_soon_after_it_returns() {
     let mut bench = Bench::synced(5);
     bench.change(4..5, |script| script.refuses = true);
     bench.hang_up(4);
@@ -160,7 +160,7 @@ fn a_dead_provider_is_dialled_sparingly_and_seldom_and_is_still_heard_soon_after
     bench.dialled.clear();
     bench.wait(400);
     let dials = Vec::from_iter(bench.dialled.iter().filter(|(_, provider, _)| *provider == 4));
-    assert!(dials.len() >= 10 && dials.iter().all(|(.., sparing)| *sparing), "{dials:?}");
+    assert!(dials.len() >= 10 && dials.iter().all(|(.., tcp_only)| *tcp_only), "{dials:?}");
     let mut gaps = dials.array_windows().map(|[one, next]| (next.0 - one.0).as_secs());
     assert!(gaps.all(|gap| (35..=40).contains(&gap)), "{dials:?}");
 
@@ -184,13 +184,13 @@ fn a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbe
 }
 
 #[test]
-fn a_node_that_hears_nobody_goes_on_dialling_but_sparingly() {
+fn a_node_that_hears_nobody_goes_on_dialling_but_by_tcp_alone() {
     let mut bench = Bench::new(5);
     bench.change(0..5, |script| script.refuses = true);
     bench.wait(120);
     let (first, later) = bench.dialled.split_at(5);
-    assert!(first.iter().all(|(.., sparing)| !sparing), "{first:?}");
-    assert!(later.len() > 100 && later.iter().all(|(.., sparing)| *sparing), "{later:?}");
+    assert!(first.iter().all(|(.., tcp_only)| !tcp_only), "{first:?}");
+    assert!(later.len() > 100 && later.iter().all(|(.., tcp_only)| *tcp_only), "{later:?}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::limits::{
-    DIAL_BURST, DIALS_PER_BLOCK, HIGHEST_DIAL_PRICE, REFUSED_PER_DIAL, SERVED_PER_DIAL, SPARING_FOR,
+    DIAL_BURST, DIALS_PER_BLOCK, HIGHEST_DIAL_PRICE, REFUSED_PER_DIAL, SERVED_PER_DIAL,
 };
 use kestrel_protocol::*;
 use proptest::prelude::*;
@@ -125,24 +125,23 @@ proptest! {
 }
 
 #[test]
-fn every_reason_for_a_dial_is_sparing_after_one_has_failed() {
+fn every_reason_for_a_dial_uses_tcp_alone_until_one_is_served_again() {
     let mut bench = Bench::new(3);
     bench.providers[0].full = true;
     bench.wait(4);
-    let mut is_sparing = |number, refuses, wait: Duration| {
+    let mut is_tcp_only = |number, refuses, wait: Duration| {
         bench.wait(wait.as_secs());
         bench.hang_up(0);
         bench.providers[0].refuses = refuses;
         bench.dialled.clear();
         call(&mut bench, number, 0);
-        bench.providers[0].refuses = false;
         bench.hang_up(0);
         bench.dialled.iter().find(|(_, to, _)| *to == 0).expect("it was dialled").2
     };
     let soon = Duration::from_secs(3);
-    assert!(!is_sparing(0, true, soon));
-    assert!(is_sparing(1, false, soon) && is_sparing(2, false, soon));
-    assert!(!is_sparing(3, false, SPARING_FOR));
+    assert!(!is_tcp_only(0, true, soon));
+    assert!(is_tcp_only(1, true, soon) && is_tcp_only(2, false, soon));
+    assert!(!is_tcp_only(3, false, soon));
 }
 
 #[test]

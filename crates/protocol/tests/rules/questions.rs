@@ -1,6 +1,7 @@
 //! How a node asks by datagram, and when it dials.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::limits::{DIAL_AFTER, FIRST_DIALS, REGISTRARS, SILENT_DIAL_INTERVAL};
@@ -10,16 +11,14 @@ use crate::bench::Bench;
 use crate::outages::assert_never_shows;
 use crate::splits::far_from_backers;
 use crate::udp::Asked;
-use crate::world::START;
+use crate::world::{NETWORK, START};
 
 /// A node that has yet to start, among providers that are at its own block and have no place for it.
 fn among_the_full(providers: u8) -> Bench {
     let mut bench = Bench::new(providers);
     bench.providers.iter_mut().for_each(|script| (script.tip, script.full) = ("a0".into(), true));
     bench.refer_to_relay();
-    bench
-        .more_relays
-        .extend((1..8).map(|group| std::net::SocketAddr::from(([11, 0, group, 1], 7411))));
+    bench.more_relays.extend((1..8).map(|group| SocketAddr::from(([11, 0, group, 1], 7411))));
     bench
 }
 
@@ -219,4 +218,74 @@ fn a_node_that_wakes_again_and_again_opens_only_so_many_sockets() {
     assert_eq!(asked_of(&bench, 0).len(), limits::SENDING_BURST as usize);
     bench.wait(1);
     assert_eq!(bench.shows(), Ok("a0"));
+}
+
+#[test]
+fn a_start_and_a_long_sleep_try_known_relays_for_half_of_the_places_with_no_provider_in_reach() {
+    let relays = |bench: &Bench| bench.machine.stats().outbound_peers;
+    let mut bench = among_the_full(3);
+    bench.wait(1);
+    assert_eq!((relays(&bench), bench.records.relays.len()), (8, 8));
+    bench.providers.iter_mut().for_each(|script| script.mute = true);
+    bench.restart();
+    assert_eq!(relays(&bench), 4);
+    bench.sleep(90);
+    assert_eq!(relays(&bench), 4);
+}
+
+#[test]
+fn a_node_keeps_only_so_many_relays_and_one_network_group_cannot_crowd_the_others_out() {
+    let mut bench = among_the_full(3);
+    let own = |host| SocketAddr::from(([13, 0, 0, host], 7411));
+    let others = Vec::from_iter((0..30).map(|group| SocketAddr::from(([12, 0, group, 1], 7411))));
+    let home = SocketAddr::from(([192, 168, 1, 1], 7411));
+    bench.records.relays = others.iter().copied().chain((1..200).map(own)).chain([home]).collect();
+    bench.restart();
+    let kept = &bench.records.relays;
+    assert!((60..=64).contains(&kept.len()) && !kept.contains(&home), "{kept:?}");
+    assert!(others.iter().filter(|it| kept.contains(it)).count() >= 26, "{kept:?}");
+}
+
+#[test]
+fn a_dialable_node_registers_again_only_with_a_provider_that_has_restarted() {
+    for is_dialable in [true, false] {
+        let mut bench = among_the_full(3);
+        bench.machine = bench.blocks.machine(Role::Listener { port: 7_413 }, 3);
+        bench.wait(1);
+        let (peer, hello) =
+            (PeerId::accepted(0), Hello { version: VERSION, network: NETWORK, ..Hello::default() });
+        if is_dialable {
+            bench.give(Input::Accepted { peer, from: ([12, 0, 0, 1], 1).into() });
+            bench.give(Input::Received { peer, message: Message::Hello(Box::new(hello)) });
+        }
+        bench.udp.registered.clear();
+        bench.sleep(5);
+        bench.wait(1);
+        assert_eq!(
+            bench.udp.registered.drain(..).count(),
+            if is_dialable { 0 } else { REGISTRARS }
+        );
+        bench.providers[1].restarts = 1;
+        bench.wait(20);
+        let registrars = Vec::from_iter(bench.udp.registered.iter().map(|(to, _)| *to));
+        assert_eq!(registrars, Vec::from_iter(is_dialable.then_some(Listed::Provider(1))));
+    }
+}
+
+#[test]
+fn a_split_just_after_the_answers_to_a_poll_does_not_hide_their_tips() {
+    for tenths in 0..30 {
+        let mut bench = Bench::synced(5);
+        bench.fork("v", "a1", 1);
+        bench.fork("x", "a1", 5);
+        bench.change(1..5, |it| (it.is_unrelayed, it.full) = (true, true));
+        bench.providers[1..].iter_mut().for_each(|it| it.tip = "v2".into());
+        bench.reach(0..1, "x5");
+        while bench.udp.asked.iter().all(|it| it.question.waits) {
+            bench.wait_tenths(1);
+        }
+        bench.wait_tenths(tenths);
+        bench.change(1..5, |it| it.mute = true);
+        assert_never_shows(&mut bench, "x5", 60);
+    }
 }

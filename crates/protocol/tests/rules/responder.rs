@@ -47,7 +47,7 @@ impl Host {
     /// What the responder sends now, with no help from the machine.
     fn sent(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
         let sent = std::iter::from_fn(|| self.responder.poll(self.provider.now));
-        sent.map(|(asker, bytes)| (asker.remote, bytes)).collect()
+        sent.map(|reply| (reply.asker.remote, reply.finish())).collect()
     }
 
     /// The same, after a few milliseconds in which the two have heard from each other.

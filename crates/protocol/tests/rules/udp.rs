@@ -79,7 +79,7 @@ impl Bench {
             cookie: [provider; 8],
             referrals: self.referrals(),
             invites: is_inviting.then_some(Invitees::Anyone),
-            wants_relays: false,
+            wants_relays: script.restarts > 0,
             unfollowed: None,
         };
         let question = (asked.question.tag(), QuestionHash::of(&asked.question.encode()));

@@ -130,11 +130,11 @@ fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) 
         Ok(welcome) if welcome.fresh.is_some() => {
             findings.add("address", Grade::Ok, "it answers there, and signs")
         }
-        Ok(_) => findings.add(
-            "address",
-            Grade::Warning,
-            "it answers there, but signs nothing until it has its full node's tip",
-        ),
+        // It then answers no datagram either.
+        Ok(_) => {
+            let message = "it answers there, but signs nothing until it has its full node's tip";
+            return findings.add("address", Grade::Warning, message);
+        }
         Err(error) => {
             let message = format!(
                 "no answer ({error}); check the router's forwarding, best from outside your network"
@@ -142,11 +142,11 @@ fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) 
             return findings.add("address", Grade::Warning, message);
         }
     }
-    match block_on(kestrel_node::visit_over_quic(network, listed)) {
-        Ok(_) => findings.add("udp", Grade::Ok, "it answers over QUIC too"),
+    match block_on(kestrel_node::ask_by_datagram(network, listed)) {
+        Ok(()) => findings.add("udp", Grade::Ok, "it answers datagrams too"),
         Err(error) => {
             let message = format!(
-                "no answer over QUIC ({error}), so nodes fall back to the slower TCP; open and forward the port for UDP too"
+                "no answer by UDP ({error}), so every node that starts waits a second for you and then dials, which takes ten times the bytes; open and forward the port for UDP too"
             );
             findings.add("udp", Grade::Warning, message);
         }

@@ -5,6 +5,7 @@ mod bench;
 mod callers;
 mod certificates;
 mod contact;
+mod datagrams;
 mod filters;
 mod following;
 mod history;

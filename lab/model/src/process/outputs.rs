@@ -39,8 +39,8 @@ impl Process {
                 host.sockets.later(context.now, Work::Input(Input::Connected { peer }), context);
                 self.announce_tip(host, context);
             }
-            Output::Dial { peer, target, sparing } => {
-                host.sockets.dial(peer, target, sparing, context)
+            Output::Dial { peer, target, tcp_only } => {
+                host.sockets.dial(peer, target, tcp_only, context)
             }
             Output::Answer { peer } => {
                 self.callers_served += 1;
@@ -160,6 +160,7 @@ impl Process {
             }
             Event::Voted(record) => return host.records.votes = *record,
             Event::ClockOffset(offset) => return host.records.clock = offset,
+            Event::KnownRelays(relays) => return host.records.relays = relays.into(),
             Event::RolledBack { cause, .. } => {
                 if let (Host::Node(node), RollbackCause::Proofs) = (host.who, cause) {
                     context.note(Note::Seen(Seen::DroppedProofs { node }));

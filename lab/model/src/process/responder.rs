@@ -27,8 +27,8 @@ impl Process {
     pub(super) fn run_responder(&mut self, host: &mut Hardware, context: &mut Context) -> bool {
         let now = host.now(self.started, context.now).elapsed;
         let Some(responder) = &mut self.responder else { return false };
-        while let Some((asker, bytes)) = responder.poll(now) {
-            host.sockets.reply(asker.remote, bytes, context);
+        while let Some(reply) = responder.poll(now) {
+            host.sockets.reply(reply.asker.remote, reply.finish(), context);
         }
         let Some(tally) = responder.poll_tally(now) else { return false };
         if let Host::Monitor(_) = host.who {

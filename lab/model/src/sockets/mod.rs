@@ -126,7 +126,7 @@ impl Sockets {
     }
 
     /// An address where nobody listens, or across a partition, never answers.
-    pub fn dial(&mut self, peer: PeerId, target: Target, sparing: bool, context: &mut Context) {
+    pub fn dial(&mut self, peer: PeerId, target: Target, tcp_only: bool, context: &mut Context) {
         let (address, key) = match target {
             Target::Provider(id) | Target::Sounding { provider: id, .. } => {
                 (address_of(id.into()), None)
@@ -142,7 +142,7 @@ impl Sockets {
             self.gateway.send_datagram(address, context.now);
         }
         if let Some(to) = context.world.listener(address).filter(|&to| reaches(to, context))
-            && let Some((delay, transport)) = self.race(to, target, sparing, context)
+            && let Some((delay, transport)) = self.race(to, target, tcp_only, context)
         {
             let from = self.end(peer, transport, context);
             let is_raced = transport == Transport::Quic && tries(target, Transport::Tcp);
@@ -156,7 +156,7 @@ impl Sockets {
         &mut self,
         to: HostId,
         target: Target,
-        sparing: bool,
+        tcp_only: bool,
         context: &Context,
     ) -> Option<(Nanos, Transport)> {
         let (world, tries_tcp) = (context.world, tries(target, Transport::Tcp));
@@ -166,7 +166,7 @@ impl Sockets {
         let (path, has_udp) = (world.path(context.id, to), self.gateway.passes_udp());
         // A driver that has only ever got through over TCP no longer waits for QUIC.
         let tries_quic =
-            !sparing && tries(target, Transport::Quic) && (has_udp || !self.has_connected);
+            !tcp_only && tries(target, Transport::Quic) && (has_udp || !self.has_connected);
         let head_start = if tries_quic { FALLBACK_DELAY } else { 0 };
         let quic = (tries_quic && has_udp)
             .then(|| (path.time_to_hello(Control::Quic, luck), Transport::Quic));

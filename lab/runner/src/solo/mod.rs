@@ -3,6 +3,7 @@
 mod calls;
 pub mod crowd;
 mod pair;
+pub mod questions;
 
 use std::path::Path;
 use std::time::{Duration, Instant};

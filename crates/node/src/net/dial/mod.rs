@@ -23,9 +23,7 @@ use self::resolver::Resolver;
 use super::tls::{self, Keys};
 use super::{Secured, close, quic};
 use crate::Transport;
-use crate::limits::{
-    ADDRESS_HEAD_START, DIAL_TIMEOUT, KNOCK_POLL, QUIC_HEAD_START, TCP_HEAD_START,
-};
+use crate::limits::{ADDRESS_HEAD_START, DIAL_TIMEOUT, QUIC_HEAD_START, TCP_HEAD_START};
 
 const NO_ADDRESS: &str = "it has no address that this network allows";
 
@@ -52,8 +50,6 @@ impl Route {
 #[derive(Clone, Copy)]
 pub enum Over {
     Either,
-    /// QUIC is tried only once the host has replied to a knock.
-    TcpFirst,
     Quic,
     Tcp,
 }
@@ -170,23 +166,13 @@ impl Dialler {
         let (keys, now) = (&route.keys, Instant::now());
         let tcp = self.call_over_tcp(address, keys);
         match (route.over, &self.quic) {
-            (Over::Tcp, _) | (Over::Either | Over::TcpFirst, None) => tcp.await,
+            (Over::Tcp, _) | (Over::Either, None) => tcp.await,
             (Over::Quic, None) => Err(io::Error::other("this node has no UDP socket")),
             (Over::Quic, _) if self.fallbacks.borrow().is_udp_failing(now) => {
                 Err(io::Error::other("this network holds up UDP"))
             }
             (Over::Quic, Some(quic)) => quic.dial(address, keys).await,
-            (Over::TcpFirst, Some(quic)) if !quic.knock(address) => {
-                let quic = async {
-                    sleep(KNOCK_POLL).await;
-                    while !quic.has_replied_to_knock(address) {
-                        sleep(KNOCK_POLL).await;
-                    }
-                    quic.dial(address, keys).await
-                };
-                race(quic, Duration::ZERO, tcp).await
-            }
-            (Over::Either | Over::TcpFirst, Some(quic)) => {
+            (Over::Either, Some(quic)) => {
                 let favourite = self.fallbacks.borrow().favourite(now, address);
                 let quic = async {
                     if favourite == Some(Tcp) {
@@ -212,9 +198,7 @@ impl Dialler {
         match route.over {
             // Nobody can dial that peer over TCP, so what other hosts have shown decides.
             Over::Quic => self.fallbacks.borrow().is_udp_failing(Instant::now()),
-            Over::Either | Over::TcpFirst | Over::Tcp => {
-                self.call_over_tcp(address, &route.keys).await.is_ok()
-            }
+            Over::Either | Over::Tcp => self.call_over_tcp(address, &route.keys).await.is_ok(),
         }
     }
 

@@ -13,7 +13,6 @@ use quinn_proto::{ConnectionHandle, DatagramEvent, EndpointEvent, Incoming, Tran
 
 use super::config;
 use super::connection::Connection;
-use super::knocks::{KNOCK, Knocks};
 use super::pauses::Pauses;
 use super::unproven::Unproven;
 use crate::hooks::{Batch, Datagrams};
@@ -35,7 +34,6 @@ pub struct Endpoint {
     pub pauses: Pauses,
     /// What the socket was last told.
     drops_initials: bool,
-    pub knocks: Knocks,
     /// The bytes of all datagrams so far.
     pub received: u64,
     /// A batch for which the socket had no room. No other is made until it has left.
@@ -61,7 +59,6 @@ impl Endpoint {
             unproven: Unproven::default(),
             pauses: Pauses::default(),
             drops_initials: false,
-            knocks: Knocks::default(),
             received: 0,
             blocked: None,
             scratch: Vec::new(),
@@ -94,9 +91,6 @@ impl Endpoint {
             let datagrams = Vec::from_iter(batch.datagrams().map(BytesMut::from));
             count += datagrams.len().saturating_sub(1);
             for datagram in datagrams {
-                if datagram[..] == KNOCK && !self.knocks.may_reply(now) {
-                    continue;
-                }
                 let mut reply = Vec::new();
                 match self.quic.handle(now, remote, local, None, datagram, &mut reply) {
                     Some(DatagramEvent::ConnectionEvent(handle, event)) => {
@@ -117,10 +111,7 @@ impl Endpoint {
                         self.reply(&transmit, &reply);
                         self.doubt(now, remote);
                     }
-                    None => {
-                        self.knocks.note_reply(remote);
-                        self.doubt(now, remote);
-                    }
+                    None => self.doubt(now, remote),
                 }
             }
         }
@@ -368,12 +359,6 @@ impl Endpoint {
             self.queue.retain(|&queued| queued != handle);
         }
         self.quic.handle_event(handle, EndpointEvent::drained());
-    }
-
-    pub fn knock(&mut self, remote: SocketAddr) {
-        self.knocks.note_sent(remote);
-        let knock = Batch { remote, local: None, bytes: &KNOCK, stride: KNOCK.len() };
-        let _ = self.socket.poll_send(&mut Context::from_waker(&self.waker), knock);
     }
 
     pub fn punch(&mut self, to: SocketAddr) -> io::Result<()> {

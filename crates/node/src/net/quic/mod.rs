@@ -7,7 +7,6 @@ mod config;
 mod congestion;
 mod connection;
 mod endpoint;
-mod knocks;
 mod pauses;
 #[cfg(test)]
 mod tests;
@@ -111,23 +110,9 @@ impl Quic {
         self.shake_hands(handle).await
     }
 
-    /// Sends a [knock](knocks), and returns whether the one before had a reply.
-    pub fn knock(&self, address: SocketAddr) -> bool {
-        let had_reply = self.has_replied_to_knock(address);
-        self.0.borrow_mut().knock(address);
-        had_reply
-    }
-
-    pub fn has_replied_to_knock(&self, address: SocketAddr) -> bool {
-        self.0.borrow().knocks.has_replied(address)
-    }
-
-    /// The whole fleet calls this node, so more callers at a time are spared the proof of their addresses,
-    /// and knocks get only the replies that a line of `rate` bytes a second can bear.
-    pub fn expect_crowds(&self, rate: u64) {
-        let mut endpoint = self.0.borrow_mut();
-        endpoint.unproven.most = CROWDS_UNPROVEN_CALLERS;
-        endpoint.knocks.ration_replies(now(), rate);
+    /// The whole fleet calls this node, so more callers at a time are spared the proof of their addresses.
+    pub fn expect_crowds(&self) {
+        self.0.borrow_mut().unproven.most = CROWDS_UNPROVEN_CALLERS;
     }
 
     /// Ignores new callers from this origin for a while, or all if a crowd is being shed, so that they

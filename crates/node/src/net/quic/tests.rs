@@ -610,30 +610,3 @@ fn one_address_that_is_shed_keeps_only_itself_off_quic() {
         assert!(timeout(soon, other.call(&mut callee)).await.is_ok());
     });
 }
-
-#[test]
-fn a_knock_costs_one_small_datagram_each_way_and_only_a_live_host_replies() {
-    simulate(async |net| {
-        let (caller, callee) = (net.host(1), net.host(2));
-        for (is_dead, had_reply) in [(true, false), (false, false), (true, true), (true, false)] {
-            callee.line(|line| line.is_deaf = is_dead);
-            assert_eq!(caller.quic.knock(callee.address), had_reply);
-            sleep(10 * DELAY).await;
-        }
-        assert_eq!((caller.bytes_sent(), callee.bytes_sent()), (4 * 22, 21));
-    });
-}
-
-#[test]
-fn a_provider_replies_to_no_more_knocks_than_its_line_has_room_for_dials() {
-    use crate::limits::{KNOCK_REPLY_BURST, LINE_BYTES_PER_KNOCK_REPLY};
-    simulate(async |net| {
-        let (caller, callee) = (net.host(1), net.host(2));
-        callee.quic.expect_crowds(LINE_BYTES_PER_KNOCK_REPLY);
-        for _ in 0..105 {
-            caller.quic.knock(callee.address);
-            sleep(Duration::from_millis(100)).await;
-        }
-        assert_eq!(callee.bytes_sent() as u64, 21 * (u64::from(KNOCK_REPLY_BURST) + 10));
-    });
-}

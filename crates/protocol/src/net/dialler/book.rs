@@ -16,12 +16,36 @@ use crate::share::Origin;
 pub(crate) struct AddressBook {
     private_addresses: bool,
     untried: Vec<SocketAddr>,
+    /// Dialable relays that have admitted this node, oldest first. They outlast sleeps and restarts.
+    known: Vec<SocketAddr>,
     shunned: VecDeque<SocketAddr>,
 }
 
 impl AddressBook {
     pub fn new(private_addresses: bool) -> Self {
-        Self { private_addresses, untried: Vec::new(), shunned: VecDeque::new() }
+        Self { private_addresses, untried: Vec::new(), known: Vec::new(), shunned: VecDeque::new() }
+    }
+
+    pub fn known(&self) -> &[SocketAddr] {
+        &self.known
+    }
+
+    /// This relay has admitted the node, now or in an earlier run.
+    pub fn remember(&mut self, address: SocketAddr) {
+        self.known.retain(|other| *other != address);
+        self.known.extend(self.may_dial(address).then_some(address));
+        if self.known.len() > BOOK_SIZE {
+            self.known.remove(most_expendable(&self.known));
+        }
+    }
+
+    /// Begins a start or a wake with known relays for half of the node's places. Referrals fill the rest, so that
+    /// relays which have once surrounded the node can't keep it. One is known again only if it admits the node again.
+    pub fn recall(&mut self, places: usize, rng: &mut impl Rng) {
+        self.untried.clear();
+        for _ in 0..self.known.len().min(places / 2) {
+            self.untried.push(self.known.remove(rng.random_range(0..self.known.len())));
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -57,22 +81,8 @@ impl AddressBook {
             }
         }
         while self.untried.len() > BOOK_SIZE {
-            self.untried.remove(self.most_expendable());
+            self.untried.remove(most_expendable(&self.untried));
         }
-    }
-
-    /// The oldest entry of the most common address in the most common network group. The book is too
-    /// small to be worth a table of shares, which took most of a starting node's processor time.
-    fn most_expendable(&self) -> usize {
-        let origin = |address: &SocketAddr| Origin::of(address.ip());
-        let mut entries: Vec<_> = self.untried.iter().map(origin).zip(0..).collect();
-        entries.sort_unstable();
-        let groups = entries.chunk_by(|one, other| one.0.group() == other.0.group());
-        let ranked = groups.flat_map(|group| {
-            let addresses = group.chunk_by(|one, other| one.0 == other.0);
-            addresses.map(|same| (group.len(), same.len(), Reverse(same[0].1)))
-        });
-        ranked.max().map_or(0, |(_, _, Reverse(place))| place)
     }
 
     pub fn shun(&mut self, address: SocketAddr) {
@@ -80,6 +90,7 @@ impl AddressBook {
             self.shunned.pop_front();
         }
         self.shunned.push_back(address);
+        self.known.retain(|other| *other != address);
     }
 
     /// Takes an address at random, from the network groups that the node has dialled least.
@@ -102,8 +113,18 @@ impl AddressBook {
     pub(super) fn take_newest(&mut self, count: usize) -> Vec<SocketAddr> {
         self.untried.split_off(self.untried.len().saturating_sub(count))
     }
+}
 
-    pub(super) fn forget_untried(&mut self) {
-        self.untried.clear();
-    }
+/// The oldest entry of the most common address in the most common network group. The book is too
+/// small to be worth a table of shares, which took most of a starting node's processor time.
+fn most_expendable(addresses: &[SocketAddr]) -> usize {
+    let origin = |address: &SocketAddr| Origin::of(address.ip());
+    let mut entries: Vec<_> = addresses.iter().map(origin).zip(0..).collect();
+    entries.sort_unstable();
+    let groups = entries.chunk_by(|one, other| one.0.group() == other.0.group());
+    let ranked = groups.flat_map(|group| {
+        let addresses = group.chunk_by(|one, other| one.0 == other.0);
+        addresses.map(|same| (group.len(), same.len(), Reverse(same[0].1)))
+    });
+    ranked.max().map_or(0, |(_, _, Reverse(place))| place)
 }

@@ -10,8 +10,8 @@ use kestrel_chain::Work;
 
 use crate::ProviderId;
 use crate::limits::{
-    ANSWER_TAKES, DIAL_BURST, DIAL_PRICE_PER_PROVIDER, DIALS_PER_BLOCK, HIGHEST_DIAL_PRICE,
-    REFUSED_PER_DIAL, SERVED_PER_DIAL, SPARING_FOR,
+    DIAL_BURST, DIAL_PRICE_PER_PROVIDER, DIALS_PER_BLOCK, HIGHEST_DIAL_PRICE, REFUSED_PER_DIAL,
+    SERVED_PER_DIAL,
 };
 
 /// Why a dial is wanted. Its number is how many dials it must leave to the more urgent reasons, for as long
@@ -32,8 +32,8 @@ pub(crate) enum Priority {
 pub(crate) struct Ticket {
     pub provider: ProviderId,
     pub priority: Priority,
-    /// The dial is to begin with TCP alone.
-    pub is_sparing: bool,
+    /// The provider has yet to serve its last dial, so this one is to use TCP alone.
+    pub is_tcp_only: bool,
     issued_at: Duration,
     follows_stall: bool,
 }
@@ -56,7 +56,6 @@ struct Account {
     /// When the newest dial began that was served, and the newest that was not.
     served: Option<Duration>,
     unserved: Option<Duration>,
-    sparing_until: Duration,
     /// The node has stalled since its last dial.
     has_stalled: bool,
 }
@@ -96,11 +95,13 @@ impl Gate {
         self.is_open(now, provider, priority).then_some(())?;
         let price = self.price();
         let account = &mut self.accounts[usize::from(provider)];
-        let is_sparing = now < account.sparing_until || account.open_tickets > 0;
+        // Whatever has stalled this node may have stalled the fleet.
+        let is_tcp_only =
+            account.unserved > account.served || account.open_tickets > 0 || account.has_stalled;
         account.clear_at = account.clear_at.max(now) + price;
         account.open_tickets += 1;
         let follows_stall = std::mem::take(&mut account.has_stalled);
-        Some(Ticket { provider, priority, is_sparing, issued_at: now, follows_stall })
+        Some(Ticket { provider, priority, is_tcp_only, issued_at: now, follows_stall })
     }
 
     pub fn settle(&mut self, now: Duration, ticket: Ticket, outcome: Outcome) {
@@ -111,7 +112,7 @@ impl Gate {
             // A starved node stalls again and again, and relays can end each of those.
             Outcome::Served if ticket.follows_stall => price,
             Outcome::Served => price / SERVED_PER_DIAL,
-            Outcome::Refused if ticket.is_sparing => price / REFUSED_PER_DIAL,
+            Outcome::Refused if ticket.is_tcp_only => price / REFUSED_PER_DIAL,
             Outcome::Refused | Outcome::Failed | Outcome::Lost => price,
         };
         // What time has paid off meanwhile does not come back a second time.
@@ -120,11 +121,6 @@ impl Gate {
         let newest =
             if outcome == Outcome::Served { &mut account.served } else { &mut account.unserved };
         *newest = Some(ticket.issued_at).max(*newest);
-        // A slow visit has sent its packets several times.
-        let is_slow = now > ticket.issued_at + ANSWER_TAKES;
-        if is_slow || matches!(outcome, Outcome::Refused | Outcome::Failed) {
-            account.sparing_until = now + SPARING_FOR;
-        }
     }
 
     /// A visit that was served has then left a call unanswered for all its time. That is as dear as a dial that fails.
@@ -132,7 +128,7 @@ impl Gate {
         let price = self.price();
         let account = &mut self.accounts[usize::from(provider)];
         account.clear_at = (account.clear_at.max(now) + price).min(now + price * DIAL_BURST);
-        (account.unserved, account.sparing_until) = (Some(now), now + SPARING_FOR);
+        account.unserved = Some(now);
     }
 
     /// Each new block may need a round. Only real work earns its dials, so no peer can.
@@ -146,16 +142,8 @@ impl Gate {
         }
     }
 
-    /// Whatever has stalled this node may have stalled the fleet.
-    pub fn on_stall(&mut self, now: Duration) {
-        for account in &mut self.accounts {
-            (account.sparing_until, account.has_stalled) = (now + SPARING_FOR, true);
-        }
-    }
-
-    /// The failures so far were on another network, where QUIC may have been no use.
-    pub fn on_new_network(&mut self) {
-        self.accounts.iter_mut().for_each(|account| account.sparing_until = Duration::ZERO);
+    pub fn on_stall(&mut self) {
+        self.accounts.iter_mut().for_each(|account| account.has_stalled = true);
     }
 
     /// `former` has each provider's place in the last roster. No ticket may be open.

@@ -379,16 +379,11 @@ impl Dialler {
         }
     }
 
-    /// After a long sleep, the addresses that the node had learned are stale too.
-    pub fn on_wake(&mut self, now: Duration, was_long: bool) {
+    pub fn on_wake(&mut self, now: Duration) {
         self.counter.on_wake();
         self.outage.on_wake(now);
         self.providers.on_wake();
         self.relays.on_wake();
         self.rescue.on_wake();
-        if was_long {
-            self.book.forget_untried();
-            self.gate.on_new_network();
-        }
     }
 }
