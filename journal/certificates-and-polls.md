@@ -51,6 +51,21 @@ It also found that a datagram's answer with an unknown tip is lost to a split in
 
 A wrong guess was that the 3 s wait for a certificate could start whenever the backers would beat the notes. One lagging provider's heartbeat then began it again, so it runs from the first such instant.
 
+## Fresh seeds
+
+These ran while the rule was being mended, so only some of them saw its last form.
+
+| Check | Runs | On the last form | Failures |
+|---|---|---|---|
+| Drawn splits over TCP | 31,000 | 0 | 0 |
+| Drawn splits by datagram | 24,000 | 4,000 | 0 |
+| `lab faults`, with at least 65 seeds of each family | 10,040 | 3,180, in eight families | 4 |
+
+- `shares` 9200013: a provider that had booted with a fast clock signed that time for good. Fixed.
+- `lone-babbler` 9300230: a provider that had withheld a header was never sent the nonce that would erase its note. Fixed.
+- `broad` 9800037, which 0.6.0 passes: one of two providers replays an old statement for good, and the nodes stay on an old block beside the other. Its last states fit [dead-providers-no-holds-node](bugs/dead-providers-no-holds-node.md). The run was not traced.
+- `long-lead` 9600026, which 0.6.0 passes: after damage and two power cuts, a node reopens an older snapshot of an invalid branch, and not its newer one of the valid chain. It stays unsynced there, and that still breaks the fourth promise. The cause is not known.
+
 ## A provider that begins to dissent
 
 In `storm-reorg` such a provider holds its first block until the next one comes. With 100 modelled nodes and seed 1, the p99 of that wait was 64.6 s in 0.6.0, and is 64.6 s under the new rule. The reorganisation took 1.9 s and 1.5 s.
