@@ -19,6 +19,7 @@ the 501st customer got the first one's address, a restore gave out an open invoi
 | | **Keep key 0 for it** | Chosen. Invoices begin at key 1, so a copy always has one address that is no invoice's |
 
 `Handouts` saves why each address was given. A chain on which the owner has named an index keeps its usual address, since the next index is the owner's to use.
+A copy that resumes gives the first unused address to no payer if its usual one is paid, since [the original may have moved its usual address there](bugs/resumed-copy-gives-usual-address-to-payer.md).
 A watch-only wallet always begins from descriptors, so one whose search finds nothing counts as new.
 
 Earlier releases did not save why they gave an address, so each counts as a payer's. Where they gave one twice, `convert.rs` still works out whose each older deposit was, and exported labels still carry that. Without it an upgrade would show the first payer's deposits under the second one's name.

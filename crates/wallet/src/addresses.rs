@@ -81,15 +81,24 @@ impl Chooser<'_> {
         self.handouts.get(index).is_none() && !self.is_paid(index) && self.label(index).is_none()
     }
 
-    /// Key 0 goes to a payer only as the very last, and only if it has never been the usual address.
-    fn fresh(&self) -> Result<u32, Error> {
+    /// The unused address that comes after `skipped` others. Key 0 goes to a payer only once every other
+    /// has been used, and only if it has never been the usual address.
+    fn unused(&self, skipped: usize) -> Result<u32, Error> {
         let (kind, next) = (self.kind, self.handouts.next(self.keys.top(self.kind.branch())));
         if self.handouts.awaits_resumption() && self.resumes_from.is_none() {
             return Err(Error::ResumeRequired { kind, next });
         }
-        let mut left = (next.max(self.resumes_from.unwrap_or(0))..self.size()).chain([0]);
-        let unused = left.find(|&index| self.is_unused(index));
+        let left = next.max(self.resumes_from.unwrap_or(0))..self.size();
+        let is_only_0_left = || (0..self.size()).all(|index| self.is_unused(index) == (index == 0));
+        let unused = left.filter(|&index| self.is_unused(index)).nth(skipped);
+        let unused = unused.or_else(|| is_only_0_left().then_some(0));
         unused.ok_or(Error::NoFreshAddress { kind, count: self.size() })
+    }
+
+    /// Once a usual address is paid, the original shows the first unused one in its place. So a copy that
+    /// resumes gives that one to no payer.
+    fn fresh(&self) -> Result<u32, Error> {
+        self.unused(usize::from(self.handouts.awaits_resumption() && self.standing().is_none()))
     }
 
     fn named(&self, index: u32, label: &str) -> Result<u32, Error> {
@@ -121,8 +130,8 @@ impl Chooser<'_> {
         }
         match self.handouts.usual().filter(|&it| self.label(it).is_none()) {
             Some(paid) if self.handouts.has(Handout::Named) => Ok(paid),
-            Some(paid) => self.fresh().or(Ok(paid)),
-            None => self.fresh(),
+            Some(paid) => self.unused(0).or(Ok(paid)),
+            None => self.unused(0),
         }
     }
 }
@@ -186,9 +195,10 @@ impl Wallet {
 
     /// The same for a simulated trader, who has no open invoices and can do with any address.
     pub fn receive(&mut self, fresh: bool) -> Addresses {
-        let is_copy = self.handouts.iter().any(Handouts::awaits_resumption);
-        let resume_from = is_copy.then_some(0);
-        self.hand_out(Receive { fresh, resume_from, ..Receive::default() })
+        if self.handouts.iter().any(Handouts::awaits_resumption) {
+            KINDS.into_iter().for_each(|kind| self.record(Record::Resumed { kind, from: 0 }));
+        }
+        self.hand_out(Receive { fresh, ..Receive::default() })
             .or_else(|_| self.hand_out(Receive::default()))
             .unwrap_or_else(|_| self.describe_addresses([Some(0); 2]))
     }

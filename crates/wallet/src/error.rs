@@ -84,7 +84,7 @@ pub enum Error {
     #[error("{0}")]
     PartlyPlaced(String),
     #[error(
-        "all {count} of the wallet's {} addresses have been used, and none goes to a second payer; they keep working, so use a second wallet for further payers",
+        "all {count} of the wallet's {} addresses have been used or skipped, and none goes to a second payer; they keep working, so use a second wallet for further payers",
         .kind.name()
     )]
     NoFreshAddress { kind: AddressKind, count: u32 },

@@ -123,6 +123,56 @@ fn every_known_copy_refuses_until_it_is_told_where_to_resume() {
 }
 
 #[test]
+fn a_copy_that_resumes_after_the_last_invoice_gives_no_payer_the_originals_usual_address() {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    let first = usual(&mut shop);
+    let backup = shop.backed_up(&world);
+    let resume_from = fresh(&mut shop, None).unwrap().token_index.map(|last| last + 1);
+    pay(&mut world, &mut shop, &first.token_script);
+    assert_eq!(usual(&mut shop).token_index, Some(2));
+    for mut copy in [shop.restored(&mut world, 0), backup] {
+        copy.sync(&mut world);
+        let next = ask(&mut copy, Receive { fresh: true, resume_from, ..Receive::default() });
+        // The usual base-coin address is unpaid, so that chain loses no index.
+        assert_eq!(next.map(|it| (it.token_index, it.coin_index)), Ok((Some(3), Some(2))));
+    }
+}
+
+#[test]
+fn skipping_to_the_last_index_costs_no_wallet_its_usual_address() {
+    let mut world = World::new();
+    let last = world.network.ring_keys - 1;
+    let mut shop = Trader::new(&mut world, 1);
+    named(&mut shop, last, "Ann").unwrap();
+    assert_none_left(&mut shop, None);
+    assert_eq!(usual(&mut shop).token_index, Some(0));
+}
+
+/// A limit. An image has the same file and chain whether or not an address was given after it was made.
+#[test]
+fn a_disk_image_or_a_second_watcher_repeats_an_unpaid_fresh_address_but_no_named_one() {
+    let mut world = World::new();
+    let shop = Trader::new(&mut world, 1);
+    let watchers = [(); 2].map(|()| shop.watched(&mut world));
+    for [mut first, mut second] in [[shop.copied(&world), shop], watchers] {
+        assert_eq!(fresh(&mut first, None).unwrap(), fresh(&mut second, None).unwrap());
+        assert_ne!(named(&mut first, 7, "Ann").unwrap(), named(&mut second, 8, "Bob").unwrap());
+    }
+}
+
+/// A limit. The words and the chain don't say whom key 0 was given to.
+#[test]
+fn a_restore_shows_a_payers_key_0_as_its_usual_address_until_it_is_labelled() {
+    let (mut world, shop, given) = exhausted();
+    let (mut copy, last) = (shop.restored(&mut world, 0), given.last().unwrap());
+    assert_eq!(&usual(&mut copy), last);
+    let address = Some(last.token_address.clone());
+    copy.wallet.set_label(Label { address, item: None, label: "Ann".into() }).unwrap();
+    assert!(matches!(ask(&mut copy, Receive::default()), Err(Error::ResumeRequired { .. })));
+}
+
+#[test]
 fn a_watch_only_wallet_with_no_past_needs_no_resuming() {
     let mut world = World::new();
     let mut watcher = Trader::new(&mut world, 1).watched(&mut world);
