@@ -40,12 +40,17 @@ def ledger_hashes_are_right(case: Case) -> Iterator[Check]:
 
 
 def wallet_tokens_are_right(case: Case) -> Iterator[Check]:
-    """A wallet's token total is what the ledger holds for its words, at the reply's block."""
+    """A wallet's token total is what the ledger holds for its rings, at the reply's block."""
     for purse in case.purses:
         for call in purse.answers("/v1/wallet/balance"):
             if link := case.tree.find(call.reply["block"]):
-                true = case.held(purse, link).tokens
-                yield Check(_found(case, purse, call, "tokens") == true, call, (true, call.reply))
+                held = case.held(purse, link)
+                entries, far = held.entries.values(), case.truth.outside_ring
+                in_ring = sum(entry.amount for entry in entries if entry.owner not in far)
+                is_old = call.sent <= case.upgraded(call.host)
+                is_split = is_old or int(call.reply["tokens"]["total"]) == in_ring
+                is_whole = _found(case, purse, call, "tokens") == held.tokens
+                yield Check(is_whole and is_split, call, (held.tokens, in_ring, call.reply))
 
 
 def wallet_coin_is_right(case: Case) -> Iterator[Check]:

@@ -260,7 +260,8 @@ fn an_old_folder_that_skips_to_a_newer_release_has_its_tokens_at_once() {
     assert!(old.wallet.history(None, 1, false).incomplete_from.is_some());
     let refusal = old.order(&mut world, send(&trader.wallet.receive(false).coin_address, 1_000));
     assert!(matches!(refusal, Err(Error::Rescanning(_))), "{refusal:?}");
-    assert_eq!(old.audit(&mut world), trader.audit(&mut world));
+    let holdings = trader.audit(&mut world);
+    assert_eq!(old.audit_with(&mut world, &trader.items()), holdings);
 }
 
 #[test]

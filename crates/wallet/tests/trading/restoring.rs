@@ -47,7 +47,7 @@ fn words_restore_the_balances_the_history_and_open_offers() {
 
     let gaps = found.wallet.info().gaps;
     assert!(
-        matches!(&gaps[..], [offers, _] if offers.starts_with("Offers") && offers.ends_with(": 1.")),
+        matches!(&gaps[..], [offers, claims] if offers.starts_with("Offers") && offers.ends_with(": 1.") && claims.contains("can't be proved")),
         "{gaps:?}"
     );
     let open = found.wallet.history(None, 9, true).items.remove(0);

@@ -151,6 +151,24 @@ fn revoke_after_trades(release: Option<[u8; 32]>, kept: u64) -> [Vec<Option<i128
 }
 
 #[test]
+fn a_revocation_leaves_proved_the_payments_from_which_the_wallets_tokens_descend() {
+    let (mut world, _, mut payee) = market();
+    let mut trader = Trader::new(&mut world, 3);
+    start(&mut trader, &world, &[FALSE], &[]);
+    trader.sync(&mut world);
+    let mut trader = trader.with_funds(&mut world);
+    for amount in [10, 20, 950] {
+        trader.place(&mut world, send(&payee.wallet.receive(false).token_address, amount));
+        wait(&mut world, &mut trader, 7);
+    }
+    start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+    trader.sync(&mut world);
+    let proved = trader.items().into_iter().filter_map(|it| Some(it.tokens?.0));
+    assert_eq!(Vec::from_iter(proved.filter(|&it| it != 0)), [-950, -20, -10, 1_000]);
+}
+
+/// After a swap they are only claims, since nothing bounds what the swap left on the wallet's change.
+#[test]
 fn a_revocation_erases_no_amounts_that_the_new_ledger_bears_out() {
     for (release, kept) in [(None, 20), (None, 0), (Some(FALSE), 20)] {
         let [before, after] = revoke_after_trades(release, kept);

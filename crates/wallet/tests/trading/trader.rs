@@ -463,14 +463,16 @@ impl Trader {
         let unspent = outpoints.filter(|(outpoint, _)| world.base.utxo(outpoint, false).is_some());
         assert_eq!(coin_total, unspent.map(|(_, value)| value).sum::<u64>().into(), "base coin");
 
-        let mut items = self.items();
+        // A wallet that was never restored has signed or replayed its transactions, and needs no claims.
+        let (mut items, is_restored) = (self.items(), self.wallet.info().restored);
         for item in items.iter_mut().filter(|item| item.tokens.is_none()) {
+            let claim = item.claimed_tokens.filter(|_| is_restored);
             item.tokens = original
                 .iter()
                 // A cancelled item names its cancellation, and has the legs that it would have had.
                 .find(|it| (it.txid, it.block, it.state) == (item.txid, item.block, item.state))
                 .and_then(|it| it.tokens)
-                .or(item.claimed_tokens);
+                .or(claim);
         }
         let done =
             || items.iter().filter(|item| matches!(item.state, State::Confirmed | State::Final));

@@ -76,6 +76,7 @@ fn assert_shows(trader: &mut Trader, world: &mut World, old: &Shown) {
     let balance = trader.balance(world);
     assert_eq!(all_found(&balance), (old.tokens, Some(old.coin)));
     assert_eq!(trader.items().len(), old.items.len());
+    let is_restored = trader.wallet.info().restored;
     for (mut item, old) in trader.items().into_iter().zip(&old.items) {
         // Those releases did not read the payee of a payment that they had only found.
         if let Some(to) = item.to.take_if(|_| old.get("to") == Some(&Value::Null)) {
@@ -87,8 +88,9 @@ fn assert_shows(trader: &mut Trader, world: &mut World, old: &Shown) {
             assert!(outputs.iter().any(|output| output.script_pubkey == script), "{item:?}");
             assert!(item.kind == Kind::Send && !trader.scripts().contains(&script), "{item:?}");
         }
-        // They gave a claim as `tokens`.
-        item.tokens = item.tokens.or(item.claimed_tokens.filter(|_| old["tokens"] != Value::Null));
+        // After a restore they gave a claim as `tokens`. Any other wallet keeps its amounts proved.
+        let was_claim = is_restored && old["tokens"] != Value::Null;
+        item.tokens = item.tokens.or(item.claimed_tokens.filter(|_| was_claim));
         let item = serde_json::to_value(item).unwrap();
         old.iter().for_each(|(field, value)| assert_eq!(&item[field], value, "{field} of {item}"));
     }

@@ -93,10 +93,9 @@ fn a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_
     world.mine_only(vec![world.transaction(paid.txid.unwrap()).unwrap().clone()]);
     world.mine(10);
     trader.audit(&mut world);
-    let mut told = Vec::from_iter(told(&trader, before).into_iter().filter(|(its, _)| *its == id));
+    let told = Vec::from_iter(told(&trader, before).into_iter().filter(|(its, _)| *its == id));
     // Its first event comes before the search can tell its kind.
-    told.dedup();
-    assert_eq!(told, [(id, State::Final)]);
+    assert_eq!(told, [(id, State::Final); 2]);
 }
 
 /// The states that the events after this one have announced.
