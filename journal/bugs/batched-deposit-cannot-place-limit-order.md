@@ -1,7 +1,7 @@
 # batched-deposit-cannot-place-limit-order: a trader funded by a large batch can't place a limit purchase
 
-- **State:** open
-- **Test:** `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch`
+- **State:** no fix possible
+- **Test:** `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_one_previewed_fee_if_its_coin_came_in_a_large_batch_and_the_next_is_free`
 - **Found by:** a model that tested the market
 
 A wallet whose only coin came in a transaction with 250 outputs got "no quote can be posted", even when nothing would rest.
@@ -15,3 +15,6 @@ A hash's midstate would cut only the bytes before the output, and a sheet with n
 
 **The argument that this is a limit.** Every node holds every listing, so a listing must be scarce and short. For a wallet with no tokens, only the proof of a transaction shows that it has paid for anything, and a txid is the hash of the whole transaction.
 So either every node fetches up to 100 KB for such a bid, or the wallet makes a short transaction. The order is placed, the one fee is in its preview and within `max_fee`, and it is paid once for the wallet. The promise that a live rest costs nothing should name this exception.
+
+**A second reader upholds it.** Providers could vouch for the output in place of a proof, but one liar could then fill every book for nothing, and a majority would let liars keep a bid out.
+The test shows that the order pays exactly the fee in its preview, and that the next one is free. The manual names the exception.

@@ -1,7 +1,7 @@
 # cheap-offer-is-cancelled-anew-below-usual-rate: a lost cancellation is renewed below the usual rate, if that costs more than the offer's price
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate`
+- **State:** no fix possible
+- **Test:** `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_pays_its_bound_although_the_usual_rate_is_more`
 - **Found by:** a model that compared the manual with the promises of 0.5.0
 
 Release 0.5.0 promises to renew a lost cancellation at the usual rate. The fix for [renewed-cancellation-outcosts-its-offer](renewed-cancellation-outcosts-its-offer.md) capped its fee at a twentieth of the price.
@@ -19,3 +19,6 @@ The price is a poor measure of the stake if it was mistyped. The fix left to try
 **The argument that this is a limit.** An unasked fee needs a bound that providers can't move, since they supply the rate. Whatever the bound, some real spike passes it, and the renewal is then slow.
 The bound is the offer's price, which is all that changes hands if a buyer wins. The median price would not do, because anyone can print swaps. A mistyped price is now [refused before it is signed](price-flag-means-whole-amount.md) unless its owner has seen the warning, or there is no price to compare with.
 The preview names the bound, the renewal is still made and sent, and `bump` raises it. So the test should require the bound, as its neighbour does.
+
+**A second reader upholds it.** One step of the argument is wrong: the tokens change hands too, so a seller can lose their worth, and not just the price. But every measure of that worth, like the rate, comes from others, who could then make the wallet burn coin.
+The owner's own measure is the first cancellation's fee, and the bound is never less than twice that.

@@ -25,3 +25,6 @@ No wallet can see any of those. Nothing is paid twice, and the replaced payment 
 
 Choosing other coins when providers refuse a transaction is no cure. A liar can refuse it and mine it later, and the order is then paid twice.
 Nor is giving each copy its own coins, since a disk image does not know that it is a copy.
+
+**A second reader upholds what remains.** A provider could check and relay under one lock, but two orders can still reach two providers' full nodes at once, and the dearer then replaces the other on the base chain's own network.
+Beside `litecoind`, two copies placed five pairs of rival orders and four pairs with one key. Each pair paid once, and both histories said which.

@@ -21,3 +21,5 @@ A shorter piece is a bare key, and a wallet now [refuses those](../no-bare-keys.
 | Refuse a long bare key that holds a used one | [So may numbered keys](numbered-key-reads-as-cut.md) |
 
 **What remains.** A wallet that was declared the only copy takes any text without the mark as a new key. That includes under 7 letters from an end, under 26 from the middle, or the end of a key from 0.5.0.
+
+**A second reader upholds what remains.** A piece without the mark is text that a client could have chosen, and refusing it [refused such clients' keys](numbered-key-reads-as-cut.md).

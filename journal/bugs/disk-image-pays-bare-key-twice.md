@@ -30,3 +30,5 @@ Falling back to the usual coins then [paid twice](repeat-without-agreed-pays-twi
 | Chain every such order to the change of the one before | Not built. It allows about 20 orders in a block, none beside an unmined swap, and each cancellation stops all later orders |
 | Any other rule that reads the chain | A fork can hide the coin from the image, as [the model](../idempotency-keys.md#the-model) shows |
 | Refuse all bare keys | Taken. It closes every case, and breaks every program that has keys of its own |
+
+**A second reader upholds what remains,** which is a false declaration. The two histories above are the proof, and their test passes.

@@ -1,7 +1,7 @@
 # evicted-opening-is-never-listed: an absent seller's offer is in no book if its opening left the mempools for a block
 
-- **State:** open
-- **Test:** `tests/open-bugs/evicted-opening-is-never-listed.py`
+- **State:** no fix possible
+- **Test:** `tests/market/absence.rs::an_offer_whose_dropped_opening_is_mined_is_listed_only_once_its_seller_returns`
 - **Found by:** a model that checked a record of clients' calls
 
 A seller makes an offer and stops. A fee spike drops the opening, and a miner who kept it mines it a block later. The offer's text can be taken, but no book has it until the seller returns. 0.5.0 does the same.
@@ -16,3 +16,6 @@ It also lost the offer at a restart, and asked the full node about a dropped ope
 
 **The argument that this is a limit.** A provider can't tell a dropped opening that its seller still wants from one that the seller has cancelled, if that cancellation was refused or missed it. Listing the second sells tokens against their owner's last word, and leaving out the first only delays a sale.
 Telling other providers would not close the gap, since the seller may have reached only liars. Nothing is lost: the tokens are the seller's, the text can be taken, the ending still holds, and the seller's next start lists the offer. The manual says so.
+
+**A second reader upholds it.** A spare cancellation that another provider holds does not make listing safe, since a buyer can outbid it. A seller can sign that it wants the offer, but not that it will never cancel it.
+The test shows that the text can be taken meanwhile, and that the seller's return lists the offer.

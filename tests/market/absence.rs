@@ -46,6 +46,30 @@ fn a_provider_that_stops_saves_the_offers_that_only_peers_have_told_it_of() {
     floor.await_listings(1);
 }
 
+/// A limit. A provider can't tell a dropped opening from one whose cancellation it has missed.
+#[test]
+fn an_offer_whose_dropped_opening_is_mined_is_listed_only_once_its_seller_returns() {
+    let floor = Floor::new();
+    let ([mut seller, buyer], base) = (floor.traders(["seller", "buyer"]), &floor.bench.base);
+    let item: Activity = seller.run("sell 100 --for 0.001 --yes");
+    let offer = item.offer.as_ref().unwrap();
+    floor.await_handover(&item);
+    floor.await_mempool(1);
+    let opening: String =
+        base.client().call("getrawtransaction", json!([offer.outpoint.txid])).unwrap();
+    seller.stop();
+    base.client().call::<Value>("lab_forget", json!([])).unwrap();
+    floor.mine(0);
+    floor.await_expected(&item, false);
+    base.client().call::<Txid>("sendrawtransaction", json!([opening])).unwrap();
+    floor.mine(1);
+    buyer.holdings();
+    buyer.expect_book(&[], &[]);
+    buyer.text(&format!("offer take {} --dry-run", offer.text.as_ref().unwrap())).unwrap();
+    seller.start();
+    buyer.expect_book(&[(100, 100_000)], &[]);
+}
+
 fn copy_block(from: &Process, to: &Process, height: u32) {
     let hash: BlockHash = from.client().call("getblockhash", json!([height])).unwrap();
     let raw: String = from.client().call("getblock", json!([hash, 0])).unwrap();

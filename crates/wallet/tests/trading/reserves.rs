@@ -177,15 +177,14 @@ fn a_lost_cancellation_is_renewed_at_the_usual_rate_up_to_the_bound_in_its_previ
         assert_eq!(paid, FEE_IN_A_SPIKE);
         assert!(shown.advice.warnings[0].contains(&format!("reserve or {bound}")), "{shown:?}");
     }
-    let (shown, paid) = renew_in_a_spike(5_000);
-    assert!(paid <= 2 * shown.fee.0, "{paid} after {shown:?}");
 }
 
+/// A limit. Providers supply the rate, so it can't move the bound.
 #[test]
-#[should_panic(expected = "open bug cheap-offer-is-cancelled-anew-below-usual-rate")]
-fn the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate() {
-    let (_, paid) = renew_in_a_spike(5_000);
-    assert_eq!(paid, FEE_IN_A_SPIKE, "open bug cheap-offer-is-cancelled-anew-below-usual-rate");
+fn the_lost_cancellation_of_a_cheap_offer_pays_its_bound_although_the_usual_rate_is_more() {
+    let (shown, paid) = renew_in_a_spike(5_000);
+    let bound = 2 * shown.fee.0;
+    assert!(bound < FEE_IN_A_SPIKE && (bound * 99 / 100..=bound).contains(&paid), "{paid} {bound}");
 }
 
 #[test]

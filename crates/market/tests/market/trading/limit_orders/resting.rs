@@ -250,12 +250,22 @@ fn a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay() {
     assert_eq!(floor.rival_trades(Side::Sell, 40, 360_000), 40);
 }
 
+/// A limit. A listing needs an output with a short proof.
 #[test]
-#[should_panic(expected = "the rest is not free")]
-fn a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch() {
-    let order = Order { dry_run: true, ..limit_order(100, 9_000) };
-    let preview = floor_with_batched_coin().place_order(TAKER, Side::Buy, order).unwrap();
-    assert_eq!(preview.rest.unwrap().fee, Units(0), "the rest is not free");
+fn a_live_rest_costs_one_previewed_fee_if_its_coin_came_in_a_large_batch_and_the_next_is_free() {
+    let (mut floor, order) = (floor_with_batched_coin(), limit_order(100, 9_000));
+    let fee = |floor: &mut Floor| {
+        let preview = Order { dry_run: true, ..order.clone() };
+        floor.nodes[TAKER].trading.order(Side::Buy, preview, None);
+        floor.run(seconds(20.0));
+        floor.results.pop().unwrap().unwrap().rest.unwrap().fee
+    };
+    let first = fee(&mut floor);
+    floor.place_order(TAKER, Side::Buy, order.clone()).unwrap();
+    floor.mine();
+    floor.run(seconds(20.0));
+    assert!(first > Units(0) && floor.own_order().order.unwrap().fee == Some(first));
+    assert_eq!(fee(&mut floor), Units(0));
 }
 
 /// Release 0.5.0 saved orders with such a `max_fee`.
