@@ -186,8 +186,6 @@ pub const DIAL_AFTER: Duration = secs(1);
 pub const MINORITY_DIAL_AFTER: Duration = ROUND_DEADLINE.saturating_sub(DIAL_TIMEOUT);
 /// The same for a host that has sent a cookie.
 pub const CROWDED_DIAL_AFTER: Duration = secs(8);
-/// A provider that has answered datagrams, and then gives no sign, is dialled only this often.
-pub const SILENT_DIAL_INTERVAL: Duration = secs(300);
 /// Answers to one question whose signatures a node checks.
 pub(crate) const ANSWER_TRIES: u8 = 4;
 /// A node opens so many sockets at once, and one more in each interval.

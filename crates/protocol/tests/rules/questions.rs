@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_protocol::limits::{DIAL_AFTER, FIRST_DIALS, REGISTRARS, SILENT_DIAL_INTERVAL};
+use kestrel_protocol::limits::{DIAL_AFTER, FIRST_DIALS, REGISTRARS};
 use kestrel_protocol::*;
 
 use crate::bench::Bench;
@@ -157,15 +157,15 @@ fn cookies_draw_one_retry_and_put_the_dial_off_but_never_end_a_round() {
 }
 
 #[test]
-fn a_dead_provider_gets_datagrams_and_seldom_a_dial_and_is_heard_again_with_its_udp_closed() {
-    for (is_unrelayed, within_s) in [(false, 45), (true, SILENT_DIAL_INTERVAL.as_secs() + 30)] {
+fn a_dead_provider_is_seldom_asked_and_is_heard_again_with_its_udp_closed() {
+    for (is_unrelayed, within_s) in [(false, 45), (true, 55)] {
         let mut bench = Bench::synced(3);
         bench.change(2..3, |script| script.mute = true);
         bench.wait(60);
         (bench.dialled, bench.udp.asked) = Default::default();
         bench.wait(600);
         let (dials, probes) = (dials_of(&bench, 2).len(), asked_of(&bench, 2).len());
-        assert!(dials <= 2 && (20..=40).contains(&probes), "{dials} dials, {probes} probes");
+        assert!(dials <= 17 && probes <= 17, "{dials} dials, {probes} probes");
 
         bench.change(2..3, |it| (it.mute, it.lacks_udp, it.restarts) = (false, true, 1));
         for _ in 0..within_s {

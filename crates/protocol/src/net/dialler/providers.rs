@@ -17,7 +17,7 @@ use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
     ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LATE_AFTER,
-    LONGEST_RETRY, SENDING_BURST, SENDING_INTERVAL, SILENT_DIAL_INTERVAL, SLOW_DIAL,
+    LONGEST_RETRY, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::sendings::{Purpose, Way};
@@ -41,16 +41,10 @@ struct Visits {
     /// A visit that a datagram has made necessary, by its answer or for lack of one.
     wanted: Option<(Errand, Priority)>,
     backoff: Backoff,
-    /// Until then, a probe needs no dial beside its datagram.
-    next_dial: Duration,
 }
 
-const AT_START: Visits = Visits {
-    summons: Some(Summons::Starting),
-    wanted: None,
-    backoff: Backoff::NEW,
-    next_dial: Duration::ZERO,
-};
+const AT_START: Visits =
+    Visits { summons: Some(Summons::Starting), wanted: None, backoff: Backoff::NEW };
 
 /// The providers of one sending, and those of them that are dialled too.
 #[derive(Default)]
@@ -161,9 +155,8 @@ impl ProviderVisits {
     }
 
     pub fn on_served(&mut self, now: Duration, provider: ProviderId) {
-        let Visits { backoff, wanted, next_dial, .. } = &mut self.providers[usize::from(provider)];
+        let Visits { backoff, wanted, .. } = &mut self.providers[usize::from(provider)];
         wanted.take_if(|(_, priority)| *priority == Priority::Question);
-        *next_dial = Duration::ZERO;
         backoff.succeeded();
         // The wait that a dead provider had earned must not outlast its next heartbeat, which relays may hide.
         backoff.next = backoff.next.min(now + ASK_DIRECTLY);
@@ -321,8 +314,7 @@ impl ProviderVisits {
         {
             return false;
         }
-        let Visits { backoff, next_dial, .. } = &mut self.providers[usize::from(provider)];
-        *next_dial = view.now + SILENT_DIAL_INTERVAL;
+        let backoff = &mut self.providers[usize::from(provider)].backoff;
         let is_long_down =
             backoff.has_grown_to(LONGEST_RETRY) && seems_down(view.roster, view.now, provider);
         backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
@@ -391,11 +383,10 @@ impl ProviderVisits {
         let is_silent = watch.heard.is_some_and(|heard| view.now >= heard + ASK_DIRECTLY);
         let wants_header = view.now >= unproven;
         let visits = &mut self.providers[usize::from(provider)];
-        // One that used to answer datagrams may have come back with its UDP port closed.
-        let may_be_back = view.now >= visits.next_dial || view.now < watch.news_at + ASK_DIRECTLY;
+        // One that has missed a datagram may be back with its UDP port closed, and relays may hide that.
         let is_dialled = wants_header
             || view.sendings.way(provider) != Some(Way::Datagram)
-            || visits.backoff.attempts > 0 && may_be_back
+            || visits.backoff.attempts > 0
             || is_silent && member().is_some();
         if !is_dialled {
             visits.backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
