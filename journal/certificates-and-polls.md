@@ -47,7 +47,7 @@ A second reader, a model, then found five faults that 0.6.0 did not have. `tests
 | The blocks of the node's own outage counted towards the bars of 13 honest providers | A no counts only if it is dated after the last tip round opened |
 | Honest providers that rejected a shown block in turn were each erased on falling silent | A note is erased only at the moment that its block comes to be shown |
 
-It also found that a datagram's answer with an unknown tip is lost to a split in the second before the node asks for that header. A block's poll now asks at once. A tip round still waits for relays, since every start would otherwise dial its providers.
+It also found that a datagram's answer with an unknown tip is lost to a split in the second before the node asks for that header. A block's poll now asks at once. A tip round can't do that for every tip, since every start would dial its providers. It visits one signer of each unknown tip when the answers differ or an uncertified rival is known (`check/unproven.rs`). Waiting for a known rival alone was rejected, because liars can hold back their headers until after the split. Among 14 scripted providers, a wake costs no visit if they agree or two are frozen at the node's block, and one if one or two are late.
 
 A wrong guess was that the 3 s wait for a certificate could start whenever the backers would beat the notes. One lagging provider's heartbeat then began it again, so it runs from the first such instant.
 

@@ -1,12 +1,18 @@
 # split-hides-answered-tips: providers that answer a tip round by datagram lose their say to a split in the next second
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/protocol/tests/rules/unproven.rs::a_split_just_after_the_answers_to_a_tip_round_does_not_hide_their_tips`
 - **Found by:** a model that tried to refute the new rule
 
 A node woke beside two backers of an invalid branch. Three honest providers answered its datagrams at once, with a valid tip whose header the node lacked. A split took them within a second, and the node confirmed the invalid block as uncertified.
 Over TCP it refuses, because the headers come on the visit that brought the answer. It needs honest providers that have not yet dissented, and relays that do not bring their header.
 
-**Cause.** A node leaves a header to its relays for 1 s before it visits a signer, and a tip that stays unproven counts as silence. A block's poll now makes that visit at once. A tip round does not, since nearly every wake has an unknown tip and each would then cost the providers a visit.
+**Cause.** A node leaves a header to its relays for 1 s before it visits a signer, and a tip that stays unproven counts as silence. A block's poll made that visit at once. A tip round did not, since nearly every wake has an unknown tip and each would then cost the providers a visit.
 
-A cure could visit at once only when the answers name tips that can't lie on one chain, or when a block is about to need the round's vote.
+**Fixed.** A tip round [visits one signer of each unknown tip at once](../../docs/datagrams.md) if the answers name two unknown tips, or the node knows an uncertified rival. A wake whose answers agree costs no visit, and one beside two late providers costs one.
+
+**What remains.** A split before the header comes still counts as a split before the wake. That window is a visit's length, plus 100 ms if only a minority answer. It is still 1 to 2 s in three cases, which have no test:
+
+- The liars name the honest tip too, and show their branch only after the split.
+- The signer that the node visits is a liar that names the honest tip and stalls.
+- The liars are over half of the answers, name a higher tip and stall its headers.

@@ -37,6 +37,7 @@ mod schedule;
 mod showing;
 pub(crate) mod side;
 pub(crate) mod table;
+mod unproven;
 pub(crate) mod verdict;
 pub(crate) mod watch;
 
@@ -731,6 +732,7 @@ impl CrossCheck {
             self.events.extend(progress.calls.ask_anew.iter().map(anew));
             self.events.extend(progress.calls.line_test.map(CheckEvent::TestLine));
             let Some(Closed { ballots: closed, absent, since }) = progress.closed else {
+                roster.owe_tip_round = self.polls.contested(&at, &mut self.alarm);
                 return (verdict, choice);
             };
             dossier.note_lacks(roster, closed.spoke);

@@ -10,6 +10,7 @@ use super::downtime::OnlineClock;
 use super::roster::Roster;
 use super::round::{Calls, Decision, Round, Tally};
 use super::schedule::Schedule;
+use super::unproven;
 use super::verdict::{Ballots, Verdict};
 use super::watch::Watch;
 use crate::ProviderId;
@@ -232,6 +233,13 @@ impl Polls {
         let each =
             rounds.filter_map(|it| Some(it.first_sending()?.answered().without(it.answered())));
         each.fold(ProviderSet::default(), ProviderSet::with)
+    }
+
+    /// The providers whose unknown tips the open tip round [can't leave to relays](unproven::contested).
+    pub fn contested(&self, at: &Situation, alarm: &mut Alarm) -> ProviderSet {
+        let round = self.open.iter().find(|open| open.subject.is_none());
+        let spoke = round.map(|it| at.roster.those(|watch| it.has_spoken(at.now, watch)));
+        unproven::contested(at, spoke.unwrap_or_default(), alarm)
     }
 
     /// Whether the nonces of a start or a wake are too new for any answer to be overdue.

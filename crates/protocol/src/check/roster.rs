@@ -25,6 +25,8 @@ pub(crate) struct Roster {
     pub(super) majority_work: u128,
     /// A block's poll awaits their headers. Each may be a no, which a split would lose if the node waited for relays.
     pub owe_poll: ProviderSet,
+    /// The same for a tip round, which asks only one signer of each block.
+    pub owe_tip_round: ProviderSet,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
 }
@@ -72,6 +74,7 @@ impl Roster {
             growth: Growth::new(now.elapsed, tip),
             majority_work: kept.votes.majority_work,
             owe_poll: ProviderSet::default(),
+            owe_tip_round: ProviderSet::default(),
             headers_came_at: Duration::ZERO,
         }
     }

@@ -358,7 +358,7 @@ impl ProviderVisits {
         });
         // The poll's own question has just earned the provider a rest, which the first visit skips.
         let backoff = self.providers[usize::from(provider)].backoff;
-        let is_urgent = view.roster.owe_poll.contains(provider)
+        let is_urgent = self.owes_header_at_once(view, provider)
             && view.asks_by_datagram()
             && !watch.failed_to_prove
             && backoff.attempts == 0;
@@ -401,10 +401,21 @@ impl ProviderVisits {
     /// Datagrams name a block with no connection to ask on. One provider is enough to give its header, so the
     /// others that have signed it wait a little longer.
     fn wait_for_header(&self, view: &View, provider: ProviderId) -> Duration {
-        let block = |id: ProviderId| view.roster[id].latest.as_ref().map(|it| it.claim.block);
-        let mut signers = self.in_turn(view).filter(|id| block(*id) == block(provider));
-        let is_first = !view.asks_by_datagram() || signers.next() == Some(provider);
+        let is_first =
+            !view.asks_by_datagram() || self.cosigners(view, provider).next() == Some(provider);
         if is_first { ASK_FOR_HEADER } else { 2 * ASK_FOR_HEADER }
+    }
+
+    fn owes_header_at_once(&self, view: &View, provider: ProviderId) -> bool {
+        let owes = |id: &ProviderId| view.roster.owe_tip_round.contains(*id);
+        view.roster.owe_poll.contains(provider)
+            || owes(&provider) && self.cosigners(view, provider).find(owes) == Some(provider)
+    }
+
+    /// The providers that name the same tip as this one, in the order in which they are asked for it.
+    fn cosigners(&self, view: &View, provider: ProviderId) -> impl Iterator<Item = ProviderId> {
+        let block = |id: ProviderId| view.roster[id].latest.as_ref().map(|it| it.claim.block);
+        self.in_turn(view).filter(move |id| block(*id) == block(provider))
     }
 
     /// Visits a few providers at random, preferring the unblamed that have signed the most work.
