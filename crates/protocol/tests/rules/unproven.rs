@@ -50,6 +50,16 @@ fn nor_does_it_if_the_rival_tip_is_unknown_too_or_most_providers_are_down() {
     }
 }
 
+/// A node at `a0` that has no reason of its own to visit a provider.
+fn settled_with_relays(providers: u8) -> Bench {
+    let mut bench = Bench::new(providers);
+    bench.providers.iter_mut().for_each(|it| (it.tip, it.full) = ("a0".into(), true));
+    bench.refer_to_relay();
+    bench.more_relays.extend((1..8).map(|it| SocketAddr::from(([11, 0, it, 1], 7411))));
+    bench.wait(1);
+    bench
+}
+
 #[test]
 fn a_wake_leaves_an_agreed_tip_to_relays_and_visits_one_provider_if_some_are_late() {
     for (tips, visits) in [
@@ -60,18 +70,33 @@ fn a_wake_leaves_an_agreed_tip_to_relays_and_visits_one_provider_if_some_are_lat
         (["a8", "a8"], 1),
         (["a3", "a8"], 1),
     ] {
-        let mut bench = Bench::new(14);
-        bench.providers.iter_mut().for_each(|it| (it.tip, it.full) = ("a0".into(), true));
-        bench.refer_to_relay();
-        bench.more_relays.extend((1..8).map(|it| SocketAddr::from(([11, 0, it, 1], 7411))));
-        bench.wait(1);
+        let mut bench = settled_with_relays(14);
         bench.providers.iter_mut().for_each(|script| script.tip = "a9".into());
         bench.providers.iter_mut().zip(tips).for_each(|(script, tip)| script.tip = tip.into());
         bench.dialled.clear();
         bench.sleep(60);
         // No relay brings the header here, so after a second the node would visit in any case.
         bench.wait_tenths(9);
-        let visits = if crate::HAS_UDP { visits } else { 14 };
         assert_eq!(bench.dialled.len(), visits, "{tips:?}: {:?}", bench.dialled);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug split-hides-agreed-tip, at 5")]
+fn liars_that_name_the_honest_tip_until_a_split_do_not_hide_it() {
+    for tenths in [10, 5] {
+        let mut bench = settled_with_relays(5);
+        bench.fork("x", "a1", 5);
+        bench.fork("v", "a1", 6);
+        bench.providers.iter_mut().for_each(|it| (it.is_unrelayed, it.tip) = (true, "v7".into()));
+        bench.sleep(60);
+        bench.wait_tenths(tenths);
+        bench.change(2..5, |script| script.mute = true);
+        bench.change(0..2, |it| (it.is_unrelayed, it.tip) = (false, "x5".into()));
+        for _ in 0..60 {
+            bench.wait(1);
+            let is_shown = bench.shows().is_ok_and(|it| it.starts_with('x'));
+            assert!(!is_shown, "open bug split-hides-agreed-tip, at {tenths}");
+        }
     }
 }
