@@ -11,8 +11,8 @@ from dataclasses import replace
 from itertools import islice
 
 from kestrel_audit import record
-from kestrel_audit.address import taproot_address
-from kestrel_audit.bitcoin import sha256d, shown
+from kestrel_audit.address import letters_of, taproot_address
+from kestrel_audit.bitcoin import sha256d, shown, unshown
 from kestrel_audit.judge.tree import Tree
 from kestrel_audit.judge.truth import Truth
 from kestrel_audit.keys import RING_KEYS, TOKEN_RECEIVING, output_keys, output_script
@@ -40,6 +40,11 @@ def address(script: bytes) -> str:
 
 def psbts(raw: bytes) -> list[str]:
     return [b64encode(b"psbt\xff\x01\x00" + bytes([len(raw)]) + raw).decode()]
+
+
+def preview_key(txid: str, vout: int) -> str:
+    """As much of a preview's key as names its coin, with any checksum."""
+    return f"kstkey1{letters_of(bytes([2, 1, 32]) + unshown(txid) + bytes([vout]))}qqqqqqkstkey1"
 
 
 class Story:
@@ -71,6 +76,7 @@ class Story:
         self._restart_a_maker()
         self._order_with_limits()
         self._order_beside_the_book()
+        self._be_refused()
         self._pay_a_list()
         self._sign_outside()
 
@@ -347,6 +353,15 @@ class Story:
             self.call("book after", 173, "/v1/market/book", book),
         ):
             call.host = "maker"
+
+    def _be_refused(self) -> None:
+        """A key names the coin that the payment took, and a bid is above the book's lot."""
+        key = preview_key(self.items[0]["txid"], 2)
+        refusal, body = {"code": "key_undecided"}, {"to": address(DEALER), "amount": "1"}
+        self.call("undecided", 101, "/v1/wallet/send", refusal, 409, body, key)
+        bid = {"side": "buy", "tokens": "100", "price": "6000"}
+        call = self.call("crossed", 172, "/v1/market/quotes", {"code": "crossed"}, 409, bid, "high")
+        call.host = "maker"
 
     def _pay_a_list(self) -> None:
         """The payment is also a list of one payee."""

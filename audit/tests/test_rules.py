@@ -39,6 +39,7 @@ from .story import (
     UNSHARED,
     Story,
     address,
+    preview_key,
     psbts,
 )
 from .toy_chain import transaction
@@ -322,6 +323,10 @@ def ask_for(call: str, **fields: object) -> Forgery:
     return lambda story: story.calls[call].body.update(fields)
 
 
+def leave_a_free_coin_undecided(story: Story) -> None:
+    story.calls["undecided"].key = preview_key(story.items[4]["txid"], 2)
+
+
 def order_figures(**fields: object) -> Forgery:
     return lambda story: story.item("last history", 9)["order"].update(fields)
 
@@ -340,6 +345,14 @@ FORGERIES: dict[str, list[Forgery]] = {
     "limit_orders_go_on_or_say_why": [leave_unplaced],
     "listings_do_not_cross_the_book": [ask_for("low bid", price="15001")],
     "purchases_take_the_best_lots": [reply("best buy", "fills", 0, price="5101")],
+    "crossed_listings_cross_a_row": [
+        ask_for("crossed", price="5000"),
+        ask_for("crossed", side="sell"),
+    ],
+    "undecided_keys_name_a_busy_coin": [
+        leave_a_free_coin_undecided,
+        lambda story: vars(story.calls["undecided"]).update(key="rent"),
+    ],
     "lists_pay_nobody_twice": [pay_twice],
     "lists_are_placed_whole": [lose(2), item(2, payees=[])],
     "signed_orders_are_those_given_out": [

@@ -34,6 +34,7 @@ _Kind = TypeVar("_Kind")
 MINED = ("confirmed", "final")
 FINAL_DEPTH = 6
 LIST = "/v1/wallet/send-many"
+_NEAR_S = 3
 _TAKE = "/v1/wallet/take"
 SIGNING = (
     "/v1/wallet/send",
@@ -120,6 +121,16 @@ class Purse:
         route = f"/v1/wallet/history/{number}/"
         return [c for attempts in self.orders.values() for c in attempts if route in c.route]
 
+    def between_books(self, calls: Iterable[Call]) -> Iterator[tuple[Call, Json, Json]]:
+        """The calls that have a whole book of one block just before and just after, with those."""
+        books = self.answers("/v1/market/book")
+        whole = [book for book in books if book.reply["synced"] and book.reply.get("complete")]
+        for call in calls:
+            before = [book.reply for book in whole if 0 < call.sent - book.got < _NEAR_S]
+            after = [book.reply for book in whole if 0 < book.sent - call.got < _NEAR_S]
+            if before and after and before[-1]["block"] == after[0]["block"]:
+                yield call, before[-1], after[0]
+
     def listed_before(self, call: Call) -> Collection[int]:
         """The items in the last history before an order's first attempt, which it did not make."""
         asked = self.orders[call.key or ""][0].sent
@@ -141,8 +152,12 @@ class Case:
         self.settled = min((mark.at for mark in of(Settled)), default=inf)
         self._upgrades = of(Upgraded)
         self.acts, self.stalls, self._mempools = of(Played), of(Stall), of(Mempool)
-        pooled = (bytes.fromhex(raw) for mempool in self._mempools for raw in mempool.raw)
-        self.pooled_txs = {tx.txid: tx for tx in (Reader(raw).tx(witnesses=True) for raw in pooled)}
+        # The transactions that each look at the miner's mempool was the first to find.
+        self.arrivals = [
+            (look.at, [Reader(bytes.fromhex(raw)).tx(witnesses=True) for raw in look.raw])
+            for look in self._mempools
+        ]
+        self.pooled_txs = {tx.txid: tx for _, txs in self.arrivals for tx in txs}
         self.calls = sorted(of(Call), key=lambda call: call.got)
         self.tree = Tree(of(Block))
         self.timeline = Timeline(of(Change), self.world.providers, self.world.nodes)

@@ -1,12 +1,13 @@
 """The terms of items, and those that a wallet has given its live quotes."""
 
 from collections import defaultdict
+from fractions import Fraction
 from math import inf
 from typing import NamedTuple
 
 from ..bitcoin import Outpoint, unshown
-from ..record import UNSURE_CODES, Json
-from .case import Purse
+from ..record import UNSURE_CODES, Call, Json
+from .case import Purse, is_limit_order
 
 QUOTES = "/v1/market/quotes"
 LADDER = f"{QUOTES}/ladder"
@@ -27,6 +28,35 @@ class Term(NamedTuple):
 
     def allows(self, item: Json) -> bool:
         return is_fair(item, self.side, self.per, self.price)
+
+
+class Listing(NamedTuple):
+    side: str
+    tokens: int
+    # The price of one token.
+    each: Fraction
+
+    def crosses(self, other: "Listing") -> bool:
+        is_better = self.each < other.each if self.side == "sell" else self.each > other.each
+        return self.side != other.side and is_better
+
+
+def asked_listings(call: Call) -> list[Listing]:
+    """The new listings that an order asks for. A limit order may list all of its tokens."""
+    body = call.body
+    if is_limit_order(call):
+        terms = [body | {"side": call.route.rpartition("/")[2], "price": body["limit"]}]
+    elif call.route == "/v1/wallet/sell":
+        terms = [body | {"side": "sell"}]
+    elif call.route in (QUOTES, LADDER):
+        terms = body.get("quotes", [body])
+    else:
+        terms = []
+    return [Listing(it["side"], int(it["tokens"]), rate(it)) for it in terms]
+
+
+def rate(terms: Json) -> Fraction:
+    return Fraction(terms["price"]) / int(terms["tokens"])
 
 
 def quote_terms(purse: Purse) -> dict[int, list[Term]]:

@@ -21,6 +21,7 @@ from . import (
     orders,
     prices,
     quotes,
+    refusals,
     service,
     shops,
 )
@@ -42,6 +43,7 @@ _MODULES = (
     limits,
     prices,
     quotes,
+    refusals,
     shops,
     events,
     service,

@@ -12,7 +12,7 @@ from ..terms import QUOTES, lot, quote_terms
 from ..tree import Link
 
 # A node may answer from a chain that was the best this long ago.
-_NEWS_S = 20
+NEWS_S = 20
 
 
 def keys_hold_across_copies(case: Case) -> Iterator[Check]:
@@ -48,7 +48,7 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
             if not call.key:
                 continue
             if call.code == "key_expired":
-                tips = case.tree.best(call.sent - _NEWS_S, call.got)
+                tips = case.tree.best(call.sent - NEWS_S, call.got)
                 holds = not all(_mined(case, purse, call.key, tip) for tip in tips)
             elif call.code == "key_used_elsewhere":
                 holds = any(attempt.elsewhere for attempt in case.attempts[call.key])
