@@ -169,6 +169,16 @@ def doubt_a_key_with_no_other_copy(story: Story) -> None:
     answer("sell", 409, {"code": "key_unverifiable"})(story)
 
 
+def refuse_a_declared_wallets_key(upgraded_at: float) -> Forgery:
+    def forge(story: Story) -> None:
+        doubt_a_key_with_no_other_copy(story)
+        answer("sell", 409, {"code": "bare_key"})(story)
+        story.call("declaration", 10, "/v1/wallet/only-copy", {}, body={})
+        story.lines.append(Upgraded(upgraded_at))
+
+    return forge
+
+
 def skip_an_event(story: Story) -> None:
     story.lines.remove([line for line in story.lines if isinstance(line, Event)][3])
 
@@ -593,6 +603,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("send elsewhere", 409, {"code": "key_expired"}),
         answer("sell", 409, {"code": "key_used_elsewhere"}),
         doubt_a_key_with_no_other_copy,
+        refuse_a_declared_wallets_key(upgraded_at=5),
     ],
     "mined_payments_arrived": [item(2, state="cancelled")],
     "nothing_is_done_unasked": [item(7, to=address(BANK))],
@@ -754,6 +765,7 @@ class Rules(unittest.TestCase):
             (fills_have_a_recent_price, raise_the_price(46)),
             (restarts_keep_the_newest_snapshot, await_signatures()),
             (key_refusals_are_true, doubt_a_cancellation(1, 184)),
+            (key_refusals_are_true, refuse_a_declared_wallets_key(upgraded_at=15)),
             (keys_give_the_same_items, repeat_with_another_swap(is_other_copys=True)),
             (restores_sign_nothing_early, search_anew(["all are pruned"], 207)),
         ):

@@ -35,6 +35,7 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
     A key is unverifiable only if it is a quote's from before a restart, if the wallet has been in
     another place, or if the refusal names a spend that other software made with the wallet's words.
     A bare key is refused for those last two causes, or before the wallet is declared the only copy.
+    A declaration to an older build does not count, since it said nothing of disk images.
     """
     for purse in case.purses:
         is_alone = purse.is_original and not any(
@@ -55,7 +56,9 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
             elif call.code == "key_unverifiable":
                 holds = not is_alone or _is_old_quotes(case, purse, call) or _names_burn(case, call)
             elif call.code == "bare_key":
-                is_declared = any(c.got < call.sent for c in purse.answers("/v1/wallet/only-copy"))
+                declarations = purse.answers("/v1/wallet/only-copy")
+                since = case.upgraded(call.host)
+                is_declared = any(since < c.got < call.sent for c in declarations)
                 holds = not is_alone or not is_declared or _names_burn(case, call)
             else:
                 continue

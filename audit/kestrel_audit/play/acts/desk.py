@@ -75,6 +75,18 @@ async def long_list_is_cut_short(stage: Stage) -> None:
     await stage.mine_for(payer)
 
 
+async def two_keys_name_one_coin(stage: Stage) -> None:
+    """A wallet with one coin previews two payments before it places either."""
+    payer = await stage.guest_wallet("hasty", coins=1)
+    path = "/v1/wallet/send"
+    bodies = [{"to": payer.a_stranger("bcrt"), "amount": "10000"} for _ in range(2)]
+    async with stage.chain.turn:
+        keys = [await payer.key_for(path, body, previewed=True) for body in bodies]
+        for body, key, outcome in zip(bodies, keys, ("ok", "key_undecided"), strict=True):
+            await payer.client.call(path, body, key=key, expect=outcome)
+    await stage.mine_for(payer)
+
+
 async def signer_is_outside(stage: Stage) -> None:
     """A watch-only node is killed while the signer has an order, and again once it is signed."""
     host = stage.guest("watcher")
@@ -135,6 +147,6 @@ async def _signer(stage: Stage, *args: str, given: str = "") -> str:
 
 DESK = Run(
     "desk",
-    Setting(nodes=8, traders=0, copyists=0, guests=4, rough_mining=False),
-    [orders_meet_a_still_book, long_list_is_cut_short, signer_is_outside],
+    Setting(nodes=8, traders=0, copyists=0, guests=5, rough_mining=False),
+    [orders_meet_a_still_book, long_list_is_cut_short, two_keys_name_one_coin, signer_is_outside],
 )
