@@ -420,15 +420,20 @@ impl BaseNode {
 impl Mempool for BaseNode {
     fn spent(&self, mut coins: Vec<OutPoint>) -> Option<Vec<OutPoint>> {
         coins.retain(|coin| i32::try_from(coin.vout).is_ok());
-        let mut unspent = self.unspent(&coins).ok()?.into_iter();
-        coins.retain(|_| unspent.next().flatten().is_none());
+        let missing = |mut coins: Vec<OutPoint>| {
+            let mut unspent = self.unspent(&coins).ok()?.into_iter();
+            coins.retain(|_| unspent.next().flatten().is_none());
+            Some(coins)
+        };
+        let coins = missing(coins)?;
         // The rest are spent in the mempool if they exist, in a block or in the mempool itself.
         let mut mined = self.outputs(&coins, false).ok()?.into_iter();
         let (mut spent, unmined): (Vec<_>, Vec<_>) =
             coins.into_iter().partition(|_| mined.next().flatten().is_some());
         let parents = self.in_mempool(unmined.iter().map(|coin| coin.txid).collect()).ok()?;
         spent.extend(unmined.into_iter().filter(|coin| parents.contains(&coin.txid)));
-        Some(spent)
+        // A coin may have come to exist since the first question, as when a chain arrives in parcels.
+        missing(spent)
     }
 
     fn held(&self, txids: Vec<Txid>) -> Option<Vec<Transaction>> {

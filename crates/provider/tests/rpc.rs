@@ -5,8 +5,9 @@ use std::net::TcpListener;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use bitcoin::BlockHash;
 use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, Txid};
+use kestrel_messages::Mempool;
 use kestrel_provider::{BaseNode, Login, Rpc, RpcError, Submitted};
 use serde_json::json;
 
@@ -139,5 +140,18 @@ fn a_call_that_a_full_queue_turned_away_is_made_again() {
         let busy = (status, "Work queue depth exceeded".to_owned());
         let (rpc, _) = full_node(vec![busy.clone(), busy, result(json!(7))]);
         assert_eq!(rpc.call::<u32>("getblockcount", json!([])).unwrap(), 7);
+    }
+}
+
+#[test]
+fn a_coin_whose_transaction_arrives_between_two_questions_is_not_taken_for_spent() {
+    let batch = |value| (200, json!([{ "result": value, "id": 0 }]).to_string());
+    let coin = OutPoint::new(Txid::all_zeros(), 0);
+    let output = json!({ "value": 0.5, "scriptPubKey": { "hex": "51" } });
+    for (afterwards, spent) in [(output, vec![]), (json!(null), vec![coin])] {
+        // The coin is not unspent, it is in no block, and then the mempool has its transaction.
+        let replies = [json!(null), json!(null), json!({}), afterwards];
+        let base = BaseNode::new(full_node(replies.map(batch).into()).0);
+        assert_eq!(base.spent(vec![coin]), Some(spent));
     }
 }
