@@ -27,7 +27,8 @@ Two planners remain for the owner's own cancellation, with one wrapper for the p
 
 | Option | Result |
 |---|---|
-| Always the usual rate for an answer | One of 856 tests failed. The owner had named a rate to get over the mempools' floor, and the answer that was kept for the other outcome stayed under it. An answer now takes the rate of the cancellation that it stands in for |
+| Always the usual rate for an answer | One of 856 tests failed. The owner had named a rate to get over the mempools' floor, and the answer that was kept for the other outcome stayed under it. An answer that is signed with an order now takes that order's rate |
+| Read that rate from the transaction that the answer stands in for | [A bug](bugs/kept-cancellations-pay-the-replacements-rate.md) that no test saw. Cancelling eight unmined lots cost 104,624 units where 0.6.0 paid 7,360 |
 | Outbid the item's own lost cancellation, if that is cheap | Dropped, and no test missed it. A mempool that holds the lost one ends the item with it |
 | Save the wish when a live swap stalls, and let `reconcile` do the rest | Not built. A swap whose budget can't pay would then read `cancelling` and no longer be sent, where the manual promises that it stays open |
 | Save only the wish for the owner's cancellation too | Not built. Its preview must show the very transaction, and an outside signer must sign that one |

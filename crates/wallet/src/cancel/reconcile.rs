@@ -45,14 +45,20 @@ impl Wallet {
             return Ok(Vec::new());
         }
         let permit = self.permit(ledger)?;
-        let answers = self.reconcile_with(permit, &ids);
+        let answers = self.reconcile_with(permit, &ids, None);
         self.restate();
         Ok(answers)
     }
 
     /// The same for the items under way and some `others`, within an order. That may have taken the coin
-    /// of a cancellation, and the wallet may be locked right after it.
-    pub(crate) fn reconcile_with(&mut self, permit: Permit, others: &[u64]) -> Answers {
+    /// of a cancellation, and the wallet may be locked right after it. If the order cancels the `others`,
+    /// their answers take its rate. Its transaction can't tell that, since it also pays for what it replaces.
+    pub(crate) fn reconcile_with(
+        &mut self,
+        permit: Permit,
+        others: &[u64],
+        ordered: Option<u64>,
+    ) -> Answers {
         let ids = BTreeSet::from_iter(self.activities.unsettled.iter().chain(others).copied());
         let (mut tried, mut answers) = (Vec::new(), Vec::new());
         // One answer may settle further threats, or evict an earlier item's answer.
@@ -63,7 +69,8 @@ impl Wallet {
                     self.threats_due(id).into_iter().find(|it| !tried.contains(&(id, *it)))
                 {
                     tried.push((id, threat));
-                    answers.push((id, self.answer(permit, id, threat)));
+                    let rate = ordered.filter(|_| others.contains(&id));
+                    answers.push((id, self.answer(permit, (id, threat), rate)));
                 }
             }
             if tried.len() == before {
@@ -96,19 +103,24 @@ impl Wallet {
     /// Gives up a live swap that has stalled. What was built on it stops too.
     pub fn cancel_stalled_swap(&mut self, ledger: &dyn Ledger, id: u64) -> Result<(), Error> {
         let permit = self.permit(ledger)?;
-        let answered = self.answer(permit, id, self.threat_to_cancel(id)?);
-        self.reconcile_with(permit, &[]);
+        let answered = self.answer(permit, (id, self.threat_to_cancel(id)?), None);
+        self.reconcile_with(permit, &[], None);
         self.restate();
         answered
     }
 
     /// Whether the allowance is too small for any cancellation of a stalled swap.
     pub(crate) fn is_too_dear_to_cancel(&self, id: u64) -> bool {
-        let plan = self.threat_to_cancel(id).and_then(|threat| self.plan_answer(id, threat));
+        let plan = self.threat_to_cancel(id).and_then(|threat| self.plan_answer(id, threat, None));
         matches!(plan, Err(Error::Changed(_)))
     }
 
-    fn answer(&mut self, permit: Permit, id: u64, threat: Threat) -> Result<(), Error> {
+    fn answer(
+        &mut self,
+        permit: Permit,
+        (id, threat): (u64, Threat),
+        ordered: Option<u64>,
+    ) -> Result<(), Error> {
         let signed = self.check_unlocked().and_then(|()| {
             if let Some(plan) = self.plan_removed_cancellation(id)
                 && self.sign_answer(permit, id, plan).is_ok()
@@ -116,7 +128,7 @@ impl Wallet {
             {
                 return Ok(());
             }
-            self.sign_answer(permit, id, self.plan_answer(id, threat)?)
+            self.sign_answer(permit, id, self.plan_answer(id, threat, ordered)?)
         });
         let is_sent = signed.is_err() && threat.lot.is_some_and(|lot| self.send_presigned(id, lot));
         // A seller with no coin would never get its tokens back. Their next spend ends the swap instead.
@@ -158,14 +170,14 @@ impl Wallet {
     }
 
     /// It leaves an offer's opening alone, and so stops nothing that the owner was not told of.
-    fn plan_answer(&self, id: u64, threat: Threat) -> Result<Plan, Error> {
+    fn plan_answer(&self, id: u64, threat: Threat, ordered: Option<u64>) -> Result<Plan, Error> {
         let draft = match threat.lot {
             Some(lot) => self.draft_withdrawal(lot),
             None => self.draft_rival(threat.txid, &[threat])?,
         };
         let (stops, _) = self.side_effects(id, &draft, &[], "cancellation");
         let reserve = threat.lot.and_then(|lot| self.spend_reserve(lot));
-        let funded = self.fund_answer((id, threat), &draft, reserve)?;
+        let funded = self.fund_answer((id, ordered), &draft, reserve)?;
         Ok(Plan { stops, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
     }
 
@@ -173,12 +185,12 @@ impl Wallet {
     /// goes. Failing that it pays the offer's whole `reserve`, or else the least that full nodes relay.
     fn fund_answer(
         &self,
-        (id, threat): (u64, Threat),
+        (id, ordered): (u64, Option<u64>),
         draft: &Draft,
         reserve: Option<Funded>,
     ) -> Result<Funded, Error> {
         let (item, least) = (self.activities.get(id)?, *FEE_RATE_KVB.start());
-        let Allowance { mut rate, most, is_live_swap } = self.allowance(id, threat)?;
+        let Allowance { mut rate, most, is_live_swap } = self.allowance(id, ordered)?;
         let reserved = reserve.as_ref().map_or(0, |funded| funded.fee);
         let most = most.max(reserved);
         let at = |rate| self.fund_cancellation(draft.clone(), &|_| Ok(Fee::at(rate)));
@@ -210,12 +222,12 @@ impl Wallet {
 
     /// For a live swap, a taker may pay its own fee again, and a maker what is left of its quote's fee
     /// budget. Neither pays more than the swap does, and so neither can replace it.
-    fn allowance(&self, id: u64, threat: Threat) -> Result<Allowance, Error> {
+    fn allowance(&self, id: u64, ordered: Option<u64>) -> Result<Allowance, Error> {
         let item = self.activities.get(id)?;
         let swap = self.read(item).version(Role::Deal).filter(|_| item.negotiation.is_some());
         let Some((_, swap)) = swap else {
             let most = self.most_for_renewal(id, 0)?;
-            let rate = self.rate_ordered(item, threat).unwrap_or(self.fee_estimate());
+            let rate = ordered.unwrap_or(self.fee_estimate());
             return Ok(Allowance { rate, most, is_live_swap: false });
         };
         let own_fee = swap.made.as_ref().map_or(0, |made| made.fee);
@@ -229,20 +241,6 @@ impl Wallet {
                 .min(whole_fee(&self.graph, swap).unwrap_or(u64::MAX)),
             is_live_swap: true,
         })
-    }
-
-    /// The rate of a cancellation that is on its way, for which this answer stands in if it loses.
-    fn rate_ordered(&self, item: &Activity, threat: Threat) -> Option<u64> {
-        let own = item.versions(&self.graph, Role::Cancel).map(|(txid, _)| txid);
-        let above = self.view().get(threat.txid).into_iter().flat_map(|open| &open.replacements);
-        let sent = own.chain(above.copied()).filter(|&txid| {
-            let known = &self.graph.txs[&txid];
-            matches!(self.activities.purpose(txid, known), Some((_, Role::Cancel)))
-                && known.made.is_some()
-                && self.view().is_leading(txid)
-        });
-        let (least, most) = FEE_RATE_KVB.into_inner();
-        sent.map(|txid| self.graph.rate_of(&[txid]).clamp(least, most)).max()
     }
 
     /// The allowance of any other item, once its owner has also agreed to `fee`. It is in proportion to

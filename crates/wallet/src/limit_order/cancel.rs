@@ -118,7 +118,7 @@ impl Wallet {
         let stops = Vec::from_iter(stops);
         self.leave_to_owner(&stops);
         self.call_off(order, parts);
-        self.reconcile_with(permit, parts);
+        self.reconcile_with(permit, parts, Some(rate));
 
         let mut warn = |ids: &[u64], text: &str| {
             warnings.extend((!ids.is_empty()).then(|| text.replace("{}", &items(ids))));

@@ -6,6 +6,7 @@
 use bitcoin::{OutPoint, Psbt, ScriptBuf, Transaction};
 use kestrel_ledger::{Payload, find_nonce};
 
+use crate::activity::Role;
 use crate::batch::Later;
 use crate::check::{Checked, Gate, Net};
 use crate::coins::Spendable;
@@ -274,6 +275,8 @@ impl Signed<'_> {
 
     /// Records every step and queues it for after the save. It gives their items.
     pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
+        let mut plans = self.steps.iter().map(|step| &step.plan);
+        let ordered = plans.find(|plan| plan.role == Role::Cancel).map(|plan| plan.funded.rate);
         let mut ids = Vec::new();
         for SignedStep { plan, checked, tx, listing } in self.steps {
             let made = checked.made(plan.funded.fee, plan.funded.change);
@@ -283,7 +286,7 @@ impl Signed<'_> {
             plan.record_effects(wallet, id);
             ids.push(id);
         }
-        wallet.reconcile_with(self.permit, &ids);
+        wallet.reconcile_with(self.permit, &ids, ordered);
         ids
     }
 }

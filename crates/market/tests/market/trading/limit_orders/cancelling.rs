@@ -254,6 +254,18 @@ fn unmined_orders_are_cancelled_whole_though_their_chain_has_no_room_for_a_child
 }
 
 #[test]
+fn the_cancellations_that_are_kept_for_replaced_lots_pay_the_ordered_rate() {
+    let mut floor = floor_with_coins(&[100_000_000]);
+    let order = || Order { tokens: Units(400), limit: Some(Units(8_000_000)), ..lots(8) };
+    let orders = [floor.rest_sale(order()), floor.rest_sale(order())];
+    let [children, kept] = orders.map(|id| floor.cancel(id, None));
+    let warnings = kept.advice.warnings.concat();
+    assert!(warnings.contains("lots are mined before this replaces them"), "{warnings}");
+    // The replacement has a far higher rate, since it pays for the openings that it evicts.
+    assert!(kept.fee.0 < 4 * children.fee.0, "{:?} after {:?}", kept.fee, children.fee);
+}
+
+#[test]
 fn a_cancellation_pays_what_its_preview_said_and_not_for_a_cheap_payment_that_waits() {
     let mut floor = floor_with_coins(&[10_000_000, 10_000_000]);
     let order = floor.rest_sale(lots(4));
