@@ -4,7 +4,7 @@ The lab's checker and the product grew up together, and could share a blind spot
 that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
 The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md),
 and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) and [the fifth](#the-fifth-check-makers-the-book-and-run-proofs) widened it.
-[The sixth](#the-last-check-050) has today's list of promises, and the result for 0.5.0. [The check of 0.6.0](#the-check-of-060) repeats it.
+[The sixth](#the-last-check-050) has today's list of promises, and the result for 0.5.0. [The check of 0.6.0](#the-check-of-060) repeats it. [The check of wire 8](#the-check-of-wire-8) repeats a part.
 
 ## What a client is promised
 
@@ -727,3 +727,60 @@ A case can pass while its bug is open, as disk-image-pays-bare-key-twice and spl
 3dd0a153 fixes R1 and common-lead-hides-pause. The same model read both changes, and found no fault. The second only shrinks a lead, so it can only make a block look older.
 On that build it ran those two scripts and 11 older ones on clocks, pauses and wakes, and 13 of the 13 passed. No other case ran there.
 One fresh load (seed 88106, 150 s, 16,130 calls, with limit orders) broke two rules. C12 failed in 29 replies, all of which the rule puts under the limit of R13. W34 failed for 13 keys. The four that were seen look like R3 or R4, and none was traced further. M46 held.
+
+## The check of wire 8
+
+A model that wrote none of the changes since 0.6.0 looked for old bugs that they had brought back. It ran a development build of 8648265f on five cores, with the machine's load at 50 to 120.
+**It found two regressions, and both are fixed.** No balance was wrong, no invalid block was confirmed, and no key paid twice.
+
+### Wire 8: the outside cases
+
+It ran 279 scripts: those of fixed bugs, the public ones that must go on passing, and ten of the bugs that 0.6.0 had. [One patch](attempts/cases-for-wire-8.patch) has every adaptation.
+On the first run 265 passed, 3 failed and 11 broke in their set-up. Those 11 pass now, so 276 pass and the same three fail as on 0.6.0.
+
+| Case | First run | Cause | What was done |
+|---|---|---|---|
+| full-chain-half-cancels-order | Exit 2 | **Regression:** [chained-order-is-refused-as-taken](bugs/chained-order-is-refused-as-taken.md) | Fixed. Its set-up then passed 15 times of 15, where it had failed in 7 of 14 |
+| token-dust | Exit 2 | Probably the same regression: a chained payment found nothing to spend. The verdict was not read | It passed 3 of 3 with the fix |
+| dropped-provider-costs-upgrade-its-ledger, fast-blocks-unsync-beside-honest-providers, returning-provider-holds-coin-total | Exit 1 | Two stated limits and an open bug, as on 0.6.0 | Nothing |
+| copy-replaces-acknowledged-payment | Exit 2 | Deliberate: providers refuse the second copy's payment | It orders that one anew, and both payees must be paid once |
+| made-up-tags-stop-merges | Exit 2 | Deliberate: the question that its liar answered is gone | No merge or split may be refused, even at first. It no longer tests a lie |
+| fast-clock-prolongs-offer | Exit 2 | Deliberate: a fast clock waits for its owner | The rig accepts the providers' time |
+| strangers-copy-makes-purchase-final, refused-offer-cannot-be-cancelled | Exit 2 | Deliberate: `resume_required` | They name an index first |
+| added-proof-revives-withdrawn-quote | Exit 2 | Deliberate: it greeted with version 7 | It greets with 8 |
+| large-mempool-hides-keyed-order | Exit 2 | The rig, once it used a preview's key: the repeat replaced the first payment, which it then could not mine | It mines the first payment from its bytes, and then whatever else pays the payee |
+| watch-only-ending-shares-change | Exit 2 | The rig: it asked for a fresh address during the wallet's first search, which 0.6.0 refuses too | It waits for the search |
+| hidden-coin-total-claims-to-be-right | Exit 2 | The rig's wait of 90 s, as in R19 | It watches for 150 s, and still fails on any wrong total. The run took 137 s |
+
+Some cases were adapted before their first run. Two rigs speak wire 8, four cases declare `only-copy`, six cases and a rig resume a restored wallet's addresses or expect no 501st address, and the pinned offer's case asks the full node for the fee to beat.
+
+**An exit of 0 hid four things,** which reading each case's last line brought out:
+
+| Case | What its pass hid | What was done |
+|---|---|---|
+| full-chain-half-cancels-order | **Regression:** [kept-cancellations-pay-the-replacements-rate](bugs/kept-cancellations-pay-the-replacements-rate.md) | Fixed |
+| spoilt-ending-keeps-offer-open | Its liar waited for a question by its old number and form, and so spoilt nothing | It speaks today's `Keep`, and exits 2 unless the liar saw an ending. It passes |
+| ladder-crosses-larger-lot-unwarned | The far price was refused before the crossing was | It allows the far price, and passes on the crossing |
+| restore-reads-remainder-as-zero | It did not read `claimed_tokens` | A claim must be right too. It passes |
+
+The other cases' figures were read, but not compared with those of 0.6.0. The three scaled fleets, the controls and the record under faults did not run.
+
+### Wire 8: the audit
+
+| Runs | Seed | Extent | Failures |
+|---|---|---|---|
+| `twins`, `desk` | 8101 | 30,585 calls, 457 orders | H |
+| a72569ad →: `old_folders`, `ring`, `money` | 8102 | 34,004 calls, 469 orders | I |
+| `dissent`, `frozen`, `stale` | 8103 | 61,358 calls, 527 orders | None |
+| `desk`, with its new act | 8104 | 6,271 calls, 12 orders | None |
+
+| | Rule | Trace | What it is |
+|---|---|---|---|
+| H | `coin_legs_are_right` twice and `own_items_are_exact` once, all in one reply | For under 0.2 s a copy's search stood at block 0, and the history said so. Two final sales that the other copy had signed kept their right coin legs, and had a null fee | [A lead](leads.md). The likely cause is the search for a refused swap's ancestors, which 0.6.0 has too. The rules are unchanged, so the record still fails |
+| I | `key_refusals_are_true`, once | A bare key was refused just after the upgrade, in a wallet that had been declared the only copy under 0.6.0 | The rule. That declaration no longer counts, by design. The rule now counts only one from after the upgrade, and a forgery shows that it still catches those |
+
+Two rules are new. `undecided_keys_name_a_busy_coin` reads the coin from the key, and fails a refusal if that coin was mined, unspent on every fork and in no open item. `crossed_listings_cross_a_row` fails a refusal that no listing explains.
+Both err towards the product, since the record lacks what a wallet signed and never sent, and the rows that came and went. When 56 unused previews of `twins` were forged into refusals, the first rule caught 16.
+The second judges only refusals that have a book just before and after them, as in `desk`. They held in the 6 and 5 checks that the runs gave them.
+
+The other 13 runs were not played, `storm` among them. Neither the audit nor the cases as a whole ran on the commits after 8648265f.

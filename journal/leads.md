@@ -8,6 +8,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A restored wallet's offer that a fork has dropped gets no `paused` text.
 - After deep forks, two offers said that their cancellation was lost, for 1 s and 7 s.
 - In random walks with restores, four histories differed from their originals in a fee alone, probably that of a cancellation.
+- While a wallet searched old blocks again, probably for a refused swap's ancestors, two final swaps that another copy had signed lost their fees for under 0.2 s. The history said that it was incomplete.
 - In 6 of 240 trials a maker that had just woken could not be reached, and the taker bought a dearer row within its limit.
 - In a restored wallet, the page's order goes on after 20 s, though the survey may take 45 s. Its `cancel` waits those 20 s if a provider is dead.
 - With one of three providers dead, a restored wallet's base-coin total once stood still for over 70 s, where the manual says 45 s.

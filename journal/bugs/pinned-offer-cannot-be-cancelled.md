@@ -12,4 +12,4 @@ A stranger took an offer at 3 units a virtual byte, and added a 90 KB child that
 
 **What remains.** An ending has only its reserve, and loses to a pin. The pinning purchase pays the seller's price if it is mined.
 
-**The outside reproduction** looks for the text `0.0027`, which is the child's fee alone. The full node's own sum for the purchase and its child is 0.002803, and the item shows that. [A copy](../attempts/pinned-offer-case.patch) asks the full node for the sum. It passes, and fails on 0.6.0.
+**The outside reproduction** looks for the text `0.0027`, which is the child's fee alone. The full node's own sum for the purchase and its child is 0.002803, and the item shows that. [A copy](../attempts/cases-for-wire-8.patch) asks the full node for the sum. It passes, and fails on 0.6.0.
