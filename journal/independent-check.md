@@ -731,16 +731,17 @@ One fresh load (seed 88106, 150 s, 16,130 calls, with limit orders) broke two ru
 ## The check of wire 8
 
 A model that wrote none of the changes since 0.6.0 looked for old bugs that they had brought back. It ran a development build of 8648265f on five cores, with the machine's load at 50 to 120.
-**It found two regressions, and both are fixed.** No balance was wrong, no invalid block was confirmed, and no key paid twice.
+**It found three regressions. Two are fixed, and the third, which costs only time, is open.** No balance was wrong, no invalid block was confirmed, and no key paid twice.
 
 ### Wire 8: the outside cases
 
 It ran 279 scripts: those of fixed bugs, the public ones that must go on passing, and ten of the bugs that 0.6.0 had. [One patch](attempts/cases-for-wire-8.patch) has every adaptation.
-On the first run 265 passed, 3 failed and 11 broke in their set-up. Those 11 pass now, so 276 pass and the same three fail as on 0.6.0.
+On the first run 264 passed, 3 failed, 11 broke in their set-up and one ran out of time. Those 11 pass now, so 275 pass. The three also fail on 0.6.0.
 
 | Case | First run | Cause | What was done |
 |---|---|---|---|
 | full-chain-half-cancels-order | Exit 2 | **Regression:** [chained-order-is-refused-as-taken](bugs/chained-order-is-refused-as-taken.md) | Fixed. Its set-up then passed 15 times of 15, where it had failed in 7 of 14 |
+| repriced-ladder-swells-wallet | No verdict in 900 s | **Regression:** [busy-maker-waits-for-sockets](bugs/busy-maker-waits-for-sockets.md). Its 6,000 calls now take 25 minutes | Open. So the growth of the wallet's files was not checked |
 | token-dust | Exit 2 | Probably the same regression: a chained payment found nothing to spend. The verdict was not read | It passed 3 of 3 with the fix |
 | dropped-provider-costs-upgrade-its-ledger, fast-blocks-unsync-beside-honest-providers, returning-provider-holds-coin-total | Exit 1 | Two stated limits and an open bug, as on 0.6.0 | Nothing |
 | copy-replaces-acknowledged-payment | Exit 2 | Deliberate: providers refuse the second copy's payment | It orders that one anew, and both payees must be paid once |

@@ -10,6 +10,7 @@ mod disputes;
 mod dissent;
 mod downtime;
 mod false_dissents;
+mod hearings;
 mod monitors;
 mod noes;
 mod notes;
