@@ -20,8 +20,7 @@ fn hearings_at_once(wanted: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "open bug busy-maker-waits-for-sockets")]
 fn a_busy_maker_hears_a_provider_as_fast_as_that_answers() {
     assert_eq!(hearings_at_once(20), 20);
-    assert_eq!(hearings_at_once(200), 200, "open bug busy-maker-waits-for-sockets");
+    assert_eq!(hearings_at_once(200), 200);
 }

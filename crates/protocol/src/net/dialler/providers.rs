@@ -177,7 +177,12 @@ impl ProviderVisits {
                 (Some(Summons::Polled | Summons::AskedAnew | Summons::Starting), _) => {}
                 // A visit that is still open may have been lost in an outage, so this one goes beside it.
                 (Some(Summons::Asked), _) if !has_just_asked(view, provider) => {
-                    if self.may_ask(view, plan, provider) && self.has_socket(view, plan) {
+                    if !self.has_socket(view, plan) {
+                        // A busy maker asks before each trade, which is more often than sockets come.
+                        if self.visit(view, plan, provider, Errand::Listen, Priority::Question) {
+                            self.providers[usize::from(provider)].summons = None;
+                        }
+                    } else if self.may_ask(view, plan, provider) {
                         let is_dialled = self.ask_now(view, plan, provider, Errand::Listen);
                         asked.insert(provider, is_dialled);
                     }
