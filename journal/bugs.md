@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -12,45 +12,25 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
-| catch-up-drops-heard-dissents | open | [catch-up-drops-heard-dissents.md](bugs/catch-up-drops-heard-dissents.md) | `crates/protocol/tests/rules/rivals.rs::a_dissent_that_is_heard_early_in_a_long_catch_up_stands`, `crates/protocol/tests/rules/rivals.rs::so_does_one_whose_provider_is_lost_before_it_gives_a_few_headers` |
 | cheap-offer-is-cancelled-anew-below-usual-rate | open | [cheap-offer-is-cancelled-anew-below-usual-rate.md](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate` |
-| copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` and `a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked`, and `tests/market/previews.rs::a_bump_spares_the_coin_that_another_copy_is_paying_with`. `crates/wallet/tests/trading/repeats.rs::a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail |
 | dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
-| deep-dissent-bars-live-majority | open | [deep-dissent-bars-live-majority.md](bugs/deep-dissent-bars-live-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory` |
-| disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice` is expected to fail |
 | evicted-opening-is-never-listed | open | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/open-bugs/evicted-opening-is-never-listed.py` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
-| fast-miners-hold-fast-node | open | [fast-miners-hold-fast-node.md](bugs/fast-miners-hold-fast-node.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it` |
 | fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
-| fill-shares-change-address | open | [fill-shares-change-address.md](bugs/fill-shares-change-address.md) | `crates/wallet/tests/trading/quotes.rs::a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile` |
 | fleet-that-wakes-together-takes-over-a-minute | open | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
 | fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::nor_does_it_if_a_provider_that_has_answered_hangs_up_first` |
-| frozen-loser-unsyncs-every-node | open | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
-| held-history-names-other-forks-opening | open | [held-history-names-other-forks-opening.md](bugs/held-history-names-other-forks-opening.md) | `tests/open-bugs/held-history-names-other-forks-opening.py` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
-| image-repeats-in-order-and-pays-twice | open | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/provider/tests/together/keys.rs::a_disk_image_repeats_no_order_that_a_restarted_provider_has_relayed_and_its_mempool_has_lost`. `crates/wallet/tests/trading/repeats.rs::a_disk_image_that_repeats_two_unshown_orders_pays_each_once` is expected to fail |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
-| later-no-keeps-tie-losers-no | open | [later-no-keeps-tie-losers-no.md](bugs/later-no-keeps-tie-losers-no.md) | `crates/protocol/tests/rules/rivals.rs::nor_one_that_a_second_dead_provider_has_lacked` |
-| lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced` |
-| pending-counts-unsent-cancellation | open | [pending-counts-unsent-cancellation.md](bugs/pending-counts-unsent-cancellation.md) | `crates/wallet/tests/trading/lost_cancellations.rs::pending_does_not_count_a_lost_cancellation_that_is_never_sent` |
+| lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced`, `crates/protocol/tests/rules/age.rs::providers_whose_clocks_are_fast_do_not_make_a_new_tip_old` |
 | pruned-helper-cannot-open-commitment | open | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
 | read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
-| restore-believes-lookalike-transfer | open | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
-| restored-backup-suspects-a-gap | open | [restored-backup-suspects-a-gap.md](bugs/restored-backup-suspects-a-gap.md) | none: it was seen once, and no script shows it |
-| returned-offer-crosses-own-bid | open | [returned-offer-crosses-own-bid.md](bugs/returned-offer-crosses-own-bid.md) | `tests/open-bugs/returned-offer-crosses-own-bid.py` |
 | returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
-| revoked-release-stays-in-history | open | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`. `so_do_such_tokens_that_were_all_passed_on` is expected to fail |
-| silent-liar-delays-restored-tokens | open | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers` |
 | silent-provider-costs-whole-blocks | open | [silent-provider-costs-whole-blocks.md](bugs/silent-provider-costs-whole-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole` |
 | silent-provider-holds-older-coin | open | [silent-provider-holds-older-coin.md](bugs/silent-provider-holds-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total` |
 | slow-dials-cannot-outvote-a-no | open | [slow-dials-cannot-outvote-a-no.md](bugs/slow-dials-cannot-outvote-a-no.md) | `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial` |
-| split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
-| tie-spends-noes-to-withheld-block | open | [tie-spends-noes-to-withheld-block.md](bugs/tie-spends-noes-to-withheld-block.md) | `crates/protocol/tests/rules/rivals.rs::blocks_that_have_not_won_spend_no_no_of_a_ties_losers`, `crates/protocol/tests/rules/rivals.rs::nor_do_they_spend_the_noes_of_providers_that_were_a_block_behind` |
-| trailing-liars-keep-node-synced | open | [trailing-liars-keep-node-synced.md](bugs/trailing-liars-keep-node-synced.md) | `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started` |
-| unwaiting-order-replaces-lost-one | open | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/repeats.rs::a_migration_leaves_out_what_another_copy_is_paying_with`. `a_previews_key_spares_a_payment_that_a_copy_has_made_since_the_preview` is expected to fail |
-| upgrade-erases-token-amounts | open | [upgrade-erases-token-amounts.md](bugs/upgrade-erases-token-amounts.md) | `crates/wallet/tests/trading/revoked.rs::a_revocation_erases_no_amounts_that_the_new_ledger_bears_out`. `nor_those_of_tokens_that_are_gone_if_the_release_was_pinned_and_never_used` is expected to fail |
+| split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
 | very-deep-fork-swamps-providers | open | [very-deep-fork-swamps-providers.md](bugs/very-deep-fork-swamps-providers.md) | `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K11 | no fix possible | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
@@ -63,14 +43,12 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_with_it` |
 | absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
-| cut-preview-key-pays-twice | no fix possible | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it`. `a_disk_image_pays_nothing_for_a_few_letters_from_the_middle_of_that_key` is expected to fail |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
 | dropped-provider-costs-upgrade-its-ledger | no fix possible | [dropped-provider-costs-upgrade-its-ledger.md](bugs/dropped-provider-costs-upgrade-its-ledger.md) | `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py` |
-| equal-payments-both-read-final | no fix possible | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump` |
 | failed-orders-key-outlives-it | no fix possible | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | fast-blocks-unsync-beside-honest-providers | no fix possible | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
-| fast-clock-waits-at-a-first-start | no fix possible | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | None, since the two worlds give the node the same bytes |
+| fast-clock-waits-at-a-first-start | no fix possible | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
 | undone-put-back-opens-wrong-wallet | no fix possible | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`. `nor_does_one_that_a_copy_which_lost_its_note_has_undone` is expected to fail |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
@@ -254,6 +232,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | candidate-is-signed-as-release | fixed | [candidate-is-signed-as-release.md](bugs/candidate-is-signed-as-release.md) | `tests/operator/downloads.rs::a_leftover_candidate_is_not_signed_as_the_release` |
 | candidate-outranks-its-release | fixed | [candidate-outranks-its-release.md](bugs/candidate-outranks-its-release.md) | `tests/operator/downloads.rs::dpkg_ranks_a_candidate_below_its_release` |
 | capped-sweep-refused-after-upgrade | fixed | [capped-sweep-refused-after-upgrade.md](bugs/capped-sweep-refused-after-upgrade.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
+| catch-up-drops-heard-dissents | fixed | [catch-up-drops-heard-dissents.md](bugs/catch-up-drops-heard-dissents.md) | `crates/protocol/tests/rules/rivals.rs::a_dissent_that_is_heard_early_in_a_long_catch_up_stands`, `crates/protocol/tests/rules/rivals.rs::so_does_one_whose_provider_is_lost_before_it_gives_a_few_headers` |
 | catch-up-fee-freezes-coin | fixed | [catch-up-fee-freezes-coin.md](bugs/catch-up-fee-freezes-coin.md) | `crates/wallet/tests/trading/fees.rs::no_payment_is_signed_whose_fee_for_its_parents_is_more_than_full_nodes_take` |
 | change-forgets-the-least-part | fixed | [change-forgets-the-least-part.md](bugs/change-forgets-the-least-part.md) | `crates/wallet/tests/trading/changes.rs::a_change_keeps_the_least_part_and_is_always_announced` |
 | changed-token-keeps-its-stream | fixed | [changed-token-keeps-its-stream.md](bugs/changed-token-keeps-its-stream.md) | `tests/operator/installed.rs::changing_the_token_ends_the_old_ones_event_streams` |
@@ -282,21 +261,22 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | copied-page-gives-away-token | fixed | [copied-page-gives-away-token.md](bugs/copied-page-gives-away-token.md) | `tests/operator/installed.rs::a_start_closes_secrets_that_a_copy_has_opened_to_everyone` |
 | copied-secrets-stay-open | fixed | [copied-secrets-stay-open.md](bugs/copied-secrets-stay-open.md) | `tests/operator/installed.rs::a_start_closes_secrets_that_a_copy_has_opened_to_everyone`, `crates/os/src/windows.rs::a_private_file_inherits_nothing_from_a_folder_that_is_open_to_everyone` |
 | copies-disagree-past-the-ring | fixed | [copies-disagree-past-the-ring.md](bugs/copies-disagree-past-the-ring.md) | `crates/wallet/tests/trading/reach.rs::what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in` |
-| copy-bump-evicts-placed-order | fixed | [copy-bump-evicts-placed-order.md](bugs/copy-bump-evicts-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
+| copy-bump-evicts-placed-order | fixed | [copy-bump-evicts-placed-order.md](bugs/copy-bump-evicts-placed-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | copy-calls-half-filled-order-cancelled | fixed | [copy-calls-half-filled-order-cancelled.md](bugs/copy-calls-half-filled-order-cancelled.md) | `crates/market/tests/market/trading/keys.rs::a_copy_gives_the_mined_swap_of_an_order_whose_later_swap_was_cancelled` |
-| copy-calls-lost-purchase-placed | fixed | [copy-calls-lost-purchase-placed.md](bugs/copy-calls-lost-purchase-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another` |
+| copy-calls-lost-purchase-placed | fixed | [copy-calls-lost-purchase-placed.md](bugs/copy-calls-lost-purchase-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | copy-calls-migration-a-detachment | fixed | [copy-calls-migration-a-detachment.md](bugs/copy-calls-migration-a-detachment.md) | `crates/wallet/tests/trading/reach.rs::a_copy_takes_no_migration_of_tokens_and_plain_coin_for_a_detachment` |
 | copy-calls-own-purchase-unknown | fixed | [copy-calls-own-purchase-unknown.md](bugs/copy-calls-own-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_for_the_purchase_of_an_offer` |
-| copy-calls-replaced-order-placed | fixed | [copy-calls-replaced-order-placed.md](bugs/copy-calls-replaced-order-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
-| copy-cancel-takes-held-coin | fixed | [copy-cancel-takes-held-coin.md](bugs/copy-cancel-takes-held-coin.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
+| copy-calls-replaced-order-placed | fixed | [copy-calls-replaced-order-placed.md](bugs/copy-calls-replaced-order-placed.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
+| copy-cancel-takes-held-coin | fixed | [copy-cancel-takes-held-coin.md](bugs/copy-cancel-takes-held-coin.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | copy-cancels-swap-of-same-key | fixed | [copy-cancels-swap-of-same-key.md](bugs/copy-cancels-swap-of-same-key.md) | `crates/market/tests/market/trading/keys.rs::a_running_copy_does_not_cancel_the_swap_that_another_has_made_with_the_same_key` |
 | copy-carries-out-failed-order | fixed | [copy-carries-out-failed-order.md](bugs/copy-carries-out-failed-order.md) | `crates/wallet/tests/trading/preview_keys.rs::so_does_one_that_is_placed_anew_with_a_bare_key_or_none` |
 | copy-from-before-upgrade-skips-events | fixed | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | copy-keeps-time-of-birth | fixed | [copy-keeps-time-of-birth.md](bugs/copy-keeps-time-of-birth.md) | `crates/store/src/journal/marker.rs::a_marker_with_no_id_stays_an_original_and_gains_one_that_tells_its_copies` |
 | copy-miscounts-batch | fixed | [copy-miscounts-batch.md](bugs/copy-miscounts-batch.md) | `crates/wallet/tests/trading/batches.rs::a_repeat_in_any_copy_tells_of_the_whole_list` |
-| copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_unmined_order_of_a_later_one`, `crates/wallet/tests/trading/repeats.rs::a_key_is_free_again_once_a_block_has_shut_its_listed_order_out` |
-| copy-replaces-parent-of-placed-order | fixed | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
-| copy-waits-for-evicted-order | fixed | [copy-waits-for-evicted-order.md](bugs/copy-waits-for-evicted-order.md) | `crates/wallet/tests/trading/standby.rs::the_repeat_of_an_evicted_order_shuts_that_out` |
+| copy-replaces-acknowledged-payment | fixed | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy` |
+| copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
+| copy-replaces-parent-of-placed-order | fixed | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
+| copy-waits-for-evicted-order | fixed | [copy-waits-for-evicted-order.md](bugs/copy-waits-for-evicted-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | copys-first-preview-is-refused | fixed | [copys-first-preview-is-refused.md](bugs/copys-first-preview-is-refused.md) | `crates/wallet/tests/trading/preview_keys.rs::a_copy_answers_a_key_with_the_item_of_its_mined_order` |
 | copys-repeat-misstates-price | fixed | [copys-repeat-misstates-price.md](bugs/copys-repeat-misstates-price.md) | `crates/market/tests/market/trading/keys.rs::a_copy_gives_no_figure_for_a_swap_that_it_does_not_know` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
@@ -304,11 +284,14 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | correction-is-a-downgrade | fixed | [correction-is-a-downgrade.md](bugs/correction-is-a-downgrade.md) | `tests/operator/downloads.rs::a_correction_is_a_later_release_than_any_snapshot_that_it_revokes` |
 | crash-holds-tokens | fixed | [crash-holds-tokens.md](bugs/crash-holds-tokens.md) | `crates/provider/tests/together/wallet.rs::tokens_wait_for_no_search_after_a_crash` |
+| crashed-makers-quotes-stay-listed | fixed | [crashed-makers-quotes-stay-listed.md](bugs/crashed-makers-quotes-stay-listed.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_maker_takes_its_quotes_off_the_book_after_a_crash` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | crossed-offer-has-no-warning | fixed | [crossed-offer-has-no-warning.md](bugs/crossed-offer-has-no-warning.md) | `tests/market/crossing.rs::a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that` |
+| csv-loses-payees-of-a-list | fixed | [csv-loses-payees-of-a-list.md](bugs/csv-loses-payees-of-a-list.md) | `crates/wallet/tests/trading/exporting.rs::each_payee_of_a_list_has_a_row_that_changes_no_sum`, `crates/wallet/tests/trading/exporting.rs::every_item_has_a_row_in_the_order_of_time_and_a_limit_orders_parts_name_it` |
 | csv-sums-uncounted-funds | fixed | [csv-sums-uncounted-funds.md](bugs/csv-sums-uncounted-funds.md) | `crates/wallet/tests/trading/reach.rs::the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds` |
 | cut-off-node-signs-limit-sale | fixed | [cut-off-node-signs-limit-sale.md](bugs/cut-off-node-signs-limit-sale.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_while_no_provider_answers` |
+| cut-preview-key-pays-twice | fixed | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it` |
 | damaged-spare-release-stalls-vote | fixed | [damaged-spare-release-stalls-vote.md](bugs/damaged-spare-release-stalls-vote.md) | `crates/provider/tests/together/release/undoing.rs::a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback` |
 | damaged-spend-row-is-replayed | fixed | [damaged-spend-row-is-replayed.md](bugs/damaged-spend-row-is-replayed.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
 | dangling-settings-drop-the-proxy | fixed | [dangling-settings-drop-the-proxy.md](bugs/dangling-settings-drop-the-proxy.md) | `tests/operator/installed.rs::a_settings_file_that_is_a_dangling_link_stops_the_start` |
@@ -318,19 +301,23 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | dead-deposit-leaves-offer-uncancellable | fixed | [dead-deposit-leaves-offer-uncancellable.md](bugs/dead-deposit-leaves-offer-uncancellable.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost` |
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
 | dead-provider-holds-total-twice-as-long | fixed | [dead-provider-holds-total-twice-as-long.md](bugs/dead-provider-holds-total-twice-as-long.md) | `crates/protocol/tests/rules/downtime.rs::a_dead_provider_lapses_45_s_after_its_last_statement_though_it_falls_behind_meanwhile` |
-| dead-provider-lets-copy-replace-payment | fixed | [dead-provider-lets-copy-replace-payment.md](bugs/dead-provider-lets-copy-replace-payment.md) | `crates/wallet/tests/trading/preview_keys.rs::a_stopped_providers_old_list_frees_no_coin_that_a_copy_is_paying_with` |
+| dead-provider-lets-copy-replace-payment | fixed | [dead-provider-lets-copy-replace-payment.md](bugs/dead-provider-lets-copy-replace-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | dead-providers-clocks-shut-out-honest-one | fixed | [dead-providers-clocks-shut-out-honest-one.md](bugs/dead-providers-clocks-shut-out-honest-one.md) | `crates/protocol/tests/rules/pauses.rs::dead_providers_clocks_keep_no_paused_guest_off_the_chain`, `crates/protocol/tests/rules/pauses.rs::nor_do_they_if_a_frozen_provider_was_paused_with_it`, `crates/protocol/tests/rules/pauses.rs::headers_that_most_clocks_put_off_are_not_followed_and_end_the_sync_at_a_lead_of_three` |
 | dear-estimate-lets-listing-cross | fixed | [dear-estimate-lets-listing-cross.md](bugs/dear-estimate-lets-listing-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::providers_who_name_a_high_fee_rate_let_no_rest_cross` |
+| dearer-endings-cause-hundreds-of-writes | fixed | [dearer-endings-cause-hundreds-of-writes.md](bugs/dearer-endings-cause-hundreds-of-writes.md) | `crates/provider/src/endings.rs::ever_dearer_endings_cause_a_dozen_writes_for_an_output` and `crates/provider/src/endings.rs::the_spare_keeps_up_with_a_fee_that_is_raised_by_the_usual_quarter` |
+| deep-dissent-bars-live-majority | fixed | [deep-dissent-bars-live-majority.md](bugs/deep-dissent-bars-live-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory` |
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
 | deep-fork-counts-lots-twice | fixed | [deep-fork-counts-lots-twice.md](bugs/deep-fork-counts-lots-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_a_fork_has_killed_do_not_rest_while_the_history_is_held` |
 | deep-fork-counts-order-twice | fixed | [deep-fork-counts-order-twice.md](bugs/deep-fork-counts-order-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain` |
 | deep-fork-strands-lists-item | fixed | [deep-fork-strands-lists-item.md](bugs/deep-fork-strands-lists-item.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_of_release_0_5_0_through_forks_of_any_depth` |
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults/orders.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
+| deposit-event-has-no-kind | fixed | [deposit-event-has-no-kind.md](bugs/deposit-event-has-no-kind.md) | `crates/wallet/tests/trading/guesses.rs::a_deposit_that_was_announced_with_no_kind_is_announced_once_more_when_it_has_one` |
 | descriptor-gives-sparrow-other-addresses | fixed | [descriptor-gives-sparrow-other-addresses.md](bugs/descriptor-gives-sparrow-other-addresses.md) | `crates/wallet/tests/trading/reach.rs::descriptors_name_the_master_key_their_paths_and_their_range` |
 | discarded-payment-confirms-corrected-one | fixed | [discarded-payment-confirms-corrected-one.md](bugs/discarded-payment-confirms-corrected-one.md) | `crates/wallet/tests/trading/watching.rs::the_key_of_a_discarded_order_stays_bound_to_its_terms_and_its_coin` |
 | discarded-price-buys-corrected-offer | fixed | [discarded-price-buys-corrected-offer.md](bugs/discarded-price-buys-corrected-offer.md) | `crates/wallet/tests/trading/versions.rs::offers_at_two_prices_under_one_bare_key_have_two_lots` |
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
 | disk-image-hides-limit-orders-fills | fixed | [disk-image-hides-limit-orders-fills.md](bugs/disk-image-hides-limit-orders-fills.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_disk_image_counts_the_fills_that_came_after_it` |
+| disk-image-pays-bare-key-twice | fixed | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
 | disk-image-repeats-event-numbers | fixed | [disk-image-repeats-event-numbers.md](bugs/disk-image-repeats-event-numbers.md) | `crates/wallet/tests/trading/images.rs::a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | dissent-hides-put-off-headers | fixed | [dissent-hides-put-off-headers.md](bugs/dissent-hides-put-off-headers.md) | `crates/protocol/tests/rules/pauses.rs::a_dissent_from_an_earlier_block_does_not_hide_such_headers` |
@@ -360,6 +347,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | ending-costs-more-than-previewed | fixed | [ending-costs-more-than-previewed.md](bugs/ending-costs-more-than-previewed.md) | `crates/wallet/tests/trading/endings.rs::an_offer_whose_ending_would_cost_more_than_agreed_is_refused` |
 | endings-hold-up-orders-after-start | fixed | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `crates/market/tests/market/trading/handover.rs::a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
+| equal-payments-both-read-final | fixed | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_item_that_has_paid_the_payee_whatever_its_fee`, `crates/wallet/tests/trading/versions.rs::a_bump_by_other_software_has_paid_the_payee_however_it_orders_its_outputs` |
 | equal-unsigned-orders-pay-once | fixed | [equal-unsigned-orders-pay-once.md](bugs/equal-unsigned-orders-pay-once.md) | `crates/wallet/tests/trading/watching.rs::two_equal_orders_are_not_both_acknowledged_by_one_payment` |
 | event-names-a-later-block | fixed | [event-names-a-later-block.md](bugs/event-names-a-later-block.md) | `crates/wallet/tests/trading/figures/forks.rs::an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true` |
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
@@ -375,10 +363,10 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | failed-orders-coin-spoils-a-split | fixed | [failed-orders-coin-spoils-a-split.md](bugs/failed-orders-coin-spoils-a-split.md) | `crates/wallet/tests/trading/preview_keys.rs::a_split_leaves_the_coin_of_a_failed_order_alone` |
 | failed-pin-replaces-snapshot | fixed | [failed-pin-replaces-snapshot.md](bugs/failed-pin-replaces-snapshot.md) | `tests/snapshot.rs::a_build_that_cannot_write_its_pin_leaves_the_earlier_snapshot` |
 | failed-roster-drop-takes-effect | fixed | [failed-roster-drop-takes-effect.md](bugs/failed-roster-drop-takes-effect.md) | `tests/operator/full_disk.rs::a_roster_that_the_node_spreads_but_cannot_save_goes_into_the_network_file` |
-| failing-helpers-interrupt-a-slow-one | fixed | [failing-helpers-interrupt-a-slow-one.md](bugs/failing-helpers-interrupt-a-slow-one.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_come_right_in_the_end_beside_a_provider_that_never_answers` |
+| failing-helpers-interrupt-a-slow-one | fixed | [failing-helpers-interrupt-a-slow-one.md](bugs/failing-helpers-interrupt-a-slow-one.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers` |
 | false-dissenter-holds-every-block | fixed | [false-dissenter-holds-every-block.md](bugs/false-dissenter-holds-every-block.md) | `lab/model/tests/bad_days.rs::a_provider_that_dissents_from_every_block_soon_delays_none` |
 | false-index-passes-every-check | fixed | [false-index-passes-every-check.md](bugs/false-index-passes-every-check.md) | `tests/snapshot.rs::verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
-| false-list-frees-failed-orders-coin | fixed | [false-list-frees-failed-orders-coin.md](bugs/false-list-frees-failed-orders-coin.md) | `crates/wallet/tests/trading/preview_keys.rs::so_does_one_whose_coin_liars_list_as_taken` |
+| false-list-frees-failed-orders-coin | fixed | [false-list-frees-failed-orders-coin.md](bugs/false-list-frees-failed-orders-coin.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | false-monitors-hold-node-for-good | fixed | [false-monitors-hold-node-for-good.md](bugs/false-monitors-hold-node-for-good.md) | `crates/protocol/tests/rules/stale_minority.rs::two_false_monitors_hold_a_node_only_until_the_providers_next_block`, `crates/protocol/tests/rules/stale_minority.rs::a_quick_block_leaves_the_monitors_their_time_to_prove_a_report` |
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | false-release-own-hash | fixed | [false-release-own-hash.md](bugs/false-release-own-hash.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
@@ -386,14 +374,16 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | far-behind-provider-is-never-searched | fixed | [far-behind-provider-is-never-searched.md](bugs/far-behind-provider-is-never-searched.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | far-coin-cannot-be-moved-in | fixed | [far-coin-cannot-be-moved-in.md](bugs/far-coin-cannot-be-moved-in.md) | `crates/wallet/tests/trading/reach.rs::a_migration_takes_its_previews_key_and_plain_coin_on_any_chain` |
-| fast-clock-ignores-returning-providers | fixed | [fast-clock-ignores-returning-providers.md](bugs/fast-clock-ignores-returning-providers.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_once_most_providers_return_after_its_restart` |
+| fast-clock-ignores-returning-providers | fixed | [fast-clock-ignores-returning-providers.md](bugs/fast-clock-ignores-returning-providers.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_after_a_restart_beside_one_provider_until_the_block_is_old` |
 | fast-clock-invalid-block | fixed | [fast-clock-invalid-block.md](bugs/fast-clock-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks` |
-| fast-clock-never-recovers | fixed | [fast-clock-never-recovers.md](bugs/fast-clock-never-recovers.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_providers_once_agreed_with_it`, `crates/protocol/tests/rules/age.rs::a_node_that_has_overcounted_a_sleep_recovers_at_the_next_block` |
+| fast-clock-never-recovers | fixed | [fast-clock-never-recovers.md](bugs/fast-clock-never-recovers.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_providers_once_agreed_with_it`, `crates/protocol/tests/rules/age.rs::a_node_that_has_overcounted_a_sleep_recovers_when_its_owner_accepts_the_time` |
 | fast-clock-prolongs-offer | fixed | [fast-clock-prolongs-offer.md](bugs/fast-clock-prolongs-offer.md) | `tests/market/absence.rs::a_fast_clock_gives_no_offer_and_no_lot_an_end` |
 | fast-clock-waits-after-an-absence | fixed | [fast-clock-waits-after-an-absence.md](bugs/fast-clock-waits-after-an-absence.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence` |
-| fast-clock-waits-for-a-block | fixed | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`, `crates/provider/tests/together/following.rs::a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart` |
+| fast-clock-waits-for-a-block | fixed | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`, `crates/provider/tests/together/following.rs::a_node_whose_clock_is_fast_is_synced_once_its_owner_accepts_the_providers_time` |
+| fast-miners-hold-fast-node | fixed | [fast-miners-hold-fast-node.md](bugs/fast-miners-hold-fast-node.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it` |
 | faulty-provider-freezes-totals | fixed | [faulty-provider-freezes-totals.md](bugs/faulty-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
+| fill-shares-change-address | fixed | [fill-shares-change-address.md](bugs/fill-shares-change-address.md) | `crates/wallet/tests/trading/quotes.rs::a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile` |
 | fills-freeze-the-stock | fixed | [fills-freeze-the-stock.md](bugs/fills-freeze-the-stock.md) | `crates/market/tests/market/trading/stock.rs::six_takers_who_keep_ordering_get_120_fills_in_a_block` |
 | filter-test-fails-under-load | fixed | [filter-test-fails-under-load.md](bugs/filter-test-fails-under-load.md) | `crates/provider/tests/together/filters.rs::a_wallet_takes_filters_from_a_relay_that_has_them` |
 | finished-transactions-cannot-be-pasted | fixed | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `crates/wallet/src/outside/text.rs::psbts_are_read_as_people_keep_them` |
@@ -411,10 +401,10 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | follower-ends-the-makers-quote | fixed | [follower-ends-the-makers-quote.md](bugs/follower-ends-the-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone` |
 | follower-keeps-dead-deposit | fixed | [follower-keeps-dead-deposit.md](bugs/follower-keeps-dead-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it` |
 | fork-beside-copy-makes-order-unsafe | fixed | [fork-beside-copy-makes-order-unsafe.md](bugs/fork-beside-copy-makes-order-unsafe.md) | `crates/wallet/tests/trading/random_copies.rs::a_fork_beside_a_restored_copy_gets_no_payment_refused_as_unsafe` |
-| fork-calls-pooled-purchase-unknown | fixed | [fork-calls-pooled-purchase-unknown.md](bugs/fork-calls-pooled-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_the_key_of_a_purchase_whose_offer_a_fork_has_put_back_in_the_mempool` |
+| fork-calls-pooled-purchase-unknown | fixed | [fork-calls-pooled-purchase-unknown.md](bugs/fork-calls-pooled-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | fork-freezes-busy-makers-wallet | fixed | [fork-freezes-busy-makers-wallet.md](bugs/fork-freezes-busy-makers-wallet.md) | `crates/wallet/tests/trading/work.rs::a_fork_under_a_busy_maker_costs_each_call_no_more_than_its_swaps` |
 | fork-gives-deposit-to-next-payer | fixed | [fork-gives-deposit-to-next-payer.md](bugs/fork-gives-deposit-to-next-payer.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](../one-payer-per-address.md) any more |
-| fork-makes-tokens-wait | fixed | [fork-makes-tokens-wait.md](bugs/fork-makes-tokens-wait.md) | `crates/wallet/tests/trading/reach.rs::tokens_wait_for_a_search_after_a_deep_fork_only_if_the_wallet_missed_its_first_block`, `crates/wallet/tests/trading/reach.rs::tokens_wait_for_no_search_after_a_fork_that_cannot_be_saved` |
+| fork-makes-tokens-wait | fixed | [fork-makes-tokens-wait.md](bugs/fork-makes-tokens-wait.md) | `crates/wallet/tests/trading/reach.rs::tokens_wait_for_no_search_after_a_stop_a_proven_run_a_fork_or_a_rescan` |
 | fork-relists-stopped-makers-quote | fixed | [fork-relists-stopped-makers-quote.md](bugs/fork-relists-stopped-makers-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarted` |
 | fork-relists-withdrawn-quote | fixed | [fork-relists-withdrawn-quote.md](bugs/fork-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_sheet_that_a_fork_took_the_stake_from_does_not_return_with_it`, `crates/market/tests/market/trading/faults/listings.rs::a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake` |
 | fork-revives-stale-psbt | fixed | [fork-revives-stale-psbt.md](bugs/fork-revives-stale-psbt.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_pays_once_if_a_fork_frees_the_coin_of_its_stale_psbt` |
@@ -429,6 +419,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | fresh-comes-round | fixed | [fresh-comes-round.md](bugs/fresh-comes-round.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](../one-payer-per-address.md) any more |
 | fresh-copy-put-back-keeps-replacement | fixed | [fresh-copy-put-back-keeps-replacement.md](bugs/fresh-copy-put-back-keeps-replacement.md) | `crates/store/tests/journal_put_back.rs::a_copy_from_just_before_a_replacement_opens` |
 | frozen-archive-stops-wallet-beside-pruned | fixed | [frozen-archive-stops-wallet-beside-pruned.md](bugs/frozen-archive-stops-wallet-beside-pruned.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody` |
+| frozen-loser-unsyncs-every-node | fixed | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | frozen-provider-holds-totals-six-blocks | fixed | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
 | frozen-provider-mutes-index-builder | fixed | [frozen-provider-mutes-index-builder.md](bugs/frozen-provider-mutes-index-builder.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_without_its_index_keeps_its_say_on_new_blocks` covers the wallets' side. The signer has no input left to test |
 | frozen-provider-starves-helper | fixed | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one` |
@@ -438,7 +429,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | full-chain-half-cancels-order | fixed | [full-chain-half-cancels-order.md](bugs/full-chain-half-cancels-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::unmined_orders_are_cancelled_whole_though_their_chain_has_no_room_for_a_child_of_each_lot` |
 | full-disk-forgets-withdrawal-of-release | fixed | [full-disk-forgets-withdrawal-of-release.md](bugs/full-disk-forgets-withdrawal-of-release.md) | `tests/operator/downloads.rs::a_withdrawal_counts_although_the_disk_refused_its_notice` |
 | full-disk-journal-eats-freed-room | fixed | [full-disk-journal-eats-freed-room.md](bugs/full-disk-journal-eats-freed-room.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
-| full-disk-skips-key-check | fixed | [full-disk-skips-key-check.md](bugs/full-disk-skips-key-check.md) | `crates/provider/tests/together/keys.rs::a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers` |
+| full-disk-skips-key-check | fixed | [full-disk-skips-key-check.md](bugs/full-disk-skips-key-check.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | full-disk-start-hides-node | fixed | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address`, `crates/os/src/beacon/locks.rs::another_process_reads_the_line_until_the_beacon_is_dropped` |
 | full-disk-upgrade-spins | fixed | [full-disk-upgrade-spins.md](bugs/full-disk-upgrade-spins.md) | `crates/wallet/tests/trading/upgrading.rs::an_upgrade_that_was_not_saved_hands_its_keys_to_the_next_try` |
 | full-fleet-does-not-recover | fixed | [full-fleet-does-not-recover.md](bugs/full-fleet-does-not-recover.md) | `lab/model/tests/overload.rs::a_full_fleet_recovers_from_a_long_sleep_on_a_bad_day` |
@@ -454,10 +445,11 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | heading-units-still-paid-as-coin | fixed | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused`, `stray_quotation_marks_change_no_amount` |
 | healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote` |
 | heartbeats-keep-wallets-redialling | fixed | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers`, `lab/model/tests/overload.rs::a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day` |
-| held-block-hides-bare-keys-order | fixed | [held-block-hides-bare-keys-order.md](bugs/held-block-hides-bare-keys-order.md) | `crates/wallet/tests/trading/repeats.rs::a_dissenters_list_ends_no_survey_before_the_held_block_is_read` |
+| held-block-hides-bare-keys-order | fixed | [held-block-hides-bare-keys-order.md](bugs/held-block-hides-bare-keys-order.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | held-history-calls-sold-offer-open | fixed | [held-history-calls-sold-offer-open.md](bugs/held-history-calls-sold-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_tip` |
 | held-history-closes-open-offer | fixed | [held-history-closes-open-offer.md](bugs/held-history-closes-open-offer.md) | `crates/wallet/tests/trading/random.rs::a_copy_calls_an_offer_open_that_the_ledger_holds` |
 | held-history-lowers-state-with-no-event | fixed | [held-history-lowers-state-with-no-event.md](bugs/held-history-lowers-state-with-no-event.md) | `crates/wallet/tests/trading/random.rs::an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held` |
+| held-history-names-other-forks-opening | fixed | [held-history-names-other-forks-opening.md](bugs/held-history-names-other-forks-opening.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_on_the_old_chain_names_the_opening_that_this_chain_has` |
 | held-history-sells-offer-early | fixed | [held-history-sells-offer-early.md](bugs/held-history-sells-offer-early.md) | `crates/wallet/tests/trading/figures/forks.rs::an_offer_that_is_found_in_a_held_history_is_not_sold_there_by_a_later_block` |
 | held-order-does-not-say-why | fixed | [held-order-does-not-say-why.md](bugs/held-order-does-not-say-why.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_whose_coin_rests_on_a_refused_payment_says_what_it_waits_for` |
 | helper-takes-back-whole-block | fixed | [helper-takes-back-whole-block.md](bugs/helper-takes-back-whole-block.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_cannot_take_back_a_whole_block_that_came_while_the_ledger_had_gone_back` |
@@ -469,6 +461,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | hung-up-unlocks-fill-memory | fixed | [hung-up-unlocks-fill-memory.md](bugs/hung-up-unlocks-fill-memory.md) | `crates/node/src/wallet/keys.rs::work_keeps_its_turn_after_its_caller_has_hung_up` |
+| image-repeats-in-order-and-pays-twice | fixed | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
 | import-drops-second-label | fixed | [import-drops-second-label.md](bugs/import-drops-second-label.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | imported-token-label-names-coin-address | fixed | [imported-token-label-names-coin-address.md](bugs/imported-token-label-names-coin-address.md) | `crates/wallet/tests/trading/addresses.rs::a_payees_token_address_stays_one_through_an_export_of_the_labels` |
 | init-without-snapshot-keeps-old-one | fixed | [init-without-snapshot-keeps-old-one.md](bugs/init-without-snapshot-keeps-old-one.md) | `tests/operator/init.rs::a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one` |
@@ -482,7 +475,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | kept-cancellation-is-announced-as-undone | fixed | [kept-cancellation-is-announced-as-undone.md](bugs/kept-cancellation-is-announced-as-undone.md) | `crates/wallet/tests/trading/figures/forks.rs::a_cancellation_that_an_unread_fork_has_kept_has_no_event`, `crates/wallet/tests/trading/figures/forks.rs::a_rival_that_an_unread_fork_has_kept_causes_no_event` |
 | kept-deposit-is-announced-reorged | fixed | [kept-deposit-is-announced-reorged.md](bugs/kept-deposit-is-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_plain_payment_that_the_new_chain_also_holds_has_no_event` |
 | kept-deposit-reorged-after-restart | fixed | [kept-deposit-reorged-after-restart.md](bugs/kept-deposit-reorged-after-restart.md) | `crates/wallet/tests/trading/figures/forks.rs::a_fork_while_the_node_was_off_has_no_event_for_what_the_new_chain_holds` |
-| key-check-misses-a-hidden-payment | fixed | [key-check-misses-a-hidden-payment.md](bugs/key-check-misses-a-hidden-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_most_providers_hide_its_mined_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks` |
+| key-check-misses-a-hidden-payment | fixed | [key-check-misses-a-hidden-payment.md](bugs/key-check-misses-a-hidden-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | key-mined-in-gap-reads-cancelled | fixed | [key-mined-in-gap-reads-cancelled.md](bugs/key-mined-in-gap-reads-cancelled.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backup_neither_repeats_a_key_nor_names_a_coin_that_pruned_blocks_may_have_spent` |
 | key-shared-with-market-order | fixed | [key-shared-with-market-order.md](bugs/key-shared-with-market-order.md) | `crates/market/tests/market/trading/faults/orders.rs::no_other_order_can_take_the_key_of_one_that_is_at_work` |
 | key-without-first-letter-pays-twice | fixed | [key-without-first-letter-pays-twice.md](bugs/key-without-first-letter-pays-twice.md) | `crates/wallet/tests/trading/preview_keys.rs::a_pasted_key_is_the_same_key_and_a_damaged_one_is_refused` |
@@ -495,7 +488,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | ladder-crosses-larger-lot-unwarned | fixed | [ladder-crosses-larger-lot-unwarned.md](bugs/ladder-crosses-larger-lot-unwarned.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | lagging-provider-misses-false-proof | fixed | [lagging-provider-misses-false-proof.md](bugs/lagging-provider-misses-false-proof.md) | `crates/protocol/tests/rules/swarm/runs.rs::only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles` |
 | large-list-cannot-be-cancelled | fixed | [large-list-cannot-be-cancelled.md](bugs/large-list-cannot-be-cancelled.md) | `crates/wallet/tests/trading/list_fees.rs::the_largest_list_can_be_cancelled_at_any_rate_and_every_copy_knows_the_cancellation` |
-| large-mempool-hides-keyed-order | fixed | [large-mempool-hides-keyed-order.md](bugs/large-mempool-hides-keyed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_waits_for_a_provider_that_is_still_reading_its_mempool` |
+| large-mempool-hides-keyed-order | fixed | [large-mempool-hides-keyed-order.md](bugs/large-mempool-hides-keyed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
 | large-spend-leaves-offer-listed | fixed | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown`, `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
@@ -510,13 +503,14 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | late-report-revives-lag | fixed | [late-report-revives-lag.md](bugs/late-report-revives-lag.md) | `crates/protocol/tests/rules/monitors.rs::a_late_report_revives_no_time_for_a_lag_that_the_node_has_seen_end` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
 | late-signatures-are-thrown-away | fixed | [late-signatures-are-thrown-away.md](bugs/late-signatures-are-thrown-away.md) | `crates/wallet/tests/trading/watching.rs::signatures_that_come_after_a_fork_get_the_order_sent_and_the_offer_listed` and `a_signers_cancellation_is_sent_again_if_its_signatures_come_after_a_fork` |
-| later-failures-count-as-obstruction | fixed | [later-failures-count-as-obstruction.md](bugs/later-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_stay_unknown_while_the_honest_provider_fails_and_liars_give_no_block` |
+| later-failures-count-as-obstruction | fixed | [later-failures-count-as-obstruction.md](bugs/later-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished`, `crates/wallet/tests/trading/figures/unhelpful.rs::coin_stays_unknown_while_the_honest_provider_fails_and_liars_give_no_block` |
+| later-no-keeps-tie-losers-no | fixed | [later-no-keeps-tie-losers-no.md](bugs/later-no-keeps-tie-losers-no.md) | `crates/protocol/tests/rules/rivals.rs::nor_one_that_a_second_dead_provider_has_lacked` |
 | later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
 | liar-keeps-order-signing | fixed | [liar-keeps-order-signing.md](bugs/liar-keeps-order-signing.md) | `crates/market/tests/market/trading/losers.rs::one_provider_that_calls_a_winner_lost_gets_no_second_signature` |
 | liar-revives-older-coin | fixed | [liar-revives-older-coin.md](bugs/liar-revives-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks` |
-| liar-withholds-held-block | fixed | [liar-withholds-held-block.md](bugs/liar-withholds-held-block.md) | `crates/wallet/tests/trading/repeats.rs::one_honest_provider_ends_a_keys_wait_in_seconds_whatever_the_others_hide_or_hold` |
+| liar-withholds-held-block | fixed | [liar-withholds-held-block.md](bugs/liar-withholds-held-block.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | library-misses-a-stop | fixed | [library-misses-a-stop.md](bugs/library-misses-a-stop.md) | `crates/provider/tests/together/following.rs::a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped` |
 | limit-bids-stall-the-maker | fixed | [limit-bids-stall-the-maker.md](bugs/limit-bids-stall-the-maker.md) | `crates/wallet/tests/trading/work.rs::limit_orders_on_one_coin_cost_their_number_plus_their_fills` |
 | limit-order-dry-run-forgets-its-key | fixed | [limit-order-dry-run-forgets-its-key.md](bugs/limit-order-dry-run-forgets-its-key.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
@@ -538,7 +532,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | list-past-largest-supply-panics | fixed | [list-past-largest-supply-panics.md](bugs/list-past-largest-supply-panics.md) | `crates/wallet/tests/trading/batches.rs::a_list_whose_sum_passes_the_largest_supply_is_refused` |
 | listing-crosses-restaking-maker | fixed | [listing-crosses-restaking-maker.md](bugs/listing-crosses-restaking-maker.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_maker_whose_stake_the_last_block_has_spent_still_counts_against_a_new_bid` |
 | live-rest-cannot-be-taken | fixed | [live-rest-cannot-be-taken.md](bugs/live-rest-cannot-be-taken.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_is_listed_for_what_one_swap_can_bring_beside_the_coin_of_its_line` |
-| loading-mempool-passes-for-whole | fixed | [loading-mempool-passes-for-whole.md](bugs/loading-mempool-passes-for-whole.md) | `crates/provider/tests/rpc.rs::a_mempool_that_is_still_being_loaded_is_not_listed` |
+| loading-mempool-passes-for-whole | fixed | [loading-mempool-passes-for-whole.md](bugs/loading-mempool-passes-for-whole.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | lock-cuts-swap-short | fixed | [lock-cuts-swap-short.md](bugs/lock-cuts-swap-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it` |
 | locked-quote-cannot-be-repriced | fixed | [locked-quote-cannot-be-repriced.md](bugs/locked-quote-cannot-be-repriced.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_wallet_takes_only_a_change_that_gives_takers_less` |
 | locked-restore-sells-cancelled-offer | fixed | [locked-restore-sells-cancelled-offer.md](bugs/locked-restore-sells-cancelled-offer.md) | `tests/market/absence.rs::a_provider_sends_the_spare_of_a_cancellation_that_a_fork_has_undone` |
@@ -551,7 +545,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | long-label-stops-import | fixed | [long-label-stops-import.md](bugs/long-label-stops-import.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | long-outage-restarts-a-round-too-soon | fixed | [long-outage-restarts-a-round-too-soon.md](bugs/long-outage-restarts-a-round-too-soon.md) | `crates/protocol/tests/rules/outages.rs::an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed` |
-| long-search-can-excuse-honest-provider | fixed | [long-search-can-excuse-honest-provider.md](bugs/long-search-can-excuse-honest-provider.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_stay_unknown_in_a_long_search_while_an_honest_provider_answers_no_step`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/hearings.rs::a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part`, `crates/wallet/tests/trading/figures/hearings.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_tries`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_wait_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
+| long-search-can-excuse-honest-provider | fixed | [long-search-can-excuse-honest-provider.md](bugs/long-search-can-excuse-honest-provider.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_stays_unknown_in_a_long_search_while_an_honest_provider_answers_no_step`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/hearings.rs::a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part`, `crates/wallet/tests/trading/figures/hearings.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_tries`, `crates/wallet/tests/trading/figures/unhelpful.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
 | loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
 | losing-batch-reads-unpaid | fixed | [losing-batch-reads-unpaid.md](bugs/losing-batch-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::the_copy_whose_chain_lost_does_not_call_paid_payees_unpaid` |
 | lost-backers-outvote-the-one-heard | fixed | [lost-backers-outvote-the-one-heard.md](bugs/lost-backers-outvote-the-one-heard.md) | `lab/model/tests/model.rs::backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears` |
@@ -566,7 +560,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | macos-backup-to-share-fails | fixed | [macos-backup-to-share-fails.md](bugs/macos-backup-to-share-fails.md) | `crates/os/src/unix.rs::a_sync_that_is_not_supported_is_tried_plainly_and_one_that_failed_is_not` |
 | macos-cannot-punch | fixed | [macos-cannot-punch.md](bugs/macos-cannot-punch.md) | `crates/node/src/net/udp.rs::a_punch_needs_only_one_of_the_hop_limits` |
 | made-up-coin-passes-unspent-check | fixed | [made-up-coin-passes-unspent-check.md](bugs/made-up-coin-passes-unspent-check.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
-| made-up-tags-stop-merges | fixed | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `crates/wallet/tests/trading/repeats.rs::one_providers_made_up_list_stops_no_split_or_merge` |
+| made-up-tags-stop-merges | fixed | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | maker-behind-calls-swap-unsound | fixed | [maker-behind-calls-swap-unsound.md](bugs/maker-behind-calls-swap-unsound.md) | `crates/wallet/tests/trading/claims.rs::a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it` |
 | maker-invents-coin | fixed | [maker-invents-coin.md](bugs/maker-invents-coin.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
 | makers-dropped-parent-moves-order | fixed | [makers-dropped-parent-moves-order.md](bugs/makers-dropped-parent-moves-order.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_takes_no_dearer_row_if_a_spike_has_dropped_its_makers_parent` |
@@ -607,9 +601,10 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | note-kst-is-paid-as-coin | fixed | [note-kst-is-paid-as-coin.md](bugs/note-kst-is-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_unit_beside_the_amounts_is_never_passed_over` |
 | note-with-line-break-becomes-payee | fixed | [note-with-line-break-becomes-payee.md](bugs/note-with-line-break-becomes-payee.md) | `crates/wallet/tests/trading/batches.rs::the_second_line_of_a_note_is_never_a_payee` |
 | notepad-settings-are-ignored | fixed | [notepad-settings-are-ignored.md](bugs/notepad-settings-are-ignored.md) | `tests/operator/installed.rs::settings_are_read_as_notepad_saves_them_or_refused_with_the_cause` |
-| numbered-key-reads-as-cut | fixed | [numbered-key-reads-as-cut.md](bugs/numbered-key-reads-as-cut.md) | `crates/wallet/tests/trading/versions.rs::a_long_numbered_key_is_taken_after_one_that_it_begins_with` |
+| numbered-key-reads-as-cut | fixed | [numbered-key-reads-as-cut.md](bugs/numbered-key-reads-as-cut.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | odd-digest-stops-new-node | fixed | [odd-digest-stops-new-node.md](bugs/odd-digest-stops-new-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | offer-is-not-listed-if-seller-leaves | fixed | [offer-is-not-listed-if-seller-leaves.md](bugs/offer-is-not-listed-if-seller-leaves.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled` |
+| offer-sells-after-its-end | fixed | [offer-sells-after-its-end.md](bugs/offer-sells-after-its-end.md) | `crates/market/tests/market/trading/expiry.rs::a_locked_seller_ends_its_offer_on_time` and `tests/market/absence.rs::a_running_seller_ends_its_offer_before_any_provider_can` |
 | old-deposit-gets-next-payers-label | fixed | [old-deposit-gets-next-payers-label.md](bugs/old-deposit-gets-next-payers-label.md) | `crates/wallet/tests/trading/addresses.rs::a_wallet_that_went_round_its_ring_keeps_each_payers_deposits_and_gives_no_address_again` |
 | old-false-ledger-survives-upgrade | fixed | [old-false-ledger-survives-upgrade.md](bugs/old-false-ledger-survives-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | old-filled-quote-refuses-withdrawal | fixed | [old-filled-quote-refuses-withdrawal.md](bugs/old-filled-quote-refuses-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::withdrawing_an_old_quote_that_was_filled_leaves_its_swap_alone` |
@@ -632,7 +627,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | older-transfers-read-as-kst | fixed | [older-transfers-read-as-kst.md](bugs/older-transfers-read-as-kst.md) | `crates/wallet/tests/trading/figures/older.rs::an_earlier_tokens_transfers_move_no_tokens_and_open_no_offer` |
 | once-late-provider-holds-no-block | fixed | [once-late-provider-holds-no-block.md](bugs/once-late-provider-holds-no-block.md) | `crates/protocol/tests/rules/rivals.rs::a_provider_that_was_overruled_still_holds_a_minoritys_block` |
 | one-block-frees-lists-payees | fixed | [one-block-frees-lists-payees.md](bugs/one-block-frees-lists-payees.md) | `crates/wallet/tests/trading/batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` |
-| one-dissent-stops-bare-keys | fixed | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `crates/wallet/tests/trading/repeats.rs::a_key_is_checked_against_the_blocks_that_a_dissent_holds`, `crates/wallet/tests/trading/repeats.rs::strangers_tags_that_fill_every_list_hold_up_no_key` |
+| one-dissent-stops-bare-keys | fixed | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | one-dissenter-stops-all-signing | fixed | [one-dissenter-stops-all-signing.md](bugs/one-dissenter-stops-all-signing.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back` |
 | one-failed-call-stalls-catch-up | fixed | [one-failed-call-stalls-catch-up.md](bugs/one-failed-call-stalls-catch-up.md) | `crates/provider/tests/together/following.rs::a_block_that_the_only_provider_refused_once_is_asked_for_again` |
 | one-failed-open-deletes-newer-snapshots | fixed | [one-failed-open-deletes-newer-snapshots.md](bugs/one-failed-open-deletes-newer-snapshots.md) | `crates/store/tests/store/damage.rs::a_disk_error_at_one_start_costs_no_snapshot` |
@@ -658,6 +653,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | orphan-defeats-the-bar | fixed | [orphan-defeats-the-bar.md](bugs/orphan-defeats-the-bar.md) | `crates/protocol/tests/rules/dissent.rs::an_orphan_above_the_disputed_block_does_not_keep_frozen_providers_current` |
 | orphaned-reward-stays-open | fixed | [orphaned-reward-stays-open.md](bugs/orphaned-reward-stays-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_mining_reward_ends_with_its_block` |
 | outage-dials-keep-provider-overloaded | fixed | [outage-dials-keep-provider-overloaded.md](bugs/outage-dials-keep-provider-overloaded.md) | `lab/model/tests/model.rs::nodes_that_an_overloaded_provider_refuses_do_not_keep_it_overloaded` |
+| outbid-purchase-reads-pending | fixed | [outbid-purchase-reads-pending.md](bugs/outbid-purchase-reads-pending.md) | `crates/market/tests/market/trading/losers.rs::a_purchase_that_is_outbid_between_blocks_reads_as_refused_within_a_minute` |
 | outputs-name-an-unsearched-block | fixed | [outputs-name-an-unsearched-block.md](bugs/outputs-name-an-unsearched-block.md) | `crates/wallet/tests/trading/figures/totals.rs::the_list_of_outputs_names_no_block_that_the_search_has_yet_to_make_whole` |
 | outrun-cancellation-leaves-no-fallback | fixed | [outrun-cancellation-leaves-no-fallback.md](bugs/outrun-cancellation-leaves-no-fallback.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_the_coin_of_a_cancellation_that_lost_to_its_opening` |
 | outvoted-provider-misses-false-release | fixed | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
@@ -665,7 +661,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | overtaken-branch-loses-its-noes | fixed | [overtaken-branch-loses-its-noes.md](bugs/overtaken-branch-loses-its-noes.md) | `crates/protocol/tests/rules/noes.rs::a_no_outlasts_the_time_in_which_its_branch_is_overtaken`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch` |
 | own-ask-refuses-filled-limit-order | fixed | [own-ask-refuses-filled-limit-order.md](bugs/own-ask-refuses-filled-limit-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::the_wallets_own_ask_holds_back_only_a_rest` |
 | own-cancellation-freezes-refused-swap | fixed | [own-cancellation-freezes-refused-swap.md](bugs/own-cancellation-freezes-refused-swap.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_holds_nothing_back_though_its_cancellation_is_refused_too` |
-| own-failures-count-as-obstruction | fixed | [own-failures-count-as-obstruction.md](bugs/own-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_tokens`, `crates/wallet/tests/trading/figures/unhelpful.rs::calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens` |
+| own-failures-count-as-obstruction | fixed | [own-failures-count-as-obstruction.md](bugs/own-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_coin`, `crates/wallet/tests/trading/figures/unhelpful.rs::calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens` |
 | own-fee-error-hides-book | fixed | [own-fee-error-hides-book.md](bugs/own-fee-error-hides-book.md) | `crates/market/tests/market/trading/faults/orders.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller` |
 | own-mirror-revives-replaced-wallet | fixed | [own-mirror-revives-replaced-wallet.md](bugs/own-mirror-revives-replaced-wallet.md) | `crates/store/tests/journal_put_back.rs::a_folders_own_mirror_does_not_bring_back_the_journal_that_was_replaced` |
 | own-outage-reads-as-refusal | fixed | [own-outage-reads-as-refusal.md](bugs/own-outage-reads-as-refusal.md) | `crates/protocol/tests/rules/outages.rs::an_outage_is_not_taken_for_the_refusal_of_absent_providers_that_have_returned`, `crates/protocol/tests/rules/outages.rs::a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_still_waits_for_providers_that_were_absent` |
@@ -673,25 +669,28 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | own-spare-reads-as-refusal | fixed | [own-spare-reads-as-refusal.md](bugs/own-spare-reads-as-refusal.md) | `crates/market/tests/market/trading/handover.rs::a_cancellation_does_not_read_as_refused_while_its_spare_is_in_the_mempool` |
 | padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_filters_is_asked_once` |
 | page-cannot-cancel-locked-order | fixed | [page-cannot-cancel-locked-order.md](bugs/page-cannot-cancel-locked-order.md) | `tests/page/limit-orders.js`, "asks for the passphrase if a free cancellation needs it, and unlocks for that alone" |
-| page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
+| page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | page-link-outlives-restart | fixed | [page-link-outlives-restart.md](bugs/page-link-outlives-restart.md) | `crates/node/src/api/tokens.rs::a_code_works_once_and_only_for_its_own_run_and_token`, `tests/operator/installed.rs::two_clicks_start_one_node_and_open_its_page_through_a_private_file` |
-| page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
+| page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
 | page-says-paid-order-is-not-placed | fixed | [page-says-paid-order-is-not-placed.md](bugs/page-says-paid-order-is-not-placed.md) | `tests/page/placed-elsewhere.js`, and `tests/page/shops.js` for the look-up |
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
-| page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/standby.rs::a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order` |
+| page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | parents-block-makes-bump-stale | fixed | [parents-block-makes-bump-stale.md](bugs/parents-block-makes-bump-stale.md) | `crates/wallet/tests/trading/watching.rs::a_block_with_only_its_parent_leaves_a_signed_bump_or_cancellation_valid` |
 | paused-guest-confirms-old-block | fixed | [paused-guest-confirms-old-block.md](bugs/paused-guest-confirms-old-block.md) | `crates/provider/tests/together/following.rs::a_paused_virtual_machine_has_slept_though_only_its_wall_clock_shows_it` |
 | paused-guest-ignores-providers-clocks | fixed | [paused-guest-ignores-providers-clocks.md](bugs/paused-guest-ignores-providers-clocks.md) | `crates/protocol/tests/rules/pauses.rs::a_paused_guest_judges_its_block_by_the_providers_clocks`, `crates/protocol/tests/rules/pauses.rs::a_paused_guest_asks_afresh_once_every_heartbeat_runs_ahead`, `crates/protocol/tests/rules/pauses.rs::a_frozen_provider_does_not_spare_a_paused_guest_the_wait_for_a_slow_one`, `crates/protocol/tests/rules/pauses.rs::clocks_that_keep_leaping_stop_no_node_beside_one_steady_provider` |
 | paused-guest-keeps-old-block-recent | fixed | [paused-guest-keeps-old-block-recent.md](bugs/paused-guest-keeps-old-block-recent.md) | `crates/protocol/tests/rules/age.rs::a_pause_that_only_the_wall_clock_shows_does_not_keep_a_block_recent` |
+| paused-limit-order-has-no-banner | fixed | [paused-limit-order-has-no-banner.md](bugs/paused-limit-order-has-no-banner.md) | `tests/page/limit-orders.js`, and `crates/market/tests/market/trading/limit_orders.rs::a_rest_that_would_cross_a_row_waits_and_says_why` |
 | paused-terminal-freezes-node | fixed | [paused-terminal-freezes-node.md](bugs/paused-terminal-freezes-node.md) | `tests/operator/terminal.rs::a_node_whose_log_nobody_takes_follows_the_chain_and_stops_when_told` |
 | payees-address-cuts-psbt | fixed | [payees-address-cuts-psbt.md](bugs/payees-address-cuts-psbt.md) | `crates/wallet/src/outside/text.rs::a_payees_script_may_hold_the_bytes_that_a_psbt_starts_with` |
 | payees-deposit-replaces-lists-part | fixed | [payees-deposit-replaces-lists-part.md](bugs/payees-deposit-replaces-lists-part.md) | `crates/wallet/tests/trading/batches.rs::a_payees_deposit_is_no_version_of_the_next_part` |
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
 | pcp-nonce-is-lost-in-a-crash | fixed | [pcp-nonce-is-lost-in-a-crash.md](bugs/pcp-nonce-is-lost-in-a-crash.md) | `tests/routers/main.rs::mapping` |
+| pending-counts-unsent-cancellation | fixed | [pending-counts-unsent-cancellation.md](bugs/pending-counts-unsent-cancellation.md) | `crates/wallet/tests/trading/lost_cancellations.rs::pending_does_not_count_a_lost_cancellation_that_is_never_sent` |
 | pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
+| pinned-offer-cannot-be-cancelled | fixed | [pinned-offer-cannot-be-cancelled.md](bugs/pinned-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named` |
 | placed-ladder-reads-unplaced | fixed | [placed-ladder-reads-unplaced.md](bugs/placed-ladder-reads-unplaced.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
 | plain-serial-hides-mweb-payment | fixed | [plain-serial-hides-mweb-payment.md](bugs/plain-serial-hides-mweb-payment.md) | `crates/chain/src/block.rs::a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data` |
 | planted-faults-go-stale | fixed | [planted-faults-go-stale.md](bugs/planted-faults-go-stale.md) | None, since the faults were in the checks. Run `scripts/planted-faults.sh` |
@@ -700,6 +699,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | pre-upgrade-copy-pays-twice | fixed | [pre-upgrade-copy-pays-twice.md](bugs/pre-upgrade-copy-pays-twice.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | preview-offers-what-the-wallet-has-taken | fixed | [preview-offers-what-the-wallet-has-taken.md](bugs/preview-offers-what-the-wallet-has-taken.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_preview_passes_over_an_offer_that_the_wallet_has_taken_though_providers_refuse_that` |
 | preview-uses-up-long-wait | fixed | [preview-uses-up-long-wait.md](bugs/preview-uses-up-long-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
+| price-flag-means-whole-amount | fixed | [price-flag-means-whole-amount.md](bugs/price-flag-means-whole-amount.md) | `tests/market/slips.rs::yes_signs_no_price_for_one_token_as_that_of_all` |
 | prompt-takes-half-of-24-words | fixed | [prompt-takes-half-of-24-words.md](bugs/prompt-takes-half-of-24-words.md) | `src/trade/secret.rs::words_are_read_up_to_an_empty_line_that_nothing_follows` |
 | proofs-never-reach-other-providers | fixed | [proofs-never-reach-other-providers.md](bugs/proofs-never-reach-other-providers.md) | `crates/provider/tests/together/runs.rs::a_provider_that_proves_nothing_gets_the_proofs_of_another` |
 | provider-caches-unchecked-block | fixed | [provider-caches-unchecked-block.md](bugs/provider-caches-unchecked-block.md) | `crates/provider/tests/rpc.rs::another_block_than_was_asked_for_is_refused` |
@@ -708,6 +708,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | provider-far-behind-is-not-searched | fixed | [provider-far-behind-is-not-searched.md](bugs/provider-far-behind-is-not-searched.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned`, `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan` |
 | provider-init-breaks-relative-paths | fixed | [provider-init-breaks-relative-paths.md](bugs/provider-init-breaks-relative-paths.md) | `tests/operator/init.rs::a_second_init_changes_only_what_it_is_given` |
 | provider-init-keeps-old-snapshot | fixed | [provider-init-keeps-old-snapshot.md](bugs/provider-init-keeps-old-snapshot.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
+| provider-keeps-fast-clock | fixed | [provider-keeps-fast-clock.md](bugs/provider-keeps-fast-clock.md) | `crates/protocol/tests/rules/age.rs::a_provider_whose_clock_is_put_right_signs_the_right_time_under_a_new_boot` |
 | provider-keeps-proven-ledger | fixed | [provider-keeps-proven-ledger.md](bugs/provider-keeps-proven-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof` |
 | provider-keeps-showing-damaged-table | fixed | [provider-keeps-showing-damaged-table.md](bugs/provider-keeps-showing-damaged-table.md) | `crates/protocol/tests/rules/deep_forks.rs::a_provider_publishes_its_block_again_once_it_has_replayed_it_after_damage` |
 | provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
@@ -728,7 +729,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | pruned-opening-drops-its-fee | fixed | [pruned-opening-drops-its-fee.md](bugs/pruned-opening-drops-its-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks` |
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
 | pruned-provider-is-chosen-as-helper | fixed | [pruned-provider-is-chosen-as-helper.md](bugs/pruned-provider-is-chosen-as-helper.md) | `crates/wallet/tests/trading/figures/hearings.rs::no_helper_is_asked_about_blocks_that_it_has_pruned` |
-| pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach` |
+| pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_has_its_tokens_and_can_move_in_those_outside_the_ring` |
 | psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
 | purchase-puts-tokens-on-coin-change | fixed | [purchase-puts-tokens-on-coin-change.md](bugs/purchase-puts-tokens-on-coin-change.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
 | put-back-after-a-fold-is-ignored | fixed | [put-back-after-a-fold-is-ignored.md](bugs/put-back-after-a-fold-is-ignored.md) | `crates/store/tests/journal_put_back.rs::a_copy_that_went_its_own_way_opens_though_the_other_journal_was_folded` |
@@ -738,7 +739,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | put-back-folder-forgets-a-quotes-key | fixed | [put-back-folder-forgets-a-quotes-key.md](bugs/put-back-folder-forgets-a-quotes-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_once_its_quote_has_a_fill`, `crates/wallet/tests/trading/repeats.rs::a_maker_signs_only_with_its_tag_and_a_taker_signs_no_time_lock_in_its_place` |
 | put-back-folder-forgets-a-silent-withdrawal | fixed | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | put-back-folder-forgets-a-withdrawal | fixed | [put-back-folder-forgets-a-withdrawal.md](bugs/put-back-folder-forgets-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since` |
-| put-back-folder-forgets-an-unmined-order | fixed | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back` |
+| put-back-folder-forgets-an-unmined-order | fixed | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | put-back-folder-loses-to-new-wallet | fixed | [put-back-folder-loses-to-new-wallet.md](bugs/put-back-folder-loses-to-new-wallet.md) | `crates/store/tests/journal_put_back.rs::a_folder_that_is_put_back_over_another_wallet_opens_whatever_their_ages`, `crates/store/tests/journal_put_back.rs::whatever_is_put_back_opens_whole_in_any_order_of_copies_and_folds` |
 | put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_and_a_mirror_opens_the_successor`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
 | put-back-folder-skips-events | fixed | [put-back-folder-skips-events.md](bugs/put-back-folder-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_keeps_both` |
@@ -765,6 +766,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | refusals-fill-the-uplink | fixed | [refusals-fill-the-uplink.md](bugs/refusals-fill-the-uplink.md) | `crates/protocol/tests/rules/crowds.rs::ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them` |
 | refused-build-replaces-snapshot | fixed | [refused-build-replaces-snapshot.md](bugs/refused-build-replaces-snapshot.md) | `tests/snapshot.rs::gather_takes_mailed_signatures_and_names_whoever_is_missing` |
 | refused-cancellation-hides-deposit | fixed | [refused-cancellation-hides-deposit.md](bugs/refused-cancellation-hides-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_stays_pending_while_a_mempool_that_holds_it_refuses_its_cancellation`, `crates/wallet/tests/trading/ancestors.rs::a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped_it`, `crates/messages/src/submitter.rs::most_providers_choose_the_cause_though_their_words_differ` |
+| refused-child-stays-pending | fixed | [refused-child-stays-pending.md](bugs/refused-child-stays-pending.md) | `crates/wallet/tests/trading/list_fees.rs::a_child_that_providers_refuse_costs_nothing_and_the_next_bump_signs_the_list_anew` |
 | refused-dials-use-up-a-round | fixed | [refused-dials-use-up-a-round.md](bugs/refused-dials-use-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials`, `crates/protocol/tests/rules/outages.rs::a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials`, `crates/protocol/tests/rules/outages.rs::no_short_outage_in_a_round_lets_a_minority_carry_a_block` |
 | refused-last-fill-keeps-quote-away | fixed | [refused-last-fill-keeps-quote-away.md](bugs/refused-last-fill-keeps-quote-away.md) | `crates/wallet/tests/trading/making.rs::a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it` |
 | refused-lots-read-listed | fixed | [refused-lots-read-listed.md](bugs/refused-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_providers_refuse_do_not_read_as_listed` |
@@ -783,7 +785,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
 | remark-hides-titles-unit | fixed | [remark-hides-titles-unit.md](bugs/remark-hides-titles-unit.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
-| remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::a_tip_that_was_mined_after_the_corrected_time_refutes_the_correction` |
+| remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::providers_that_trail_by_a_day_from_the_start_pass_off_no_old_tip_later` |
 | reminder-empties-order-form | fixed | [reminder-empties-order-form.md](bugs/reminder-empties-order-form.md) | `tests/page/odd-replies.js`, "keeps a half-typed order as reminders come and go" |
 | removed-coinbase-leaves-payment-open | fixed | [removed-coinbase-leaves-payment-open.md](bugs/removed-coinbase-leaves-payment-open.md) | `crates/wallet/tests/trading/ancestors.rs::what_descends_from_a_strangers_reward_ends_only_if_the_new_chain_has_another_coinbase` |
 | renewed-cancellation-has-no-fee-limit | fixed | [renewed-cancellation-has-no-fee-limit.md](bugs/renewed-cancellation-has-no-fee-limit.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_does_not_pay_for_all_that_rested_on_the_lost_one` |
@@ -810,7 +812,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | rest-crosses-row-of-refused-swap | fixed | [rest-crosses-row-of-refused-swap.md](bugs/rest-crosses-row-of-refused-swap.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_the_row_of_a_swap_that_providers_have_refused_since` |
 | restart-calls-invalid-block-verified | fixed | [restart-calls-invalid-block-verified.md](bugs/restart-calls-invalid-block-verified.md) | `crates/provider/tests/together/following.rs::a_restart_calls_no_block_verified_that_has_won_no_vote` |
 | restart-cancels-returned-quote | fixed | [restart-cancels-returned-quote.md](bugs/restart-cancels-returned-quote.md) | `crates/wallet/tests/trading/quotes.rs::a_restart_keeps_the_item_of_a_quote_that_a_refused_fill_has_brought_back` |
-| restart-ends-tokens-wait-for-slow-archive | fixed | [restart-ends-tokens-wait-for-slow-archive.md](bugs/restart-ends-tokens-wait-for-slow-archive.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_wait_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
+| restart-ends-tokens-wait-for-slow-archive | fixed | [restart-ends-tokens-wait-for-slow-archive.md](bugs/restart-ends-tokens-wait-for-slow-archive.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
 | restart-hides-refusal-from-cancel | fixed | [restart-hides-refusal-from-cancel.md](bugs/restart-hides-refusal-from-cancel.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_just_after_a_start_reaches_a_refused_purchase` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
 | restart-inflates-lead | fixed | [restart-inflates-lead.md](bugs/restart-inflates-lead.md) | `crates/protocol/tests/rules/rivals.rs::no_restart_lengthens_a_lead` |
@@ -821,10 +823,12 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | restart-voids-barred-dissents | fixed | [restart-voids-barred-dissents.md](bugs/restart-voids-barred-dissents.md) | `crates/protocol/tests/rules/rivals.rs::no_restart_voids_the_dissents_of_barred_providers_whose_chain_is_alive` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
 | restarts-defeat-the-bar | fixed | [restarts-defeat-the-bar.md](bugs/restarts-defeat-the-bar.md) | `crates/protocol/tests/rules/rivals.rs::restarts_on_the_losing_block_do_not_put_off_the_bar` |
+| restore-believes-lookalike-transfer | fixed | [restore-believes-lookalike-transfer.md](bugs/restore-believes-lookalike-transfer.md) | `crates/wallet/tests/trading/guesses.rs::a_restore_does_not_believe_a_void_transfer_that_has_kestrels_layout` |
 | restore-misses-coin-before-genesis | fixed | [restore-misses-coin-before-genesis.md](bugs/restore-misses-coin-before-genesis.md) | `tests/launch/older_coin.rs::a_restore_counts_and_trades_coin_from_before_the_genesis`, `crates/wallet/tests/trading/figures/older.rs::a_restore_counts_coin_from_before_the_genesis_and_can_spend_it` |
 | restore-pays-with-spent-older-coin | fixed | [restore-pays-with-spent-older-coin.md](bugs/restore-pays-with-spent-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::older_coin_is_not_spendable_before_providers_have_been_asked_for_its_spend` |
 | restore-reads-remainder-as-zero | fixed | [restore-reads-remainder-as-zero.md](bugs/restore-reads-remainder-as-zero.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_remainder_on_a_change_key_is_not_restored_as_zero` |
 | restore-says-nothing-found-too-early | fixed | [restore-says-nothing-found-too-early.md](bugs/restore-says-nothing-found-too-early.md) | `tests/market/slips.rs::a_restore_does_not_say_that_it_found_nothing_while_its_history_is_incomplete` |
+| restored-backup-suspects-a-gap | fixed | [restored-backup-suspects-a-gap.md](bugs/restored-backup-suspects-a-gap.md) | `crates/wallet/tests/trading/guesses.rs::a_sale_whose_amount_is_only_claimed_is_no_sign_of_a_gap` |
 | restored-bumped-merge-reads-conflicted | fixed | [restored-bumped-merge-reads-conflicted.md](bugs/restored-bumped-merge-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
 | restored-bumped-payment-reads-conflicted | fixed | [restored-bumped-payment-reads-conflicted.md](bugs/restored-bumped-payment-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
 | restored-copy-misses-own-rows | fixed | [restored-copy-misses-own-rows.md](bugs/restored-copy-misses-own-rows.md) | `crates/market/tests/market/trading/faults/listings.rs::a_restored_wallet_knows_its_bid_on_any_of_its_coins` |
@@ -840,7 +844,8 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | resumed-quotes-cross-each-other | fixed | [resumed-quotes-cross-each-other.md](bugs/resumed-quotes-cross-each-other.md) | `tests/market/crossing.rs::quotes_that_are_resumed_together_are_compared_with_each_other` |
 | retracted-rejection-hides-later-ones | fixed | [retracted-rejection-hides-later-ones.md](bugs/retracted-rejection-hides-later-ones.md) | `crates/protocol/tests/rules/false_dissents.rs::a_rejection_that_the_full_node_has_taken_back_hides_no_later_one` |
 | retried-command-has-no-key | fixed | [retried-command-has-no-key.md](bugs/retried-command-has-no-key.md) | `tests/market/slips.rs::a_command_whose_keys_coin_was_taken_still_prints_a_key_for_its_lost_reply` |
-| returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
+| returned-offer-crosses-own-bid | fixed | [returned-offer-crosses-own-bid.md](bugs/returned-offer-crosses-own-bid.md) | `tests/market/crossing.rs::a_bid_above_its_makers_taken_offer_is_listed_only_once_that_sale_is_mined` |
+| returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | returned-provider-hides-pause | fixed | [returned-provider-hides-pause.md](bugs/returned-provider-hides-pause.md) | `crates/protocol/tests/rules/pauses.rs::a_provider_that_was_down_before_a_pause_does_not_hide_it` |
 | returned-provider-left-unasked | fixed | [returned-provider-left-unasked.md](bugs/returned-provider-left-unasked.md) | `crates/protocol/tests/rules/crowds.rs::a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat` |
 | returned-quote-crosses-own-bid | fixed | [returned-quote-crosses-own-bid.md](bugs/returned-quote-crosses-own-bid.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid` |
@@ -857,6 +862,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | revived-swap-is-silent-beside-a-lost-rival | fixed | [revived-swap-is-silent-beside-a-lost-rival.md](bugs/revived-swap-is-silent-beside-a-lost-rival.md) | `crates/wallet/tests/trading/random.rs::a_swap_that_a_fork_has_revived_says_so_if_providers_lack_its_rival` |
 | revocation-makes-order-read-untraded | fixed | [revocation-makes-order-read-untraded.md](bugs/revocation-makes-order-read-untraded.md) | `crates/wallet/tests/trading/revoked.rs::a_limit_order_counts_what_it_has_bought_and_spent_when_its_amounts_go` |
 | revoked-archive-is-signed-as-correction | fixed | [revoked-archive-is-signed-as-correction.md](bugs/revoked-archive-is-signed-as-correction.md) | `tests/operator/downloads.rs::a_package_from_before_a_revocation_is_not_signed_as_the_correction` |
+| revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`, `crates/wallet/tests/trading/revoked.rs::so_do_such_tokens_that_were_all_passed_on` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
 | roster-change-collapses-fleet | fixed | [roster-change-collapses-fleet.md](bugs/roster-change-collapses-fleet.md) | `crates/protocol/tests/rules/gate.rs::a_new_roster_costs_no_dial` |
@@ -865,7 +871,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | run-ends-before-restore | fixed | [run-ends-before-restore.md](bugs/run-ends-before-restore.md) | `tests/lab_run.rs::copies_of_a_wallet_and_old_folders_give_right_figures_or_none` |
 | run-proofs-false-keeps-proofs | fixed | [run-proofs-false-keeps-proofs.md](bugs/run-proofs-false-keeps-proofs.md) | `crates/protocol/tests/rules/disputes.rs::a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took` |
 | running-copy-relists-withdrawn-quote | fixed | [running-copy-relists-withdrawn-quote.md](bugs/running-copy-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_copy_that_runs_beside_the_maker_never_lists_a_withdrawn_quote` |
-| running-copy-repeats-pooled-key | fixed | [running-copy-repeats-pooled-key.md](bugs/running-copy-repeats-pooled-key.md) | `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_the_key_of_an_order_that_another_copy_has_sent_since_its_last`, `crates/provider/tests/together/keys.rs::a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order` |
+| running-copy-repeats-pooled-key | fixed | [running-copy-repeats-pooled-key.md](bugs/running-copy-repeats-pooled-key.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | sale-before-its-opening-has-two-items | fixed | [sale-before-its-opening-has-two-items.md](bugs/sale-before-its-opening-has-two-items.md) | `crates/wallet/tests/trading/random.rs::a_sale_has_one_item_if_it_is_found_before_another_copys_version_of_its_opening` |
 | same-txid-offer-has-two-prices | fixed | [same-txid-offer-has-two-prices.md](bugs/same-txid-offer-has-two-prices.md) | `crates/wallet/tests/trading/versions.rs::offers_of_one_lot_at_two_prices_are_two_orders_though_neither_has_a_key` |
 | saved-acceptance-silences-stop | fixed | [saved-acceptance-silences-stop.md](bugs/saved-acceptance-silences-stop.md) | `crates/wallet/tests/trading/quotes.rs::an_acceptance_that_has_ended_a_refusal_counts_in_no_later_run` |
@@ -895,11 +901,12 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
 | signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
 | signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
-| signer-sent-order-is-called-a-copys | fixed | [signer-sent-order-is-called-a-copys.md](bugs/signer-sent-order-is-called-a-copys.md) | `crates/wallet/tests/trading/repeats.rs::an_order_that_its_signer_has_sent_is_not_taken_for_another_copys` |
+| signer-sent-order-is-called-a-copys | fixed | [signer-sent-order-is-called-a-copys.md](bugs/signer-sent-order-is-called-a-copys.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | signer-sent-order-is-half-recorded | fixed | [signer-sent-order-is-half-recorded.md](bugs/signer-sent-order-is-half-recorded.md) | `crates/wallet/tests/trading/watching.rs::an_order_that_its_signer_has_sent_is_recorded_like_any_other` |
 | signers-old-transaction-lacks-its-key | fixed | [signers-old-transaction-lacks-its-key.md](bugs/signers-old-transaction-lacks-its-key.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_gives_the_item_of_a_signers_transaction_that_was_never_tied_to_it` |
 | silent-dissenters-are-forgotten | fixed | [silent-dissenters-are-forgotten.md](bugs/silent-dissenters-are-forgotten.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::one_no_holds_a_minoritys_block_until_two_lie_on_it` |
-| silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_tokens_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_come_right_in_the_end_beside_a_provider_that_never_answers` |
+| silent-liar-delays-restored-tokens | fixed | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens` |
+| silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers` |
 | silent-outage-uses-up-a-round | fixed | [silent-outage-uses-up-a-round.md](bugs/silent-outage-uses-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_firewall_that_swallows_dials_lets_no_minority_carry_a_block` |
 | sleep-leaves-list-half-paid | fixed | [sleep-leaves-list-half-paid.md](bugs/sleep-leaves-list-half-paid.md) | `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync` and `a_restore_that_finds_only_the_start_of_a_list_says_how_to_pay_the_rest_once` |
 | sleep-or-restart-forgets-dissents | fixed | [sleep-or-restart-forgets-dissents.md](bugs/sleep-or-restart-forgets-dissents.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::a_providers_later_word_ends_its_no_and_an_earlier_one_does_not`, `crates/node/src/driver/votes.rs::a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete` |
@@ -924,7 +931,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | spaced-heading-skips-unit-check | fixed | [spaced-heading-skips-unit-check.md](bugs/spaced-heading-skips-unit-check.md) | `crates/wallet/tests/trading/batches.rs::a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | spike-moves-order-to-dearer-row | fixed | [spike-moves-order-to-dearer-row.md](bugs/spike-moves-order-to-dearer-row.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_whose_swaps_a_fee_spike_has_dropped_takes_no_dearer_row` |
-| split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order` |
+| split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | spoilt-ending-keeps-offer-open | fixed | [spoilt-ending-keeps-offer-open.md](bugs/spoilt-ending-keeps-offer-open.md) | `crates/wallet/tests/trading/endings.rs::no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach` |
 | stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |
 | stale-fee-estimate | fixed | [stale-fee-estimate.md](bugs/stale-fee-estimate.md) | `crates/wallet/tests/trading/figures/totals.rs::a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median` |
@@ -956,6 +963,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | stopped-makers-quotes-stay-listed | fixed | [stopped-makers-quotes-stay-listed.md](bugs/stopped-makers-quotes-stay-listed.md) | `crates/market/tests/market/trading/restarts.rs::a_maker_that_stops_takes_its_quotes_off_the_book_first` |
 | stopped-orders-key-pays-in-a-copy | fixed | [stopped-orders-key-pays-in-a-copy.md](bugs/stopped-orders-key-pays-in-a-copy.md) | `crates/wallet/tests/trading/preview_keys.rs::no_copy_carries_out_an_order_that_was_stopped_with_its_parent` |
 | stopped-payment-is-paid-twice | fixed | [stopped-payment-is-paid-twice.md](bugs/stopped-payment-is-paid-twice.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_that_has_read_cancelled_is_never_sent_again_and_can_be_cancelled`, `crates/wallet/tests/trading/cancelling.rs::a_purchase_that_has_read_conflicted_is_not_sent_again` |
+| stopped-provider-loses-new-offer | fixed | [stopped-provider-loses-new-offer.md](bugs/stopped-provider-loses-new-offer.md) | `tests/market/absence.rs::offers_are_still_listed_after_all_who_carry_the_book_have_restarted` and `tests/market/absence.rs::a_provider_that_stops_saves_the_offers_that_only_peers_have_told_it_of` |
 | stopped-purchase-reads-as-refused | fixed | [stopped-purchase-reads-as-refused.md](bugs/stopped-purchase-reads-as-refused.md) | `crates/market/tests/market/trading/restarts.rs::a_stop_waits_for_the_swap_that_an_order_has_signed_and_the_order_signs_no_other` |
 | stranded-coin-cannot-be-spent | fixed | [stranded-coin-cannot-be-spent.md](bugs/stranded-coin-cannot-be-spent.md) | `crates/wallet/tests/trading/outputs.rs::base_coin_that_was_sent_to_a_token_key_is_freed_by_a_merge` |
 | stranger-takes-votes-marker | fixed | [stranger-takes-votes-marker.md](bugs/stranger-takes-votes-marker.md) | `crates/node/src/driver/votes.rs::a_link_in_the_temporary_folder_neither_forges_nor_blocks_the_marker`, `crates/os/src/unix.rs::no_other_account_acts_for_a_folder` |
@@ -964,7 +972,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | stray-provider-key-stops-wallets-start | fixed | [stray-provider-key-stops-wallets-start.md](bugs/stray-provider-key-stops-wallets-start.md) | `tests/operator/installed.rs::a_wallet_starts_although_its_folder_has_a_providers_key` |
 | stuck-provider-is-excused | fixed | [stuck-provider-is-excused.md](bugs/stuck-provider-is-excused.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_admits_to_lacking_a_block_is_stale`, `crates/protocol/tests/rules/stale_minority.rs::a_stuck_providers_dissent_does_not_excuse_a_frozen_one` |
 | submit-hides-doubt | fixed | [submit-hides-doubt.md](bugs/submit-hides-doubt.md) | `tests/market/slips.rs::an_order_whose_reply_is_lost_is_not_called_refused` |
-| survey-ends-while-offline | fixed | [survey-ends-while-offline.md](bugs/survey-ends-while-offline.md) | `crates/wallet/tests/trading/repeats.rs::a_key_does_not_count_as_unused_while_the_node_hears_nobody` |
+| survey-ends-while-offline | fixed | [survey-ends-while-offline.md](bugs/survey-ends-while-offline.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | swamped-provider-is-reported-down | fixed | [swamped-provider-is-reported-down.md](bugs/swamped-provider-is-reported-down.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_calls_the_monitors_with_each_heartbeat_while_it_is_swamped` |
 | swap-after-fork-misses-dead-ancestor | fixed | [swap-after-fork-misses-dead-ancestor.md](bugs/swap-after-fork-misses-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced` |
 | swap-with-removed-version-is-never-sent | fixed | [swap-with-removed-version-is-never-sent.md](bugs/swap-with-removed-version-is-never-sent.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_ends_although_a_fork_has_removed_its_unsigned_version` |
@@ -980,6 +988,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | throttled-udp-delays-sync | fixed | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
 | tie-draw-buys-dear-row | fixed | [tie-draw-buys-dear-row.md](bugs/tie-draw-buys-dear-row.md) | `crates/market/tests/market/shortlists.rs::the_draw_is_among_the_offers_that_suit_the_order` |
 | tie-loser-stalls-node | fixed | [tie-loser-stalls-node.md](bugs/tie-loser-stalls-node.md) | `crates/protocol/tests/rules/rivals.rs::a_ties_dead_loser_holds_no_later_block_that_nobody_else_opposes` |
+| tie-spends-noes-to-withheld-block | fixed | [tie-spends-noes-to-withheld-block.md](bugs/tie-spends-noes-to-withheld-block.md) | `crates/protocol/tests/rules/rivals.rs::blocks_that_have_not_won_spend_no_no_of_a_ties_losers`, `crates/protocol/tests/rules/rivals.rs::nor_do_they_spend_the_noes_of_providers_that_were_a_block_behind` |
 | tied-digests-force-a-replay | fixed | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | tight-coin-preview-promises-all-lots | fixed | [tight-coin-preview-promises-all-lots.md](bugs/tight-coin-preview-promises-all-lots.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_sale_lists_all_the_lots_of_its_preview_or_both_are_refused` |
 | tight-coin-strands-limit-bid | fixed | [tight-coin-strands-limit-bid.md](bugs/tight-coin-strands-limit-bid.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay` |
@@ -989,14 +998,15 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
 | token-replaced-on-full-disk | fixed | [token-replaced-on-full-disk.md](bugs/token-replaced-on-full-disk.md) | `tests/operator/full_disk.rs::an_exposed_token_is_replaced_and_commands_work_although_no_new_one_can_be_saved` |
-| total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring`, `crates/wallet/tests/trading/reach.rs::a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks`, `crates/wallet/tests/trading/reach.rs::copies_agree_after_random_payments_to_any_index_and_forks` |
+| total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::payments_that_run_on_past_the_ring_count_only_inside_it_and_can_all_be_moved_in`, since [only the rings count](../counted-keys.md#only-the-rings-count) now |
 | total-waits-for-unnamed-provider | fixed | [total-waits-for-unnamed-provider.md](bugs/total-waits-for-unnamed-provider.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
+| trailing-liars-keep-node-synced | fixed | [trailing-liars-keep-node-synced.md](bugs/trailing-liars-keep-node-synced.md) | `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started` |
 | trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
 | trims-stall-nodes-of-one-process | fixed | [trims-stall-nodes-of-one-process.md](bugs/trims-stall-nodes-of-one-process.md) | `crates/node/src/tuning.rs::no_trim_begins_during_another_or_soon_after_a_slow_one` |
 | true-monitors-hold-honest-rejecters | fixed | [true-monitors-hold-honest-rejecters.md](bugs/true-monitors-hold-honest-rejecters.md) | `crates/protocol/tests/rules/stale_minority.rs::monitors_hold_a_node_beside_a_rejecter_only_if_their_chain_is_over_two_blocks_from_its_tip`, `crates/protocol/tests/rules/stale_minority.rs::a_node_that_believes_a_rejecter_goes_on_asking_the_monitors` |
 | true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | two-chain-export-lacks-offers | fixed | [two-chain-export-lacks-offers.md](bugs/two-chain-export-lacks-offers.md) | `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them` |
-| two-copies-at-once-repeat-a-key | fixed | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
+| two-copies-at-once-repeat-a-key | fixed | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
 | two-forks-strand-a-batch-item | fixed | [two-forks-strand-a-batch-item.md](bugs/two-forks-strand-a-batch-item.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part` |
 | two-keys-share-one-payment | fixed | [two-keys-share-one-payment.md](bugs/two-keys-share-one-payment.md) | `crates/wallet/tests/trading/versions.rs::equal_orders_that_two_copies_place_with_different_keys_are_two_orders` |
@@ -1004,7 +1014,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | two-recoveries-name-one-entry | fixed | [two-recoveries-name-one-entry.md](bugs/two-recoveries-name-one-entry.md) | `crates/wallet/tests/trading/watching.rs::recoveries_that_wait_for_the_signer_never_name_one_entry_twice` |
 | two-splits-carry-a-block | fixed | [two-splits-carry-a-block.md](bugs/two-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::two_splits_within_one_round_carry_no_block`, `crates/protocol/tests/rules/splits.rs::no_number_of_splits_carries_a_block`, `crates/protocol/tests/rules/splits.rs::a_block_that_slips_through_a_long_split_is_not_carried` |
 | txindex-shows-dead-payment-as-held | fixed | [txindex-shows-dead-payment-as-held.md](bugs/txindex-shows-dead-payment-as-held.md) | `tests/launch/shops.rs::a_provider_with_txindex_does_not_hold_a_payment_that_has_left_its_mempool` |
-| unanswered-survey-never-ends | fixed | [unanswered-survey-never-ends.md](bugs/unanswered-survey-never-ends.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
+| unanswered-survey-never-ends | fixed | [unanswered-survey-never-ends.md](bugs/unanswered-survey-never-ends.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | unbumped-opening-is-never-listed | fixed | [unbumped-opening-is-never-listed.md](bugs/unbumped-opening-is-never-listed.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_whichever_opening_is_mined_unless_the_offer_was_cancelled` |
 | unconfirmed-tip-gets-silent-votes | fixed | [unconfirmed-tip-gets-silent-votes.md](bugs/unconfirmed-tip-gets-silent-votes.md) | `crates/protocol/tests/rules/votes.rs::silent_providers_do_not_vote_for_the_block_at_which_the_ledger_stood_at_the_start` |
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
@@ -1016,7 +1026,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | unhelpful-provider-holds-totals | fixed | [unhelpful-provider-holds-totals.md](bugs/unhelpful-provider-holds-totals.md) | `lab/model/tests/bad_days.rs::a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long`, `crates/provider/tests/together/unhelpful.rs::a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export` |
 | unit-beside-amounts-is-paid-as-coin | fixed | [unit-beside-amounts-is-paid-as-coin.md](bugs/unit-beside-amounts-is-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_unit_beside_the_amounts_is_never_passed_over` |
 | unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
-| unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
+| unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](../no-bare-keys.md) |
 | unmined-misses-mweb-payments | fixed | [unmined-misses-mweb-payments.md](bugs/unmined-misses-mweb-payments.md) | `tests/launch/shops.rs::providers_hold_payments_into_and_out_of_mweb` |
 | unmined-passes-old-sale-as-new | fixed | [unmined-passes-old-sale-as-new.md](bugs/unmined-passes-old-sale-as-new.md) | `crates/wallet/tests/trading/unmined.rs::the_sale_of_an_offer_is_not_taken_for_a_new_payment` |
 | unnamed-sighash-refuses-all | fixed | [unnamed-sighash-refuses-all.md](bugs/unnamed-sighash-refuses-all.md) | `crates/wallet/tests/trading/watching.rs::a_signer_may_use_sighash_all_where_the_psbt_names_no_type` |
@@ -1038,9 +1048,11 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | unsynced-birth-misses-deposit | fixed | [unsynced-birth-misses-deposit.md](bugs/unsynced-birth-misses-deposit.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync` |
 | untied-swap-overfills-order | fixed | [untied-swap-overfills-order.md](bugs/untied-swap-overfills-order.md) | `crates/market/tests/market/trading/losers.rs::no_live_swap_follows_a_replacement_without_spending_its_change` |
+| unwaiting-order-replaces-lost-one | fixed | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, and the others in that file |
 | upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
+| upgrade-erases-token-amounts | fixed | [upgrade-erases-token-amounts.md](bugs/upgrade-erases-token-amounts.md) | `crates/wallet/tests/trading/revoked.rs::a_revocation_erases_no_amounts_that_the_new_ledger_bears_out`, `crates/wallet/tests/trading/revoked.rs::nor_those_of_tokens_that_are_gone_if_the_release_was_pinned_and_never_used` |
 | upgrade-leaves-dead-deposit-reorged | fixed | [upgrade-leaves-dead-deposit-reorged.md](bugs/upgrade-leaves-dead-deposit-reorged.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_whose_deposit_a_fork_has_replaced_before_an_upgrade` |
-| upgrade-loses-votes | fixed | [upgrade-loses-votes.md](bugs/upgrade-loses-votes.md) | `crates/node/src/driver/votes.rs::a_record_without_a_least_time_is_read` |
+| upgrade-loses-votes | fixed | [upgrade-loses-votes.md](bugs/upgrade-loses-votes.md) | None, since the field is gone |
 | upgrade-of-program-alone-loses-ledger | fixed | [upgrade-of-program-alone-loses-ledger.md](bugs/upgrade-of-program-alone-loses-ledger.md) | `crates/provider/tests/together/release/signatures.rs::a_trader_who_upgrades_only_the_program_keeps_the_ledger_once_its_release_is_signed` |
 | upgrade-refuses-paid-lists-key | fixed | [upgrade-refuses-paid-lists-key.md](bugs/upgrade-refuses-paid-lists-key.md) | `tests/launch/shops.rs::one_order_pays_two_hundred_payees_in_one_block` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
@@ -1064,6 +1076,7 @@ The index of every known bug: 48 open, 21 no fix possible, 17 not a bug, 993 fix
 | waiting-order-ignores-agreed-fee | fixed | [waiting-order-ignores-agreed-fee.md](bugs/waiting-order-ignores-agreed-fee.md) | `crates/wallet/tests/trading/watching.rs::a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed` |
 | waiting-orders-bar-cancellation | fixed | [waiting-orders-bar-cancellation.md](bugs/waiting-orders-bar-cancellation.md) | `crates/wallet/tests/trading/watching.rs::an_offer_can_be_cancelled_however_many_orders_wait` |
 | wake-bars-honest-majority | fixed | [wake-bars-honest-majority.md](bugs/wake-bars-honest-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_wake_bars_no_dissenter_whose_headers_are_still_to_come` |
+| watch-only-ending-shares-change | fixed | [watch-only-ending-shares-change.md](bugs/watch-only-ending-shares-change.md) | `crates/wallet/tests/trading/watching.rs::an_unsigned_opening_its_ending_and_the_next_order_share_no_key` and `crates/wallet/tests/trading/reserves.rs::no_two_lots_cancellations_share_a_key_whether_they_are_sent_or_kept_back` |
 | watch-only-previews-market-order | fixed | [watch-only-previews-market-order.md](bugs/watch-only-previews-market-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_watch_only_wallet_previews_nothing_that_it_would_refuse` |
 | whole-block-ration-hides-new-deposit | fixed | [whole-block-ration-hides-new-deposit.md](bugs/whole-block-ration-hides-new-deposit.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks` |
 | whole-table-tests-fail-under-load | fixed | [whole-table-tests-fail-under-load.md](bugs/whole-table-tests-fail-under-load.md) | `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
