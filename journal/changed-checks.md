@@ -602,3 +602,55 @@ Nothing else was found by these means:
 - In over 120 drawn runs of 260 blocks on each transport, liars left the node synced for at least 32 of the last 40. They trailed, dissented, restarted, refused calls and fell silent, and could prove their tips.
 - With real processes and 10 to 20 nodes, every promise held in `liars`, `invalid-branch`, `long-invalid-branch` and five variants with splits, power loss, few survivors and barred or stale majorities. Each ran before and after datagrams came, and before the cures above.
 - No test in `rivals.rs`, `noes.rs`, `polls.rs` or `outages.rs` showed an invalid ancestor of the tip that it names.
+
+## The wallet's changes since 0.6.0
+
+A model that wrote none of them read each changed check against a72569ad. It also used the wallet as a shop, a bot and a trader beside `litecoind`, and opened what each of the five releases had stored.
+
+These checks were weaker without need, and are restored:
+
+| Check | What it let through | Now |
+|---|---|---|
+| `Trader::audit`, which most of the wallet's tests call | Any wallet could give a claim for a proved amount | Only a restored one can. One test, of a folder that skips blocks, takes the amounts from the original |
+| `assert_shows` in upgrading.rs | An upgrade could turn every amount into a claim | The same rule |
+| The tests of revocations | They compared only the figures. In all of their cases, every amount but zero has become a claim | A new test requires proved amounts for a wallet that has only paid and been paid |
+| The audit's `wallet_tokens_are_right` | A wallet could count KST outside its rings | After an upgrade, the total must be the rings' alone. Only the audit's own tests have run this. The split of base coin is still unchecked |
+| A payment's events in forks.rs | Any number of equal events | Exactly two |
+| A veteran's gaps in restoring.rs | Any second sentence | The one about claims |
+
+The others stand:
+
+| Change | Verdict |
+|---|---|
+| The tests of reused addresses are deleted, and no repeat is allowed, also in the audit | Stricter. But the random test's shop also counts its usual addresses, which hid [a bug](bugs/resumed-copy-gives-usual-address-to-payer.md) |
+| `agreed` in reach.rs, `token_balances_need_no_search`, and a provider's save in absence.rs | Stricter |
+| The tests of growing reach are deleted, and old totals are compared with the total plus `uncounted` | As decided: a fixed set of keys counts |
+| unhelpful.rs and pruned.rs watch hidden base coin in place of far KST | As strict, with the same providers and times. Beside the liar that regains a block, the total may end unknown, and is never wrong |
+| older.rs; the CSV's order and columns; the payee in last_release.rs; the wallet test for a held history | As strict |
+| `Trader::facts`, crashes.rs, random.rs, the lab's books and `only_spent_remainders_stay_unknown` take a claim | As decided. They compare the same figures, and a false claim fails them |
+| Untagged bumps read `conflicted`, with `payee_paid_by` | As decided. The new tests also audit the wallet, and have a tagged and an unequal rival |
+| The tests of the survey and of cut keys are deleted | As decided. Their harm is tested for an undeclared wallet. The 31 bug files that now name those tests keep no test of their own trigger, which is gone |
+| The second of two copies' payments is refused | As decided. It waits until the first is mined, which can take more than a block |
+| Test traders declare `only-copy`, and three tests send straight to the miner | Needed. Few tests now place orders in a wallet as it is made |
+| A submission names the wallet's own rivals by txid | Needed. Naming coins would let a refused payment's bump evict its rival |
+| `--allow-far-price` in the tests of crossing, and `reconcile` for `cancel_unattended` | As strict |
+| The pinned offer's case compares with the full node's sum | Stricter. The old text was only the child's fee |
+
+| Promise | Verdict |
+|---|---|
+| A wallet's KST needs no search; no restore believes a void transfer | Stronger. Amounts that 0.6.0 saved anew after a revocation are still believed, which the page does not say |
+| No payment outside the rings counts | As decided |
+| Only a wallet that was falsely declared the only copy pays a bare key twice | Stronger by default. For such a wallet it is weaker, as decided, since no mempool is asked |
+| A restore gives many amounts as claims, and so does a revocation | As decided, but **more than is needed.** One swap turns all earlier amounts into claims. A valid payment from the wallet's own inputs alone has moved exactly what it names for others, and that could be proved too |
+| A deposit can have two events with one state | Holds. The manual of 0.6.0 already said to credit each outpoint once. Beside `litecoind`, both deposits of one block had two |
+
+These are the arguments that a bug is a limit. Each bug's file has the reasons.
+
+| Argument | Verdict |
+|---|---|
+| [A disk image or a new watch-only wallet](bugs/first-lap-restore-repeats-invoice.md) can repeat a fresh address | Upheld. For the watch-only wallet it is a choice, since it could ask every owner for an index |
+| [A restore shows key 0](bugs/usual-address-is-an-invoices.md), which may be a payer's | Upheld for 0.6.0's invoices and the 500th address. **Refuted, and mended,** for [a high index](bugs/high-index-gives-key-0-to-payer.md) |
+| [A false declaration](bugs/disk-image-pays-bare-key-twice.md), [a piece of a key](bugs/cut-preview-key-pays-twice.md), and [a race or a faulty provider](bugs/copy-replaces-acknowledged-payment.md) | Upheld |
+| A lost copy's unmined order holds its coins | Upheld as the price of that refusal. Repeating its key helps only at a provider that has not restarted, and an order with no key has no remedy |
+| [A cheap offer's renewed cancellation](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | Upheld, although the seller can lose the tokens' worth, and not just the price |
+| [A batched deposit](bugs/batched-deposit-cannot-place-limit-order.md), [N32](bugs/N32.md) and [a dropped opening](bugs/evicted-opening-is-never-listed.md) | Upheld |
