@@ -1,39 +1,33 @@
 # Bugs
 
-The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 21 open, 27 no fix possible, 17 not a bug, 1,037 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
-| K13 | open | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | K4 | open | [K4.md](bugs/K4.md) | `crates/wallet/tests/trading/upgrading.rs::a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_taken_all_its_coin`, `crates/wallet/tests/trading/reserves.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had` and `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses`. `a_locked_wallet_ends_an_offer_with_no_reserve_though_a_fork_has_left_it_nothing_else` is expected to fail |
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
-| batched-deposit-cannot-place-limit-order | open | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch` |
-| cheap-offer-is-cancelled-anew-below-usual-rate | open | [cheap-offer-is-cancelled-anew-below-usual-rate.md](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_is_renewed_at_the_usual_rate` |
-| dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
-| evicted-opening-is-never-listed | open | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/open-bugs/evicted-opening-is-never-listed.py` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
-| fleet-that-wakes-together-takes-over-a-minute | open | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
-| fourth-drop-ends-round | open | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::nor_does_it_if_a_provider_that_has_answered_hangs_up_first` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
 | lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced`, `crates/protocol/tests/rules/age.rs::providers_whose_clocks_are_fast_do_not_make_a_new_tip_old` |
 | pruned-helper-cannot-open-commitment | open | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
-| read-only-disk-forgets-noes | open | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
 | silent-provider-costs-whole-blocks | open | [silent-provider-costs-whole-blocks.md](bugs/silent-provider-costs-whole-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole` |
 | silent-provider-holds-older-coin | open | [silent-provider-holds-older-coin.md](bugs/silent-provider-holds-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total` |
 | slow-dials-cannot-outvote-a-no | open | [slow-dials-cannot-outvote-a-no.md](bugs/slow-dials-cannot-outvote-a-no.md) | `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial` |
+| split-hides-agreed-tip | open | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
+| unproven-tip-never-expires | open | [unproven-tip-never-expires.md](bugs/unproven-tip-never-expires.md) | `crates/protocol/tests/rules/noes.rs::half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each` |
 | very-deep-fork-swamps-providers | open | [very-deep-fork-swamps-providers.md](bugs/very-deep-fork-swamps-providers.md) | `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K11 | no fix possible | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
+| K13 | no fix possible | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_block_that_only_silent_providers_oppose_is_shown_as_uncertified_until_one_speaks` |
 | K14 | no fix possible | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults/races.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
 | K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
@@ -41,14 +35,21 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults/liars.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults/liars.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
+| N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_slow_taker_that_a_maker_with_one_output_turns_away_is_told_why_and_pays_nothing` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_with_it` |
 | absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
+| batched-deposit-cannot-place-limit-order | no fix possible | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_one_previewed_fee_if_its_coin_came_in_a_large_batch_and_the_next_is_free` |
+| cheap-offer-is-cancelled-anew-below-usual-rate | no fix possible | [cheap-offer-is-cancelled-anew-below-usual-rate.md](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_pays_its_bound_although_the_usual_rate_is_more` |
+| dead-providers-no-holds-node | no fix possible | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102` |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
 | dropped-provider-costs-upgrade-its-ledger | no fix possible | [dropped-provider-costs-upgrade-its-ledger.md](bugs/dropped-provider-costs-upgrade-its-ledger.md) | `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py` |
+| evicted-opening-is-never-listed | no fix possible | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/market/absence.rs::an_offer_whose_dropped_opening_is_mined_is_listed_only_once_its_seller_returns` |
 | failed-orders-key-outlives-it | no fix possible | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | fast-blocks-unsync-beside-honest-providers | no fix possible | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
 | fast-clock-waits-at-a-first-start | no fix possible | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
+| fourth-drop-ends-round | no fix possible | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_provider_that_hangs_up_before_each_drop_cuts_the_wait_short_only_from_the_fourth` |
+| read-only-disk-forgets-noes | no fix possible | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_mended_disk_passes_its_last_record_for_whole_only_once_the_marker_is_lost` |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
 | undone-put-back-opens-wrong-wallet | no fix possible | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `crates/store/tests/journal_put_back.rs::a_put_back_that_is_undone_before_a_start_does_not_open`. `nor_does_one_that_a_copy_which_lost_its_note_has_undone` is expected to fail |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
@@ -203,6 +204,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | bumped-offer-is-not-listed-if-seller-leaves | fixed | [bumped-offer-is-not-listed-if-seller-leaves.md](bugs/bumped-offer-is-not-listed-if-seller-leaves.md) | `tests/market/providers.rs::providers_expect_an_offer_whose_opening_has_got_a_higher_fee` |
 | burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults/silence.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
 | busy-keys-get-no-opening | fixed | [busy-keys-get-no-opening.md](bugs/busy-keys-get-no-opening.md) | `crates/messages/src/commitment/tests.rs::hits_before_a_lookups_first_block_do_not_keep_it_from_being_opened`, `crates/wallet/tests/trading/figures/unhelpful.rs::liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_holds` |
+| busy-maker-waits-for-sockets | fixed | [busy-maker-waits-for-sockets.md](bugs/busy-maker-waits-for-sockets.md) | `crates/protocol/tests/rules/hearings.rs::a_busy_maker_hears_a_provider_as_fast_as_that_answers` |
 | busy-makers-swaps-cancelled-after-reorg | fixed | [busy-makers-swaps-cancelled-after-reorg.md](bugs/busy-makers-swaps-cancelled-after-reorg.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled` |
 | buy-costs-more-than-its-preview | fixed | [buy-costs-more-than-its-preview.md](bugs/buy-costs-more-than-its-preview.md) | `crates/market/tests/market/trading/faults/orders.rs::an_order_that_is_held_to_its_preview_never_does_worse`, `crates/market/tests/market/trading/faults/orders.rs::an_order_trades_no_more_than_its_preview_showed` |
 | call-limit-refuses-settle | fixed | [call-limit-refuses-settle.md](bugs/call-limit-refuses-settle.md) | `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
@@ -234,6 +236,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | capped-sweep-refused-after-upgrade | fixed | [capped-sweep-refused-after-upgrade.md](bugs/capped-sweep-refused-after-upgrade.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
 | catch-up-drops-heard-dissents | fixed | [catch-up-drops-heard-dissents.md](bugs/catch-up-drops-heard-dissents.md) | `crates/protocol/tests/rules/rivals.rs::a_dissent_that_is_heard_early_in_a_long_catch_up_stands`, `crates/protocol/tests/rules/rivals.rs::so_does_one_whose_provider_is_lost_before_it_gives_a_few_headers` |
 | catch-up-fee-freezes-coin | fixed | [catch-up-fee-freezes-coin.md](bugs/catch-up-fee-freezes-coin.md) | `crates/wallet/tests/trading/fees.rs::no_payment_is_signed_whose_fee_for_its_parents_is_more_than_full_nodes_take` |
+| chained-order-is-refused-as-taken | fixed | [chained-order-is-refused-as-taken.md](bugs/chained-order-is-refused-as-taken.md) | `crates/provider/tests/rpc.rs::a_coin_whose_transaction_arrives_between_two_questions_is_not_taken_for_spent` |
 | change-forgets-the-least-part | fixed | [change-forgets-the-least-part.md](bugs/change-forgets-the-least-part.md) | `crates/wallet/tests/trading/changes.rs::a_change_keeps_the_least_part_and_is_always_announced` |
 | changed-token-keeps-its-stream | fixed | [changed-token-keeps-its-stream.md](bugs/changed-token-keeps-its-stream.md) | `tests/operator/installed.rs::changing_the_token_ends_the_old_ones_event_streams` |
 | changing-splits-carry-a-block | fixed | [changing-splits-carry-a-block.md](bugs/changing-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::splits_that_leave_other_providers_each_time_carry_no_block`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch` |
@@ -393,6 +396,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | first-packets-unacknowledged | fixed | [first-packets-unacknowledged.md](bugs/first-packets-unacknowledged.md) | `crates/node/src/net/quic/tests.rs::a_callees_first_reply_is_repeated_as_soon_as_later_ones` |
 | first-round-keeps-old-lists | fixed | [first-round-keeps-old-lists.md](bugs/first-round-keeps-old-lists.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | first-sync-discards-lookups | fixed | [first-sync-discards-lookups.md](bugs/first-sync-discards-lookups.md) | `crates/wallet/tests/trading/lookups.rs::a_wallet_that_has_never_been_synced_keeps_what_it_fetched_during_the_catch_up` |
+| fleet-that-wakes-together-takes-over-a-minute | fixed | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
 | flickering-claim-holds-long-search | fixed | [flickering-claim-holds-long-search.md](bugs/flickering-claim-holds-long-search.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search` |
 | flickering-commitment-holds-total | fixed | [flickering-commitment-holds-total.md](bugs/flickering-commitment-holds-total.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened` |
 | flood-test-fails-under-load | fixed | [flood-test-fails-under-load.md](bugs/flood-test-fails-under-load.md) | `crates/provider/tests/together/callers.rs::a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` |
@@ -457,6 +461,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | hidden-coin-total-claims-to-be-right | fixed | [hidden-coin-total-claims-to-be-right.md](bugs/hidden-coin-total-claims-to-be-right.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins` |
 | hidden-sweep-reads-as-receipt | fixed | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | high-fee-has-no-warning | fixed | [high-fee-has-no-warning.md](bugs/high-fee-has-no-warning.md) | `tests/market/slips.rs::a_preview_warns_of_a_fee_that_is_a_large_part_of_the_price` |
+| high-index-gives-key-0-to-payer | fixed | [high-index-gives-key-0-to-payer.md](bugs/high-index-gives-key-0-to-payer.md) | `crates/wallet/tests/trading/addresses.rs::skipping_to_the_last_index_costs_no_wallet_its_usual_address` |
 | highest-rate-cannot-be-replaced | fixed | [highest-rate-cannot-be-replaced.md](bugs/highest-rate-cannot-be-replaced.md) | `crates/wallet/tests/trading/fees.rs::a_payment_at_the_highest_rate_can_be_sped_up_and_cancelled_at_its_previews_rate` |
 | history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
@@ -473,6 +478,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | joint-restart-empties-book | fixed | [joint-restart-empties-book.md](bugs/joint-restart-empties-book.md) | `tests/market/absence.rs::offers_are_still_listed_after_all_who_carry_the_book_have_restarted` |
 | journal-copies-are-not-compared | fixed | [journal-copies-are-not-compared.md](bugs/journal-copies-are-not-compared.md) | `crates/store/tests/journal_copies.rs::twins_from_different_copies_are_refused_until_one_is_moved_away` |
 | kept-cancellation-is-announced-as-undone | fixed | [kept-cancellation-is-announced-as-undone.md](bugs/kept-cancellation-is-announced-as-undone.md) | `crates/wallet/tests/trading/figures/forks.rs::a_cancellation_that_an_unread_fork_has_kept_has_no_event`, `crates/wallet/tests/trading/figures/forks.rs::a_rival_that_an_unread_fork_has_kept_causes_no_event` |
+| kept-cancellations-pay-the-replacements-rate | fixed | [kept-cancellations-pay-the-replacements-rate.md](bugs/kept-cancellations-pay-the-replacements-rate.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::the_cancellations_that_are_kept_for_replaced_lots_pay_the_ordered_rate` |
 | kept-deposit-is-announced-reorged | fixed | [kept-deposit-is-announced-reorged.md](bugs/kept-deposit-is-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_plain_payment_that_the_new_chain_also_holds_has_no_event` |
 | kept-deposit-reorged-after-restart | fixed | [kept-deposit-reorged-after-restart.md](bugs/kept-deposit-reorged-after-restart.md) | `crates/wallet/tests/trading/figures/forks.rs::a_fork_while_the_node_was_off_has_no_event_for_what_the_new_chain_holds` |
 | key-check-misses-a-hidden-payment | fixed | [key-check-misses-a-hidden-payment.md](bugs/key-check-misses-a-hidden-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -758,6 +764,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | read-only-old-folder-gives-no-words | fixed | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `crates/provider/tests/together/release/corrections.rs::a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it` |
 | rebuilding-provider-lets-liars-hide | fixed | [rebuilding-provider-lets-liars-hide.md](bugs/rebuilding-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index` |
 | rebuilt-provider-loses-say-on-new-blocks | fixed | [rebuilt-provider-loses-say-on-new-blocks.md](bugs/rebuilt-provider-loses-say-on-new-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_without_its_index_keeps_its_say_on_new_blocks` |
+| rebuilt-table-revives-old-branch | fixed | [rebuilt-table-revives-old-branch.md](bugs/rebuilt-table-revives-old-branch.md) | `crates/store/tests/store/orphans.rs::a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it`, `crates/store/tests/store/orphans.rs::a_late_snapshot_of_a_branch_that_was_left_removes_no_table_in_use` |
 | recanted-majority-spends-its-own-noes | fixed | [recanted-majority-spends-its-own-noes.md](bugs/recanted-majority-spends-its-own-noes.md) | `crates/protocol/tests/rules/noes.rs::a_majority_that_recants_one_by_one_has_not_outvoted_its_own_noes` |
 | receipts-total-omits-cancellation-fee | fixed | [receipts-total-omits-cancellation-fee.md](bugs/receipts-total-omits-cancellation-fee.md) | `tests/page/figures.js`, "counts a cancellation in the fees of a list" and "counts a child in the fees of a list" |
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
@@ -840,6 +847,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | restored-seller-takes-no-key | fixed | [restored-seller-takes-no-key.md](bugs/restored-seller-takes-no-key.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_whose_only_provider_hides_something_takes_a_new_key_in_the_end`, `crates/wallet/tests/trading/repeats.rs::a_sale_to_a_quote_is_no_sign_of_a_gap` |
 | restored-sweep-reads-conflicted | fixed | [restored-sweep-reads-conflicted.md](bugs/restored-sweep-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_restored_wallets_sweep_keeps_its_item_if_a_fork_mines_its_other_version` |
 | resume-reply-breaks-its-schema | fixed | [resume-reply-breaks-its-schema.md](bugs/resume-reply-breaks-its-schema.md) | `crates/provider/tests/together/api.rs`, in the test of the OpenAPI file |
+| resumed-copy-gives-usual-address-to-payer | fixed | [resumed-copy-gives-usual-address-to-payer.md](bugs/resumed-copy-gives-usual-address-to-payer.md) | `crates/wallet/tests/trading/addresses.rs::a_copy_that_resumes_after_the_last_invoice_gives_no_payer_the_originals_usual_address` |
 | resumed-order-trusts-shortlists | fixed | [resumed-order-trusts-shortlists.md](bugs/resumed-order-trusts-shortlists.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_over_a_lot_that_is_too_large_for_the_shortlists`, `crates/market/tests/market/trading/limit_orders/checks.rs::peers_that_withhold_the_book_keep_no_rest_from_being_listed` |
 | resumed-quotes-cross-each-other | fixed | [resumed-quotes-cross-each-other.md](bugs/resumed-quotes-cross-each-other.md) | `tests/market/crossing.rs::quotes_that_are_resumed_together_are_compared_with_each_other` |
 | retracted-rejection-hides-later-ones | fixed | [retracted-rejection-hides-later-ones.md](bugs/retracted-rejection-hides-later-ones.md) | `crates/protocol/tests/rules/false_dissents.rs::a_rejection_that_the_full_node_has_taken_back_hides_no_later_one` |
@@ -919,6 +927,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | slow-heavier-branch-is-never-fetched | fixed | [slow-heavier-branch-is-never-fetched.md](bugs/slow-heavier-branch-is-never-fetched.md) | `crates/protocol/tests/rules/deep_forks.rs::one_provider_proves_a_branch_that_is_lighter_for_thousands_of_blocks` |
 | slow-helper-keeps-a-long-search | fixed | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one`, `crates/wallet/tests/trading/figures/hearings.rs::a_slow_helper_gives_way_to_a_quick_one` |
+| slow-liar-keeps-clock-offset | fixed | [slow-liar-keeps-clock-offset.md](bugs/slow-liar-keeps-clock-offset.md) | `crates/protocol/tests/rules/age.rs::one_slow_liar_keeps_no_offset_by_which_to_pass_off_an_old_tip_later` |
 | slow-maker-lets-rest-cross | fixed | [slow-maker-lets-rest-cross.md](bugs/slow-maker-lets-rest-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_a_maker_that_has_missed_a_call` |
 | slow-provider-signs-short-digest | fixed | [slow-provider-signs-short-digest.md](bugs/slow-provider-signs-short-digest.md) | `crates/provider/tests/together/filters.rs::a_provider_with_a_slow_full_node_signs_the_same_digest_as_another` |
 | slow-resolver-keeps-node-unsynced | fixed | [slow-resolver-keeps-node-unsynced.md](bugs/slow-resolver-keeps-node-unsynced.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
@@ -931,6 +940,7 @@ The index of every known bug: 28 open, 19 no fix possible, 17 not a bug, 1,028 f
 | spaced-heading-skips-unit-check | fixed | [spaced-heading-skips-unit-check.md](bugs/spaced-heading-skips-unit-check.md) | `crates/wallet/tests/trading/batches.rs::a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | spike-moves-order-to-dearer-row | fixed | [spike-moves-order-to-dearer-row.md](bugs/spike-moves-order-to-dearer-row.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_whose_swaps_a_fee_spike_has_dropped_takes_no_dearer_row` |
+| split-hides-answered-tips | fixed | [split-hides-answered-tips.md](bugs/split-hides-answered-tips.md) | `crates/protocol/tests/rules/unproven.rs::a_split_just_after_the_answers_to_a_tip_round_does_not_hide_their_tips` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | spoilt-ending-keeps-offer-open | fixed | [spoilt-ending-keeps-offer-open.md](bugs/spoilt-ending-keeps-offer-open.md) | `crates/wallet/tests/trading/endings.rs::no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach` |
 | stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |

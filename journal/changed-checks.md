@@ -590,7 +590,7 @@ The reader found these faults with the rule bench. Release 0.6.0 passes the test
 | The node's own outage of 108 blocks barred 13 honest providers, and one liar then carried an invalid block against them | Mended |
 | Twelve honest noes that came one at a time were each erased, so two backers kept their block | Mended |
 | Liars that followed each known tip with a made-up one were barred, and still stopped the node for good | Mended |
-| Providers that had answered by datagram lost their say to a split before their headers came | Mended for a block's poll, and [open for a tip round](bugs/split-hides-answered-tips.md) |
+| Providers that had answered by datagram lost their say to a split before their headers came | [Mended](bugs/split-hides-answered-tips.md), but for [a tip on which all answers agree](bugs/split-hides-agreed-tip.md) |
 | [One slow liar kept a clock's offset](bugs/slow-liar-keeps-clock-offset.md) | Mended |
 | `kestrel clock accept` claimed success although one provider's fast clock left the node unsynced | Mended. Only a run by hand tests it |
 

@@ -121,3 +121,14 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 - By reading, a provider whose full node has lost blocks may take a relayed tag's coin for spent, and not look again. It would then [not show that order](bugs/disk-image-pays-bare-key-twice.md).
 - By reading, a shipped correction is ignored if the folder's network file has a later roster. `snapshot gather` may judge replies otherwise one by one than together, after a rebuild with another ledger.
 - A node that is upgraded before its providers says only that no provider has been heard.
+
+## Since 0.6.0
+
+None of these has a test yet.
+
+- A wallet that was restored under 0.6.0, and gave out an address there, counts as resumed after the upgrade. By the code, it can still repeat the original's open invoices.
+- Amounts that 0.6.0 saved anew after a revocation stay believed.
+- `--yes --key` signs with no check for a far price if its preview fails.
+- `lab faults --family broad --seed 9800037` stalled on an early build of the new vote, and passes on 0.6.0. It looks like [dead providers' noes](bugs/dead-providers-no-holds-node.md), and is not traced.
+- A liar that is heard, and names a new made-up tip every second and never a known one, may never be taken to withhold headers, and so never be barred.
+- A table of another branch that can't be read while a snapshot is written could still win a later start.
