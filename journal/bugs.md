@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 21 open, 27 no fix possible, 17 not a bug, 1,037 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,12 +9,15 @@ The index of every known bug: 21 open, 27 no fix possible, 17 not a bug, 1,037 f
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| changed-ending-has-no-event | open | [changed-ending-has-no-event.md](bugs/changed-ending-has-no-event.md) | `crates/wallet/tests/trading/random_copies.rs::an_event_tells_of_an_item_that_changes_from_one_ending_to_another` |
+| ended-child-is-mined | open | [ended-child-is-mined.md](bugs/ended-child-is-mined.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_child_that_has_ended_is_never_mined` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
 | lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced`, `crates/protocol/tests/rules/age.rs::providers_whose_clocks_are_fast_do_not_make_a_new_tip_old` |
+| pending-misfits-after-undone-cancellation | open | [pending-misfits-after-undone-cancellation.md](bugs/pending-misfits-after-undone-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations` |
 | pruned-helper-cannot-open-commitment | open | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
 | rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |

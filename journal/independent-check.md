@@ -731,7 +731,7 @@ One fresh load (seed 88106, 150 s, 16,130 calls, with limit orders) broke two ru
 ## The check of wire 8
 
 A model that wrote none of the changes since 0.6.0 looked for old bugs that they had brought back. It ran a development build of 8648265f on five cores, with the machine's load at 50 to 120.
-**It found three regressions. Two are fixed, and the third, which costs only time, is open.** No balance was wrong, no invalid block was confirmed, and no key paid twice.
+**It found three regressions. All three are fixed.** No balance was wrong, no invalid block was confirmed, and no key paid twice.
 
 ### Wire 8: the outside cases
 
@@ -741,7 +741,7 @@ On the first run 264 passed, 3 failed, 11 broke in their set-up and one ran out 
 | Case | First run | Cause | What was done |
 |---|---|---|---|
 | full-chain-half-cancels-order | Exit 2 | **Regression:** [chained-order-is-refused-as-taken](bugs/chained-order-is-refused-as-taken.md) | Fixed. Its set-up then passed 15 times of 15, where it had failed in 7 of 14 |
-| repriced-ladder-swells-wallet | No verdict in 900 s | **Regression:** [busy-maker-waits-for-sockets](bugs/busy-maker-waits-for-sockets.md). Its 6,000 calls now take 25 minutes | Open. So the growth of the wallet's files was not checked |
+| repriced-ladder-swells-wallet | No verdict in 900 s | **Regression:** [busy-maker-waits-for-sockets](bugs/busy-maker-waits-for-sockets.md). Its 6,000 calls now take 25 minutes | Fixed. It then passed in 169 s |
 | token-dust | Exit 2 | Probably the same regression: a chained payment found nothing to spend. The verdict was not read | It passed 3 of 3 with the fix |
 | dropped-provider-costs-upgrade-its-ledger, fast-blocks-unsync-beside-honest-providers, returning-provider-holds-coin-total | Exit 1 | Two stated limits and an open bug, as on 0.6.0 | Nothing |
 | copy-replaces-acknowledged-payment | Exit 2 | Deliberate: providers refuse the second copy's payment | It orders that one anew, and both payees must be paid once |
@@ -785,3 +785,21 @@ Both err towards the product, since the record lacks what a wallet signed and ne
 The second judges only refusals that have a book just before and after them, as in `desk`. They held in the 6 and 5 checks that the runs gave them.
 
 The other 13 runs were not played, `storm` among them. Neither the audit nor the cases as a whole ran on the commits after 8648265f.
+
+### Wire 8: fresh seeds and waits
+
+The wallet's random families ran on 80 fresh seeds of 64 cases each, with the product's code as in 3db3657b. Three cases failed: [one](bugs/pending-misfits-after-undone-cancellation.md) fails on 0.6.0 too, and [the](bugs/ended-child-is-mined.md) [others](bugs/changed-ending-has-no-event.md) do not.
+Later seeds replayed those first, so the two families that had them passed only about 1,600 cases each. The others passed all 80 seeds.
+
+Release builds of a72569ad and 3db3657b took turns on an idle 32-core AMD EPYC, with 100 real nodes in the home world, a mix of bad providers, no proofs, and seeds 1 to 3. Every promise held. Each cell has the three runs' p99, in seconds.
+
+| Wait | a72569ad | 3db3657b |
+|---|---|---|
+| Awake until bought | 4.6, 5.5, 5.5 | 3.5, 4.1, 4.1 |
+| A nap until bought | 8.2, 8.5, 8.3 | 6.8, 6.6, 7.0 |
+| A nap until ready | 5.4, 4.0, 4.5 | 4.5, 4.1, 4.1 |
+| A block | 2.9, 2.2, 2.3 | 2.3, 2.3, 2.3 |
+| A reorganisation | 2.4, 2.7, 2.4 | 2.5, 2.6, 2.3 |
+| The first block of the outage | 39.6, 38.9, 38.9 | 39.4, 38.2, 39.1 |
+
+Only buying has clearly changed. The likely cause is that orders no longer survey the providers' mempools, but no change was timed alone. Each version ran in its own lab, and the newer one also drops packets in front of providers.

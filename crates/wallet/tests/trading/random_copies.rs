@@ -243,6 +243,15 @@ fn a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part() {
     }
 }
 
+#[test]
+#[should_panic(expected = "6: Conflicted")]
+fn an_event_tells_of_an_item_that_changes_from_one_ending_to_another() {
+    use Move::*;
+    let copied = [(PayMany, 0, 50), (Pay, 0, 1), (FromBackup, 1, 157), (MineAny, 0, 1)];
+    let raced = [(Bump, 0, 67), (Pay, 1, 1), (Cancel, 0, 287), (MineAny, 1, 69)];
+    run(&[&copied[..], &raced, &[(PayMany, 0, 1), (PayMany, 0, 1)]].concat());
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 

@@ -397,6 +397,22 @@ fn pending_counts_the_payments_on_top_of_one_that_has_beaten_its_cancellation_be
     pay(&[&cancelled[..], &forks, &[(Cancel, 162)]].concat(), true);
 }
 
+#[test]
+#[should_panic(expected = "purpose: Some(Bump)")]
+fn a_refused_child_that_has_ended_is_never_mined() {
+    use Move::*;
+    let refused = [(Pay, 140), (FeeFloor, 137), (Bump, 196), (Bump, 28)];
+    pay(&[&refused[..], &[(Deposit, 1), (MineAny, 1)]].concat(), false);
+}
+
+#[test]
+#[should_panic(expected = "pending: Units(-59545)")]
+fn pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations() {
+    use Move::*;
+    let cancelled = [(Pay, 180), (Sell, 1), (Cancel, 31), (Cancel, 224), (MineAny, 74)];
+    pay(&[&cancelled[..], &[(Pay, 1), (Reorganise, 45)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
