@@ -654,3 +654,16 @@ These are the arguments that a bug is a limit. Each bug's file has the reasons.
 | A lost copy's unmined order holds its coins | Upheld as the price of that refusal. Repeating its key helps only at a provider that has not restarted, and an order with no key has no remedy |
 | [A cheap offer's renewed cancellation](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | Upheld, although the seller can lose the tokens' worth, and not just the price |
 | [A batched deposit](bugs/batched-deposit-cannot-place-limit-order.md), [N32](bugs/N32.md) and [a dropped opening](bugs/evicted-opening-is-never-listed.md) | Upheld |
+
+## The fleet's scenario, the audit's player and two fixes to the dialler
+
+A model that wrote none of them read each change, and ran nothing.
+
+| Check | Verdict |
+|---|---|
+| `home-fleet`'s limit for a wake rose from 3 to 5 s | Looser, for another event: the whole fleet now wakes within a minute, where a twentieth did in 100 s. The target for that event is 5 s, but the file no longer holds an ordinary wake to 3 s |
+| `home-fleet`'s other changes | **Weaker in coverage, and left so:** installs no longer start beside the provider that omits, and purchases no longer overlap wakes. Its other limits stand, and four are new |
+| The audit's `prices.py` | As strict |
+| The audit's restores name no height, and its owners declare `only-copy` | Needed. The refusal of a bare key is still judged |
+| A dead provider's dials and probes | Stricter on its return, and allows more dials by need. **It had lost the probes' lower bound, which is back** |
+| The question before a trade dials when no socket is left | Stricter test, and no wrong answer found. It may delay a poll, which is [a lead](leads.md#since-060) |

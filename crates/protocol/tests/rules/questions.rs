@@ -165,7 +165,7 @@ fn a_dead_provider_is_seldom_asked_and_is_heard_again_with_its_udp_closed() {
         (bench.dialled, bench.udp.asked) = Default::default();
         bench.wait(600);
         let (dials, probes) = (dials_of(&bench, 2).len(), asked_of(&bench, 2).len());
-        assert!(dials <= 17 && probes <= 17, "{dials} dials, {probes} probes");
+        assert!(dials <= 17 && (15..=17).contains(&probes), "{dials} dials, {probes} probes");
 
         bench.change(2..3, |it| (it.mute, it.lacks_udp, it.restarts) = (false, true, 1));
         for _ in 0..within_s {
