@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
 
-use crate::filter::Indexed;
+use crate::Indexed;
 use crate::limits::{
     MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN, MAX_RELAYED_VBYTES, MAX_STALE_TIPS,
 };

@@ -36,7 +36,7 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for AtMost<T> {
 
 #[cfg(test)]
 mod tests {
-    use crate::limits::{MAX_PAGE_TRANSACTIONS, MAX_QUERY_BLOCKS};
+    use crate::limits::{MAX_PAGE_TRANSACTIONS, MAX_REPLY_OBJECTS};
     use crate::proofs::{Inclusion, Proofs};
     use crate::query::{Answer, Query, decode, encode};
 
@@ -57,8 +57,12 @@ mod tests {
         for excess in [0, 1] {
             let transactions = vec![empty.clone(); MAX_PAGE_TRANSACTIONS + excess];
             let proofs = Proofs { coinbase: None, transactions };
-            let filters = vec![Vec::new(); MAX_QUERY_BLOCKS + excess];
-            for answer in [Answer::Proofs { header, proofs, next: None }, Answer::Filters(filters)]
+            let name = kestrel_index::Name::Block(kestrel_chain::BlockId {
+                height: 0,
+                hash: header.block_hash(),
+            });
+            let objects = vec![(name, Default::default()); MAX_REPLY_OBJECTS + excess];
+            for answer in [Answer::Proofs { header, proofs, next: None }, Answer::Objects(objects)]
             {
                 assert_eq!(decode::<Answer>(&encode(&answer)).is_some(), excess == 0);
             }

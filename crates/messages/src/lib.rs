@@ -1,33 +1,27 @@
 //! What wallets ask of providers and relays, and how each answer is made and checked, with no I/O.
 
-mod addendum;
 mod ancestors;
 mod archive;
 mod bounded;
-pub mod commitment;
-mod digest;
 mod ending;
-pub mod filter;
-mod filter_cache;
+mod indexed;
 pub mod limits;
-pub mod lookup;
+mod objects;
 pub mod outspend;
 pub mod proofs;
 pub mod query;
 pub mod relay;
-mod relayed_steps;
-mod rice;
 mod submission;
 mod submitter;
 pub mod tags;
 mod verdict;
 mod waste;
 
-pub use addendum::Addendum;
 pub use ancestors::{Ancestors, fit_one_answer, highest_tips};
 pub use archive::Archive;
-pub use digest::{Annex, Digest, Excerpt};
 pub use ending::Ending;
+pub use indexed::Indexed;
+pub use objects::{Route, Wanted};
 pub use submission::{Mempool, RelayedTags, Replaces, Submission};
 pub use submitter::{Call, Submitter};
 pub use tags::Tagged;

@@ -17,23 +17,72 @@ pub const MAX_PAYLOAD_BYTES: usize = 83;
 pub const MAX_RELAYED_CHAIN: usize = 25;
 pub const MAX_RELAYED_CHAIN_VBYTES: u64 = 101_000;
 
-/// Peers that are asked for a new block's filter before a provider is, and the time before each next.
-pub(crate) const RELAY_TRIES: u32 = 3;
+/// Peers that are asked for an object before its signers are, and the time that each has for a small one.
+pub(crate) const RELAY_TRIES: usize = 3;
 pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
-/// The same time once no peer is left, and the providers that signed the filter are being asked.
+/// The same time for a provider, and for anybody while the node itself has yet to show the root's block.
 pub(crate) const SIGNER_PATIENCE: Duration = Duration::from_millis(750);
-/// How long a relay keeps a call for a filter that it lacks.
+pub(crate) const UNSHOWN_PATIENCE: Duration = Duration::from_secs(2);
+/// Those times grow by what the bytes take on a slow line, up to the second limit.
+pub(crate) const LINE_RATE: Rate = Rate { burst: 0, per_second: 100_000 };
+pub(crate) const MAX_PATIENCE: Duration = Duration::from_secs(10);
+/// How often relays are asked again for an object that they lacked.
+pub(crate) const RELAY_ROUND: Duration = Duration::from_secs(1);
+/// For older objects, a node that has relays turns to providers after a random time between these.
+pub const BULK_WAIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(30));
+/// Once everybody has failed to give an object, calls for it are refused for this long.
+pub(crate) const FAILED_FETCH_PAUSE: Duration = Duration::from_secs(1);
+/// How long a relay keeps a peer's call for objects that it lacks, and a node its own wallet's.
 pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
-/// A relay fetches filters for the annexes of this many of the newest blocks.
-pub(crate) const RELAYED_BLOCKS: u32 = 4;
-/// It does the same for the waypoints among this many, which a fork or a burst may bring at once.
-pub const SURGE_BLOCKS: u32 = 80;
-/// Filters that a relay keeps for others: about half an hour's.
-pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
-/// How long a call for an addendum waits. It is short, since a peer may have only 16 calls open.
-pub(crate) const VOUCHER_TIME: Duration = Duration::from_secs(2);
-/// A node that has been told that there is no addendum tells its callers the same for this long.
-pub(crate) const VOUCHER_PAUSE: Duration = Duration::from_millis(400);
+pub(crate) const OWN_CALL_TIME: Duration = Duration::from_secs(60);
+/// How long a peer's call waits for a statement with its root.
+pub(crate) const UNSIGNED_CALL_TIME: Duration = Duration::from_secs(2);
+/// Peers' calls that a relay works on at once, from one origin and from all.
+pub(crate) const CALLS_OF_ORIGIN: usize = 128;
+pub(crate) const RELAYED_CALLS: usize = 2_048;
+/// Of the 16 calls that a node may have open at a relay, those for roots that most providers have not signed.
+pub(crate) const RARE_CALLS: usize = 8;
+/// The names in one call.
+pub const MAX_WANTED_NAMES: usize = 64;
+/// The objects in one reply.
+pub(crate) const MAX_REPLY_OBJECTS: usize = 256;
+/// A request to one peer takes no further name once its reply is likely to be this large.
+pub(crate) const BATCH_BYTES: usize = 48_000;
+/// The whole fleet needs the tables of this many of the newest blocks, and they come with the peaks.
+pub const NEW_BLOCKS: u32 = 16;
+/// The objects that a relay keeps, which is two eras' sketches and some days' tables, and those that a leaf does.
+pub(crate) const RELAY_CACHE_BYTES: usize = 48 << 20;
+pub(crate) const LEAF_CACHE_BYTES: usize = 4 << 20;
+/// What a relay sends to one origin.
+pub(crate) const CALLER_UPLOAD: Rate = Rate { burst: 32 << 20, per_second: 200_000 };
+/// What it fetches of the newest blocks under one provider's roots. An honest one's take 2 KB/s at most.
+pub(crate) const SIGNER_FETCHES: Rate = Rate { burst: 16 << 20, per_second: 10_000 };
+/// What it fetches of older blocks, for one origin and for all together.
+pub(crate) const CALLER_FETCHES: Rate = Rate { burst: 24 << 20, per_second: 4_000 };
+pub(crate) const OLD_FETCHES: Rate = Rate { burst: 96 << 20, per_second: 20_000 };
+/// What a request costs those accounts, whatever comes of it.
+pub(crate) const REQUEST_BYTES: usize = 1_000;
+
+/// A provider's index is unproved once it has owed a root, or its opening, for this long.
+pub const PROOF_TIME: Duration = Duration::from_secs(45);
+/// A root that is not opened counts against its signer for this long, whatever that signs afterwards.
+pub const CHARGE_TIME: Duration = Duration::from_secs(3_600);
+/// One provider's roots that are judged at once.
+pub(crate) const OPEN_CASES: usize = 4;
+/// A convicted provider's roots are ignored for this many blocks.
+pub const CONVICTION_BLOCKS: u32 = 1_000;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Rate {
+    pub burst: usize,
+    pub per_second: u64,
+}
+
+impl Rate {
+    pub fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_micros(bytes as u64 * 1_000_000 / self.per_second)
+    }
+}
 
 /// Transactions on their way to one provider at once, out of the 16 calls that it lets a peer have open.
 pub(crate) const SUBMISSIONS_AT_ONCE: usize = 8;
@@ -43,26 +92,6 @@ pub(crate) const SUBMIT_PAUSES: [Duration; 3] =
 /// How long a refusal by the first providers to answer waits for the others.
 pub(crate) const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 
-/// The most blocks and prefixes in one lookup. A listing stops growing at this many hits.
-pub const LOOKUP_BLOCKS: u32 = 65_536;
-pub const MAX_PREFIXES: usize = 16_384;
-pub const MAX_HITS: usize = 8_192;
-/// The prefixes in a lookup that is to be proven, whose answer then stays near 1 MB at most.
-pub const MAX_PROVEN_PREFIXES: usize = 4_096;
-/// Entries in one opening, so that it fits a message even if it asks about the busiest keys.
-pub(crate) const MAX_OPENED_ENTRIES: usize = 300_000;
-/// An opening may stop once it has this many of the hits that were asked for. The rest of its room is
-/// for its last bucket, and for the hits' neighbours.
-pub(crate) const FULL_OPENING_HITS: usize = MAX_OPENED_ENTRIES / 3;
-/// Nodes in one opening. They take 2 bits each in a message, and far more in memory.
-pub(crate) const MAX_OPENED_NODES: usize = 1 << 20;
-/// Parts in a commitment: enough for 60 years.
-pub(crate) const MAX_PARTS: usize = 1_024;
-/// Hashes in one step of a bisection, which take 4 KB, and entries. A bucket has about 1,200 of those.
-pub(crate) const MAX_STEP_HASHES: usize = 256;
-pub(crate) const MAX_STEP_ENTRIES: usize = 32_768;
-/// Steps that a relay asks of one provider at once.
-pub(crate) const RELAYED_STEPS: usize = 4;
 /// The bytes a second that a provider sends in openings and whole blocks: a third of its line.
 pub const STAND_IN_RATE: u64 = 4_000_000;
 /// Calls for those that may wait their turn, which is about 6 s of work.
@@ -71,7 +100,7 @@ pub const WAITING_STAND_INS: usize = 64;
 pub const MAX_NAMED_RIVALS: usize = 64;
 /// The tags of relayed transactions that a provider remembers. At full load they last about six blocks.
 pub const REMEMBERED_TAGS: usize = 20_000;
-/// Blocks in one query for filters or their hashes, and in a digest.
+/// Blocks that a provider reads for one answer about an abandoned branch.
 pub const MAX_QUERY_BLOCKS: usize = 16;
 /// Headers in one reply.
 pub const MAX_QUERY_HEADERS: usize = 1_000;
@@ -79,9 +108,7 @@ pub const MAX_QUERY_HEADERS: usize = 1_000;
 pub const MAX_QUERY_OUTPUTS: usize = 64;
 /// Transactions in one submission: one and its unconfirmed ancestors.
 pub const MAX_PARCEL_TRANSACTIONS: usize = 25;
-/// No block's filter is larger. A block has under 25,000 items, which take at most 21.5 bits each.
-pub const MAX_FILTER_BYTES: usize = 70_000;
-/// A reply with filters stops growing at this size.
+/// A reply with objects stops growing at this size.
 pub const REPLY_BYTES: usize = 1_000_000;
 /// A reply with proofs stops growing at this size apart from the coinbase, or at the coinbase's if that is more.
 pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 
 use kestrel_chain::{Header, Tx, is_included};
+use kestrel_index::Fingerprint;
 use kestrel_ledger::SpendProof;
 use serde::{Deserialize, Serialize};
 
-use crate::filter::fingerprints;
 use crate::limits::{MAX_PAGE_TRANSACTIONS, PROOF_REPLY_BYTES};
-use crate::lookup::Fingerprint;
 
 /// The coinbase fixes the depth of the tree. A miner can make it nearly as large as a block, so it
 /// comes once for all the transactions.
@@ -60,7 +59,7 @@ impl Proofs {
         // A Merkle tree repeats its last transactions, so those have proofs at several positions.
         let mut is_new_and_asked = |tx: Tx<'_>| {
             txids.insert(tx.txid())
-                && fingerprints(tx).iter().any(|it| asked.binary_search(it).is_ok())
+                && Fingerprint::of(tx).iter().any(|it| asked.binary_search(it).is_ok())
         };
         from <= self.transactions[0].position
             && positions.is_sorted_by(|a, b| a < b)

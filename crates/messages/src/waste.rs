@@ -37,15 +37,13 @@ impl Waste {
 fn may_be_large(query: &Query, answer: &Answer) -> bool {
     matches!(
         (query, answer),
-        (Query::Filters(_), Answer::Filters(_))
+        (Query::Objects(_), Answer::Objects(_))
             | (Query::Proofs { .. }, Answer::Proofs { .. })
-            | (Query::Lookup(_), Answer::Listing { .. })
             | (Query::Ancestors { .. }, Answer::Ancestors { .. })
             | (Query::Opening(..), Answer::Opening(_))
             | (Query::Block(_), Answer::Block(_))
             | (Query::Unmined(_), Answer::Unmined(_))
             | (Query::Coinbase(_), Answer::Coinbase(_))
-            | (Query::Step { .. }, Answer::Step(_))
     )
 }
 
@@ -55,17 +53,18 @@ mod tests {
 
     #[test]
     fn a_provider_rests_after_padding_garbage_or_a_large_answer_of_another_kind() {
-        let (tips, filters) = (Query::StaleTips, Query::Filters(Vec::new()));
-        let large = query::encode(&Answer::Filters(vec![vec![0; 3_000_000]]));
-        let padded = [query::encode(&Answer::Filters(Vec::new())), vec![0; 3_000_000]].concat();
+        let (tips, block) = (Query::StaleTips, Query::Block(bitcoin::hashes::Hash::all_zeros()));
+        let large = query::encode(&Answer::Block(vec![0; 3_000_000].into()));
+        let padded =
+            [query::encode(&Answer::Block(Vec::new().into())), vec![0; 3_000_000]].concat();
         let rest = |query, body: &[u8]| {
             let mut waste = Waste::default();
             waste.read(query, body, Duration::ZERO);
             waste.rests_until().as_secs()
         };
-        assert_eq!(rest(&filters, &large), 0);
+        assert_eq!(rest(&block, &large), 0);
         assert_eq!(
-            [rest(&filters, &padded), rest(&tips, &large), rest(&tips, &large[1..])],
+            [rest(&block, &padded), rest(&tips, &large), rest(&tips, &large[1..])],
             [1_000; 3]
         );
     }

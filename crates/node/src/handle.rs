@@ -338,6 +338,10 @@ impl Handle {
         let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;
     }
 
+    pub(crate) async fn report_findings(&self, findings: kestrel_protocol::Findings) {
+        let _ = self.0.requests.send(Request::Command(Command::Findings(findings))).await;
+    }
+
     /// The run that a provider's machine wants proven now.
     pub fn run_to_prove(&self) -> watch::Receiver<Option<Extent>> {
         self.0.run_to_prove.subscribe()

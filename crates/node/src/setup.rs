@@ -144,6 +144,8 @@ impl Mail {
 pub struct Call {
     pub peer: PeerId,
     pub origin: Origin,
+    /// The caller is a lasting peer, and no visitor.
+    pub is_member: bool,
     pub body: Bytes,
     pub(crate) reply: oneshot::Sender<Bytes>,
 }

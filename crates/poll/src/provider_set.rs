@@ -2,7 +2,7 @@
 
 use crate::{MAX_PROVIDERS, ProviderId};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ProviderSet(u64);
 
 const _: () = assert!(MAX_PROVIDERS <= u64::BITS as usize);

@@ -253,8 +253,10 @@ pub enum Command {
     Dissent { block: BlockId },
     /// Answers [`Event::Prove`] with the front of the extent's run, which has its proofs. `None` if proving failed.
     Proven { extent: Extent, front: Option<Bytes> },
-    /// What a provider signs for wallets while this block is its tip.
+    /// What a provider signs for wallets from now on. Its statement of `block` need wait no longer.
     Annex { block: BlockId, annex: Annex },
+    /// Replaces the last ones. A new roster voids them.
+    Findings(crate::Findings),
 }
 
 #[derive(Clone, Debug)]
@@ -281,6 +283,8 @@ pub enum Event {
         peer: PeerId,
         /// Whose share of the service's queues the call counts against.
         origin: Origin,
+        /// The caller is a lasting peer, and no visitor.
+        is_member: bool,
         call: u64,
         service: Service,
         body: Bytes,

@@ -4,6 +4,7 @@
 //! opaque bytes; whatever reads those bytes or a disk is a [`Job`]. The node and the simulator
 //! drive the same machine.
 
+mod annex;
 mod check;
 mod config;
 mod datagram;
@@ -36,6 +37,7 @@ pub mod vote {
     pub use crate::check::verdict::*;
 }
 
+pub use annex::Annex;
 pub use check::{ClockOffset, ClockRefusal, ConflictRecord, FirstVoteRecord, VoteRecord};
 pub use config::*;
 pub use datagram::*;
@@ -46,11 +48,11 @@ pub use kestrel_poll::{Attendance, Presence, ProviderId, ProviderSet};
 pub use machine::Machine;
 pub use message::*;
 pub use monitor::{
-    MonitorId, MonitorMessage, Observation, Observations, Outage, OutageReport, SignedReport,
-    Symptom,
+    Findings, MonitorId, MonitorMessage, Observation, Observations, Outage, OutageReport,
+    SignedReport, Symptom,
 };
 pub use net::address::is_public;
-pub use net::annexes::Frontier;
+pub use net::annexes::{Annexed, Frontier, HeldRoot};
 pub use net::call_counts::CallCounts;
 pub use past::*;
 pub use release::SignedRelease;

@@ -247,8 +247,15 @@ pub(crate) const DISSENT_TAKES: Duration = secs(4);
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// A provider whose replay takes this long signs its full node's tip without a ledger hash.
 pub(crate) const REPLAY_TAKES: Duration = secs(2);
-/// A provider's statement of a new block waits this long for its annex, and is then signed without.
+/// A provider's statement of a new block waits this long for its annex, and is then signed with the one before.
 pub const ANNEX_TAKES: Duration = ms(150);
+/// The roots of each provider that a node keeps. A relay fetches only what lies under one of those.
+pub const KEPT_ROOTS: usize = 8;
+/// The least and the most time between two questions to the monitors, while a wallet waits for a root.
+pub(crate) const INQUIRY_PAUSES: (Duration, Duration) = (secs(3), secs(120));
+/// A node that relies on their word against a root asks again after the first time, and forgets it after the second.
+pub const INQUIRY_RENEWAL: Duration = secs(240);
+pub const UNPROVED_FOR: Duration = secs(600);
 /// Blocks for which a false dissent is remembered, and for which a first bar lasts. Each further bar doubles it.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;
 /// A provider's further rejections are discounted after this many false ones in that many blocks. A

@@ -11,7 +11,7 @@ use crate::limits::{
     DISPUTE_COST, FEEDS, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT,
     MESSAGE_INTERVAL, METERED_FEEDS, METERED_RELAYS, OUTBOUND_RELAYS, PING_COST, PROFILE_COST,
 };
-use crate::monitor::{Comeback, Monitor, Queries};
+use crate::monitor::{Comeback, Inquiry, Monitor, Queries};
 use crate::net::admission::Members;
 use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
@@ -133,6 +133,7 @@ pub struct Machine {
     pub(crate) feeds: Feeds,
     pub(crate) asked_about: AskedAbout,
     pub(crate) annexes: Annexes,
+    pub(crate) inquiry: Inquiry,
     pub(crate) downloads: Scheduler,
     pub(crate) uploads: Uploader,
     pub(crate) stocker: Stocker,
@@ -206,6 +207,7 @@ impl Machine {
             feeds: Feeds::new(feeds),
             asked_about: AskedAbout::default(),
             annexes: Annexes::new(rules.roster.len()),
+            inquiry: Inquiry::default(),
             downloads: Scheduler::new(),
             uploads: Uploader::default(),
             stocker: Stocker::new(turns, history, &mut out),
@@ -298,7 +300,9 @@ impl Machine {
     }
 
     pub fn frontier(&self) -> Frontier {
-        self.annexes.frontier(self.rules.network, &self.peers, &self.target, self.check.shown())
+        let mut frontier = self.annexes.frontier(&self.peers, &self.target, self.check.shown());
+        (0..).zip(&mut frontier.annexes).for_each(|(id, it)| self.inquiry.describe(id, it));
+        frontier
     }
 
     pub fn stats(&self) -> Stats {
@@ -516,6 +520,7 @@ impl Machine {
                 self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
                 self.alarms.review.ring();
             }
+            Command::Findings(findings) => self.on_findings(findings),
             Command::HearProvider => self.check.want_contact(self.out.now),
             Command::AcceptClock => {
                 let outcome = self.check.accept_clock(self.out.time());

@@ -6,7 +6,7 @@ use kestrel_ledger::LedgerHash;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_DISSENTS;
-use crate::{NetworkId, ProviderId, Rules};
+use crate::{Annex, NetworkId, ProviderId, Rules};
 
 /// Chosen by a node, so that a statement which holds it can't be a replay.
 pub type Nonce = [u8; 16];
@@ -72,18 +72,6 @@ impl Dissent {
     }
 }
 
-/// What a provider tells wallets about the block of a claim. The cross-check never reads it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Annex {
-    /// Commits to the provider's filters of that block and of those just before it.
-    pub digest: [u8; 16],
-    /// In base units for 1,000 virtual bytes.
-    pub fee_rate: Option<u64>,
-    /// Commits to its index of the older blocks: the first and the last height, and a hash.
-    #[serde(default)]
-    pub index: Option<(u32, u32, [u8; 16])>,
-}
-
 impl Claim {
     /// The bytes that the signature covers. The annex, the grounds, the index, the boot and the waiver come last, and only if
     /// there are any, so the evidence that nodes have kept from before those still verifies.
@@ -92,9 +80,9 @@ impl Claim {
         let blocks: Vec<_> = dissents.iter().map(|dissent| dissent.block()).collect();
         let grounds: Vec<_> = dissents.iter().map(|dissent| dissent.ground).collect();
         let fields = (provider, block, ledger.unwrap_or_default(), time_ms, blocks, nonce);
-        let prefix = [DOMAIN, network].concat();
-        let index = annex.and_then(|annex| annex.index);
-        let annex = annex.map(|annex| (annex.digest, annex.fee_rate));
+        let prefix = annex.and_then(|annex| annex.signed_prefix(network));
+        let prefix = prefix.unwrap_or_else(|| [DOMAIN, network].concat());
+        let (annex, index) = annex.map(Annex::former_fields).unwrap_or_default();
         let bytes = match (annex, grounds.contains(&Ground::Rejected)) {
             _ if *waives => {
                 postcard::to_extend(&(fields, annex, grounds, index, boot, waives), prefix)

@@ -10,8 +10,8 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use kestrel_network::Roster;
 use kestrel_protocol::{
-    Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Reach, Records,
-    Role, RollbackCause, Rules, Service, Tap,
+    Command, Config, DirectVerifier, Event, Input, Machine, Output, PeerId, Reach, Records, Role,
+    RollbackCause, Rules, Service, Tap,
 };
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -337,8 +337,10 @@ impl Session {
             Event::Told { peer, origin, service, body } => {
                 self.post(service, Mail::Note { peer, origin, body })
             }
-            Event::Asked { peer, origin, call, service, body } => {
-                self.take_call(peer, origin, call, service, body)
+            Event::Asked { peer, origin, is_member, call, service, body } => {
+                let (reply, answer) = oneshot::channel();
+                self.post(service, Mail::Call(Call { peer, origin, is_member, body, reply }));
+                self.await_answer(peer, call, answer)
             }
             Event::Answered { call, body } => {
                 if let Some(reply) = self.calls.remove(&call) {
@@ -387,9 +389,7 @@ impl Session {
     }
 
     /// The machine gets its answer even if the call is dropped on the way.
-    fn take_call(&self, peer: PeerId, origin: Origin, call: u64, service: Service, body: Bytes) {
-        let (reply, answer) = oneshot::channel();
-        self.post(service, Mail::Call(Call { peer, origin, body, reply }));
+    fn await_answer(&self, peer: PeerId, call: u64, answer: oneshot::Receiver<Bytes>) {
         let engine = self.engine.clone();
         spawn_local(async move {
             engine.input(Input::Command(Command::Answer { peer, call, body: answer.await.ok() }));

@@ -54,7 +54,7 @@ struct Shared {
     file_work: SerialQueue,
     exists: AtomicBool,
     unread: Mutex<Unread>,
-    /// Takes the search's questions to the service that fetches filters from the swarm. The search
+    /// Takes the search's questions to the service that fetches objects from the swarm. The search
     /// has only a few open for each provider.
     swarm: mpsc::UnboundedSender<relay::Question>,
     /// What each provider has sent that was malformed or padded.
@@ -427,7 +427,7 @@ impl Purse {
     async fn send(&self, Request { to, query, .. }: Request) -> Option<Answer> {
         if to == Recipient::Swarm {
             let (reply, answer) = oneshot::channel();
-            self.0.swarm.send((query, reply)).ok()?;
+            self.0.swarm.send(relay::Question::Ask(query, reply)).ok()?;
             return answer.await.ok();
         }
         let Shared { handle, waste, .. } = &*self.0;

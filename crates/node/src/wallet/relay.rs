@@ -1,18 +1,31 @@
-//! Drives [`Relaying`], which fetches new filters from the swarm for this node's wallet and for others.
+//! Drives [`Relaying`], which fetches the index's objects from the swarm for this node's wallet and for others.
 
 use std::collections::BTreeMap;
 
+use kestrel_messages::ProviderKey;
 use kestrel_messages::query::{self, Answer, Query};
-use kestrel_messages::relay::{Action, Relaying};
+use kestrel_messages::relay::{self, Action, Relaying};
+use kestrel_worker::wallet::findings;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::Purse;
+use super::{Purse, keys_of};
 use crate::{Call, Mail, Mailbox};
 
-/// A question of the node's own wallet, and where the answer goes.
-pub(super) type Question = (Query, oneshot::Sender<Answer>);
+/// What the node's own wallet wants.
+pub(super) enum Question {
+    /// With where the answer goes.
+    Ask(Query, oneshot::Sender<Answer>),
+    Doubt(Vec<ProviderKey>),
+}
+
+impl Purse {
+    /// Names the providers for whose roots the search waits now. The node then judges their roots, and asks the monitors.
+    pub(super) fn doubt(&self, providers: Vec<ProviderKey>) {
+        let _ = self.0.swarm.send(Question::Doubt(providers));
+    }
+}
 
 /// Dropping one refuses its call.
 enum Caller {
@@ -20,7 +33,6 @@ enum Caller {
     Peer(Call),
 }
 
-#[derive(Default)]
 struct Desk {
     relaying: Relaying,
     callers: BTreeMap<u64, Caller>,
@@ -30,7 +42,11 @@ struct Desk {
 impl Desk {
     fn take(&mut self, caller: Caller, query: Query, purse: &Purse) {
         self.last_call += 1;
-        self.relaying.asked(self.last_call, query, purse.0.handle.clock().elapsed());
+        let who = match &caller {
+            Caller::Own(_) => relay::Caller::Own,
+            Caller::Peer(call) => relay::Caller::Peer(call.origin.number()),
+        };
+        self.relaying.asked(self.last_call, who, query, purse.0.handle.clock().elapsed());
         self.callers.insert(self.last_call, caller);
     }
 
@@ -49,17 +65,23 @@ pub(super) async fn serve(
     mut own: mpsc::UnboundedReceiver<Question>,
 ) {
     let (handle, mut annexes) = (&purse.0.handle, purse.0.handle.provider_changes());
-    let (mut desk, mut requests) = (Desk::default(), JoinSet::new());
+    let relaying =
+        Relaying::new(getrandom::u64().unwrap_or_default(), handle.config().monitor_key.is_some());
+    let mut desk = Desk { relaying, callers: BTreeMap::new(), last_call: 0 };
+    let (mut requests, network) = (JoinSet::new(), handle.network());
+    let floor = network.chain.first_taproot_height().min(network.genesis.block.height);
     loop {
         let shown = handle.view().block();
         if desk.relaying.is_busy() {
             annexes.mark_unchanged();
-            let Some(situation) = purse.look(|outlook, _| outlook.for_relaying()).await else {
-                return;
-            };
+            let look = purse.look(|outlook, _| outlook.for_relaying(handle.is_relaying(), floor));
+            let Some(situation) = look.await else { return };
             for action in desk.relaying.poll(&situation) {
                 match action {
                     Action::Reply { call, answer } => desk.reply(call, answer),
+                    Action::Found(found) => {
+                        handle.report_findings(findings(&found, &keys_of(&handle.roster()))).await
+                    }
                     Action::Ask(request) => {
                         let purse = purse.clone();
                         requests.spawn(async move { (request.id, purse.send(request).await) });
@@ -67,6 +89,7 @@ pub(super) async fn serve(
                 }
             }
         }
+        let is_busy = desk.relaying.is_busy();
         let pause =
             desk.relaying.deadline().map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
@@ -81,10 +104,20 @@ pub(super) async fn serve(
                     }
                 }
             }
-            Some((query, reply)) = own.recv() => desk.take(Caller::Own(reply), query, &purse),
-            Some(Ok((id, answer))) = requests.join_next() => desk.relaying.answer(id, answer),
-            _ = annexes.changed(), if pause.is_some() => {}
-            _ = handle.wait_for(|view| view.block() != shown), if pause.is_some() => {}
+            Some(question) = own.recv() => {
+                // Questions that come together go out in one request.
+                for question in [question].into_iter().chain(std::iter::from_fn(|| own.try_recv().ok())) {
+                    match question {
+                        Question::Ask(query, reply) => desk.take(Caller::Own(reply), query, &purse),
+                        Question::Doubt(providers) => desk.relaying.doubt(providers),
+                    }
+                }
+            }
+            Some(Ok((id, answer))) = requests.join_next() => {
+                desk.relaying.answer(id, answer, handle.clock().elapsed())
+            }
+            _ = annexes.changed(), if is_busy => {}
+            _ = handle.wait_for(|view| view.block() != shown), if is_busy => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
         }
     }

@@ -4,6 +4,7 @@
 //! reports for the nodes that call it. What a node makes of those is in `check/reports`.
 
 mod comeback;
+mod inquiry;
 mod observer;
 mod queries;
 mod report;
@@ -13,12 +14,16 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 
 pub(crate) use self::comeback::Comeback;
+pub use self::inquiry::Findings;
+pub(crate) use self::inquiry::Inquiry;
 pub use self::observer::Observation;
 use self::observer::Observer;
 pub(crate) use self::queries::Queries;
 use self::queries::Query;
 pub use self::report::*;
-use crate::limits::{MAX_LOCATOR, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT, SOUNDING_INTERVAL};
+use crate::limits::{
+    MAX_LOCATOR, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT, SILENCE, SOUNDING_INTERVAL,
+};
 use crate::net::peer::{Errand, Phase};
 use crate::net::sendings::Purpose;
 use crate::sync::tree::headers_after;
@@ -44,6 +49,8 @@ pub struct Observations {
     pub is_online: bool,
     /// In the roster's order.
     pub providers: Vec<Observation>,
+    /// As in its reports.
+    pub unproved: ProviderSet,
 }
 
 impl Monitor {
@@ -65,7 +72,11 @@ impl Machine {
     pub fn observations(&self) -> Option<Observations> {
         let (observer, now) = (&self.monitor.as_ref()?.observer, self.out.now);
         let providers = observer.observations(now, &self.check.roster);
-        Some(Observations { is_online: observer.is_online(now), providers })
+        Some(Observations {
+            is_online: observer.is_online(now),
+            providers,
+            unproved: self.unproved_roots(),
+        })
     }
 
     /// Each provider gets a nonce in both of the ways that a node may use which has just woken.
@@ -104,11 +115,21 @@ impl Machine {
         Some(OutageReport {
             nonce,
             outages,
+            unproved: self.unproved_roots(),
             least_work,
             heaviest,
             parent: heaviest,
             headers: Vec::new(),
         })
+    }
+
+    /// A root that was asked for while the monitor's own line was down is no fault of its signer's.
+    fn unproved_roots(&self) -> ProviderSet {
+        let observer = self.monitor.as_ref().map(|monitor| &monitor.observer);
+        match observer.is_some_and(|it| it.has_been_online(self.out.now, SILENCE)) {
+            true => self.inquiry.findings.unproved,
+            false => ProviderSet::default(),
+        }
     }
 
     /// Whether this is a monitor that tells its peers of its full node's headers, though it is a leaf.
@@ -192,6 +213,13 @@ impl Machine {
                 self.out.send(id, Message::Monitor(MonitorMessage::Report(Box::new(signed))));
                 self.stats.monitor_reports += 1;
                 // The caller hangs up, so that a report whose packet is lost is sent again.
+                return self.peers.update(id, |peer| peer.phase = Phase::Visitor);
+            }
+            Message::Monitor(MonitorMessage::GetStatements(providers))
+                if self.effort.take(now, peer, SIGNATURE_EFFORT) =>
+            {
+                let reply = MonitorMessage::Statements(self.statements_of(providers));
+                self.out.send(id, Message::Monitor(reply));
                 return self.peers.update(id, |peer| peer.phase = Phase::Visitor);
             }
             Message::Monitor(MonitorMessage::Returned(statement)) => {

@@ -57,6 +57,10 @@ impl Observer {
         2 * answers.filter(|at| now < *at + LINE_SILENCE).count() > self.subjects.len()
     }
 
+    pub fn has_been_online(&self, now: Duration, time: Duration) -> bool {
+        self.is_online(now) && now >= self.online_since + time
+    }
+
     /// The monitor has slept, or has joined another network.
     pub fn start_over(&mut self) {
         self.subjects.iter_mut().for_each(|subject| subject.answered_at = None);

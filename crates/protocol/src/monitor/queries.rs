@@ -8,7 +8,7 @@ use rand::Rng;
 use super::{MonitorId, MonitorMessage};
 use crate::limits::{QUERY_SKIPS, QUERY_TIMEOUT};
 use crate::net::sendings::Purpose;
-use crate::{Input, Machine, Message, Nonce, Output, PeerId, ProviderSet, Target};
+use crate::{Input, Machine, Message, Nonce, OutageReport, Output, PeerId, ProviderSet, Target};
 
 #[derive(Clone, Copy)]
 pub(super) struct Query {
@@ -19,6 +19,8 @@ pub(super) struct Query {
     pub asked_at: Option<Duration>,
     /// How many unknown messages have come.
     skipped: u8,
+    /// It asks a monitor for providers' statements, and not for a report.
+    is_for_roots: bool,
 }
 
 /// Ids grow with time, so the first is the oldest.
@@ -43,6 +45,27 @@ impl Queries {
 
 impl Machine {
     pub(crate) fn query(&mut self, target: Target) {
+        self.begin_query(target, false);
+    }
+
+    pub(super) fn ask_monitors_for_roots(&mut self) {
+        let monitors = ProviderSet::all(self.rules.monitors.len());
+        monitors.iter().for_each(|id| self.begin_query(Target::Monitor(id), true));
+    }
+
+    /// Takes the checked answer to a question of `asked_at`.
+    pub(crate) fn on_monitors_report(
+        &mut self,
+        monitor: MonitorId,
+        asked_at: Duration,
+        report: OutageReport,
+    ) {
+        self.inquiry.on_report(monitor, asked_at, report.unproved);
+        self.check.on_report(self.out.now, monitor, asked_at, report);
+        self.alarms.review.ring();
+    }
+
+    fn begin_query(&mut self, target: Target, is_for_roots: bool) {
         let (peer, now) = (self.peers.next_dial(), self.out.now);
         let query = Query {
             target,
@@ -50,6 +73,7 @@ impl Machine {
             dialled_at: now,
             asked_at: None,
             skipped: 0,
+            is_for_roots,
         };
         self.queries.0.insert(peer, query);
         self.out.queue.push_back(Output::Dial { peer, target, tcp_only: false });
@@ -106,6 +130,11 @@ impl Machine {
     /// Returns whether the connection is still needed.
     fn on_monitors_input(&mut self, monitor: MonitorId, query: Query, input: Input) -> bool {
         match input {
+            Input::Connected { peer } if query.is_for_roots => {
+                let question = MonitorMessage::GetStatements(self.awaited_roots());
+                self.out.send(peer, Message::Monitor(question));
+                return true;
+            }
             Input::Connected { peer } => {
                 let own =
                     self.signer.as_ref().and_then(|it| self.check.roster[it.id].latest.clone());
@@ -127,8 +156,11 @@ impl Machine {
                 self.stats.monitor_reports += 1;
                 let report = signed.report;
                 self.follow(|it, cx| it.on_report(cx, peer, &report));
-                self.check.on_report(self.out.now, monitor, query.dialled_at, report);
+                self.on_monitors_report(monitor, query.dialled_at, report);
             }
+            Input::Received {
+                message: Message::Monitor(MonitorMessage::Statements(all)), ..
+            } => self.on_supplied(monitor, &all),
             _ => {}
         }
         false

@@ -8,7 +8,7 @@ use kestrel_chain::{BlockId, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FAR_GRACE, MAX_HEADERS, ROUND_DEADLINE, SILENCE};
-use crate::{Nonce, ProviderId, Rules, Statement, VERSION};
+use crate::{Nonce, ProviderId, ProviderSet, Rules, Statement, VERSION};
 
 /// A place in the roster's list of monitors.
 pub type MonitorId = u8;
@@ -30,6 +30,9 @@ pub enum MonitorMessage {
     /// Asks a provider which release it runs.
     GetVersion,
     Version(String),
+    /// A node's only message to a monitor, if it waits for these providers' roots.
+    GetStatements(ProviderSet),
+    Statements(#[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>),
 }
 
 /// The ways in which a provider can be of no use.
@@ -84,6 +87,8 @@ pub struct OutageReport {
     pub nonce: Nonce,
     /// In the roster's order.
     pub outages: Vec<Outage>,
+    /// The providers whose roots have been missing, unopened or convicted for 45 s.
+    pub unproved: ProviderSet,
     /// A tip with less work is stale: most of the roster have passed it, or a header is 3 blocks ahead.
     pub least_work: u128,
     /// The monitor's heaviest header.

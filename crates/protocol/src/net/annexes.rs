@@ -1,90 +1,104 @@
-//! What the protocol carries for wallets about the newest blocks: each provider's annex, and the
-//! order in which to ask peers for the filters that an annex names.
+//! What the protocol carries for wallets: the roots that each provider has signed, and whom to ask
+//! for what lies under them.
 
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
+use kestrel_index::Root;
 
 use super::peer::Peer;
 use super::peers::Peers;
-use crate::limits::ANNEX_TAKES;
+use crate::limits::{ANNEX_TAKES, KEPT_ROOTS};
 use crate::timing::Alarm;
-use crate::{Annex, Callee, NetworkId, ProviderId};
+use crate::{Annex, Callee, Claim, Event, Machine, PeerId, Statement};
 
-/// The newest blocks, as a wallet or a relay's service to wallets needs to know them.
+/// The newest blocks and roots, as a wallet or a relay's service to wallets needs to know them.
 #[derive(Clone, Debug)]
 pub struct Frontier {
-    pub network: NetworkId,
     pub target: Chain,
     pub shown: BlockId,
     /// The height up to which the target's branch is that of the shown block.
     pub fork_height: u32,
-    /// Each provider's newest annex, and the block that it is about.
-    pub annexes: Vec<Option<(BlockId, Annex)>>,
-    /// Lasting peers to ask about the target, best first. On a relay the first is the one that
-    /// brought the header, or else a provider, so relays that each wait for their first seldom wait in a circle.
+    /// In the roster's order.
+    pub annexes: Vec<Annexed>,
+    /// Lasting peers to ask about the target, best first.
     pub sources: Vec<Callee>,
+    /// The first of those had the target before this node did, so relays that each wait for their first
+    /// form no circle.
+    pub is_first_upstream: bool,
 }
 
-/// The newest annex of each provider.
-pub(crate) struct Annexes(Vec<Option<(Chain, Annex)>>);
+/// What one provider has told wallets.
+#[derive(Clone, Debug, Default)]
+pub struct Annexed {
+    /// As in its newest annex.
+    pub fee_rate: Option<u64>,
+    pub is_pruned: bool,
+    /// Its last few distinct roots, newest first.
+    pub roots: Vec<HeldRoot>,
+    /// Roots that it has signed for monitors, if the wallet has had to wait for it.
+    pub supplied: Vec<Root>,
+    /// A block has shown this node that one of its recent roots is false.
+    pub is_convicted: bool,
+    /// Two monitors say that its roots have been missing, unopened or convicted for 45 s.
+    pub is_unproved: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct HeldRoot {
+    pub root: Root,
+    /// The peer from which this node first had the root, whoever had signed it. These lead to a signer, and
+    /// form no circle. None if the node had it in answer to a nonce.
+    pub via: Option<PeerId>,
+}
+
+pub(crate) struct Annexes(Vec<Annexed>);
 
 impl Annexes {
     pub fn new(providers: usize) -> Self {
-        Self(vec![None; providers])
+        Self(vec![Annexed::default(); providers])
     }
 
-    /// Returns whether anything is taken. Each digest makes wallets fetch filters, so a provider gets
-    /// only one for a block, and none for a block that is no better than its last. Its fee rate and
-    /// its index may change at any time.
-    pub fn offer(
-        &mut self,
-        provider: ProviderId,
-        block: &Chain,
-        annex: Annex,
-        target: &Chain,
-    ) -> bool {
-        let held = &mut self.0[usize::from(provider)];
-        if let Some((_, kept)) = held.as_mut().filter(|(old, _)| old.id() == block.id()) {
-            let renewed = Annex { digest: kept.digest, ..annex };
-            return std::mem::replace(kept, renewed) != renewed;
+    /// Takes a checked claim, and returns whether it tells wallets anything new.
+    pub fn offer(&mut self, claim: &Claim, via: Option<PeerId>) -> bool {
+        let Some(Annex { fee_rate, is_pruned, .. }) = claim.annex else { return false };
+        let (provider, root) = (usize::from(claim.provider), claim.root());
+        let is_this = |held: &HeldRoot| Some(held.root) == root;
+        let is_newest = root.is_none() || self.0[provider].roots.first().is_some_and(is_this);
+        if !is_newest && let Some(root) = root {
+            let earlier = self.0.iter().flat_map(|it| &it.roots).find(|held| is_this(held));
+            let via = earlier.map_or(via, |held| held.via);
+            let roots = &mut self.0[provider].roots;
+            roots.retain(|held| !is_this(held));
+            roots.insert(0, HeldRoot { root, via });
+            roots.truncate(KEPT_ROOTS);
         }
-        let is_better = held.as_ref().is_none_or(|(old, _)| {
-            block.work() > old.work() || target.contains(block.id()) && !target.contains(old.id())
-        });
-        if is_better {
-            *held = Some((block.clone(), annex));
-        }
-        is_better
+        let held = &mut self.0[provider];
+        let before = (held.fee_rate, held.is_pruned);
+        (held.fee_rate, held.is_pruned) = (fee_rate, is_pruned);
+        !is_newest || before != (fee_rate, is_pruned)
     }
 
-    pub fn frontier(
-        &self,
-        network: NetworkId,
-        peers: &Peers,
-        target: &Chain,
-        shown: &Chain,
-    ) -> Frontier {
+    pub fn frontier(&self, peers: &Peers, target: &Chain, shown: &Chain) -> Frontier {
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();
         let doubts = |it: &Peer| (it.headers.announced != Some(target.id()), it.headers.is_echo);
         members.sort_by_key(|(_, it)| (doubts(it), it.headers.rank));
+        let is_first_upstream = members.first().is_some_and(|(_, it)| doubts(it) == (false, false));
         // No peer has brought a target that came by statements, as when a dissent ends.
-        if members.first().is_some_and(|(_, it)| doubts(it) != (false, false)) {
+        if !is_first_upstream {
             members.sort_by_key(|(_, it)| it.provider().is_none());
         }
         let sources = members
             .into_iter()
             .map(|(&id, peer)| peer.provider().map_or(Callee::Peer(id), Callee::Provider));
-        let annexes =
-            self.0.iter().map(|it| it.as_ref().map(|(block, annex)| (block.id(), *annex)));
         Frontier {
-            network,
             target: target.clone(),
             shown: shown.id(),
             fork_height: target.fork_point(shown).map_or(0, Chain::height),
-            annexes: annexes.collect(),
+            annexes: self.0.clone(),
             sources: sources.collect(),
+            is_first_upstream,
         }
     }
 }
@@ -92,6 +106,7 @@ impl Annexes {
 /// The annex that a provider signs.
 #[derive(Default)]
 pub(crate) struct OwnAnnex {
+    /// The newest, and the tip at which it was made.
     given: Option<(BlockId, Annex)>,
     /// The block whose annex is being waited for, and until when.
     awaited: Option<(BlockId, Duration)>,
@@ -102,11 +117,12 @@ impl OwnAnnex {
         self.given = Some((block, annex));
     }
 
+    /// The annex for a claim about this block. Its root may be of another.
     pub fn of(&self, block: BlockId) -> Option<Annex> {
-        self.given.filter(|(other, _)| *other == block).map(|(_, annex)| annex)
+        self.given.map(|(_, annex)| annex.shortened(block))
     }
 
-    /// Whether to hold back the statement of this block. The filter is ready a moment after the
+    /// Whether to hold back the statement of this block. The root is ready a moment after the
     /// ledger, and a second statement would cost every node a message and a signature check.
     pub fn is_awaited(&mut self, now: Duration, alarm: &mut Alarm, block: BlockId) -> bool {
         if self.given.is_none_or(|(other, _)| other == block) {
@@ -115,5 +131,14 @@ impl OwnAnnex {
         self.awaited.take_if(|(other, _)| *other != block);
         let (_, until) = *self.awaited.get_or_insert((block, now + ANNEX_TAKES));
         !alarm.reached(now, until)
+    }
+}
+
+impl Machine {
+    /// Takes the annex of a checked statement, which the peer `via` has passed on.
+    pub(super) fn take_annex(&mut self, statement: &Statement, via: Option<PeerId>) {
+        if self.annexes.offer(&statement.claim, via) {
+            self.out.event(Event::ProvidersChanged);
+        }
     }
 }

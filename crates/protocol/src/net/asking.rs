@@ -64,7 +64,7 @@ impl Machine {
             }
             (Listed::Monitor(monitor), Signed::Report(signed)) => {
                 self.stats.monitor_reports += 1;
-                self.check.on_report(self.out.now, monitor, sent.asked_at, signed.report);
+                self.on_monitors_report(monitor, sent.asked_at, signed.report);
             }
             _ => {}
         }
@@ -86,6 +86,7 @@ impl Machine {
         if sent.is_prompt {
             self.check.on_first_try(provider, sent.left_at);
         }
+        self.take_annex(&statement, None);
         self.check.on_answer(now, sent.left_at, signed_from, statement);
         self.on_sounding_answered(provider, sent.asked_at);
         self.act_on_check();

@@ -209,7 +209,7 @@ impl Machine {
 
     pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let origin = peer.origin;
+        let (origin, is_member) = (peer.origin, peer.is_member());
         if service == Service::Wallet {
             self.door.on_question(id, body.len());
         }
@@ -217,7 +217,7 @@ impl Machine {
             return self.out.send(id, Message::Answer { call, body: None });
         }
         self.peers.update(id, |peer| peer.open_calls.push((call, service)));
-        self.out.event(Event::Asked { peer: id, origin, call, service, body });
+        self.out.event(Event::Asked { peer: id, origin, is_member, call, service, body });
     }
 
     pub(crate) fn answer(&mut self, id: PeerId, call: u64, body: Option<Bytes>) {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use super::annexes::Annexes;
 use super::gossip::Gossip;
 use super::peer::{Kind, Peer, Phase};
-use crate::machine::Alarms;
 use crate::{Event, Feed, Machine, Message, NodeKey, PeerId, ProviderId, Records, Rules, Target};
 
 impl Machine {
@@ -59,7 +58,7 @@ impl Machine {
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));
         (self.asked_about, self.exchanges, self.published, self.briefer) = Default::default();
-        self.alarms = Alarms::default();
+        (self.alarms, self.inquiry) = Default::default();
         self.out.event(Event::ProvidersChanged);
     }
 

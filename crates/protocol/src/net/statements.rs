@@ -35,6 +35,7 @@ impl Machine {
             }
             self.peers.update(from, |peer| peer.feed.brought_news());
             self.want_header(from, statement.claim.block);
+            self.take_annex(&statement, Some(from));
             self.check.on_statement(self.out.now, statement);
             self.act_on_check();
         }
@@ -60,6 +61,7 @@ impl Machine {
         self.dialler.on_visit_served(self.out.now, provider);
         let dialled_at = self.peers.get(&from).map_or(asked_at, |peer| peer.since);
         self.sendings.on_visit_answered(provider, asked_at);
+        self.take_annex(&statement, None);
         self.check.on_answer(self.out.now, dialled_at, asked_at, statement);
         if let Some(latest) = &self.check.roster[provider].latest {
             self.want_header(from, latest.claim.block);

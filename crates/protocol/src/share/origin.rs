@@ -30,6 +30,11 @@ impl Origin {
         Self(OWN | number << 8)
     }
 
+    /// For tables outside this crate.
+    pub fn number(self) -> u64 {
+        self.0
+    }
+
     pub(crate) fn group(self) -> u64 {
         self.0 >> 8
     }

@@ -9,7 +9,7 @@ use super::replay::Rewind;
 use crate::check::{CheckEvent, Decision, View};
 use crate::limits::{AUDITED_BLOCKS, EXPIRY_STEP};
 use crate::signer::Signer;
-use crate::{Event, Job, Machine, Output, ProviderId, Reason, RollbackCause, Status};
+use crate::{Event, Job, Machine, Output, Reason, RollbackCause, Status};
 
 impl Machine {
     pub(crate) fn review(&mut self) {
@@ -40,6 +40,7 @@ impl Machine {
         }
         self.publish(reason, valid_until);
         self.watch_feeds();
+        self.review_inquiry();
         self.make_moves();
         self.ask_about_dissenters();
         self.report_progress();
@@ -60,10 +61,7 @@ impl Machine {
     pub(crate) fn act_on_check(&mut self) {
         while let Some(event) = self.check.poll_event() {
             match event {
-                CheckEvent::Resolved(provider) => {
-                    self.on_statement_resolved(provider);
-                    self.take_annex(provider);
-                }
+                CheckEvent::Resolved(provider) => self.on_statement_resolved(provider),
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
                 CheckEvent::AskAnew(provider) => self.dialler.ask_anew(provider),
                 CheckEvent::Poll(provider) => self.dialler.poll_block(provider),
@@ -101,16 +99,6 @@ impl Machine {
                 }
                 CheckEvent::Advanced(height) => self.peers.on_block_shown(self.out.now, height),
             }
-        }
-    }
-
-    fn take_annex(&mut self, provider: ProviderId) {
-        let watch = &self.check.roster[provider];
-        if let Some((latest, block)) = watch.latest.as_ref().zip(watch.tip.as_ref())
-            && let Some(annex) = latest.claim.annex.filter(|_| latest.claim.block == block.id())
-            && self.annexes.offer(provider, block, annex, &self.target)
-        {
-            self.out.event(Event::ProvidersChanged);
         }
     }
 

@@ -94,6 +94,7 @@ impl Bench {
     fn bare_report(&self, outages: &[Outage]) -> OutageReport {
         let (outages, heaviest) = (outages.to_vec(), self.block("a0").id());
         OutageReport {
+            unproved: Default::default(),
             nonce: [0; 16],
             outages,
             least_work: 0,

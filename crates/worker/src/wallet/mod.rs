@@ -5,5 +5,5 @@ mod outlook;
 mod shown;
 
 pub use file::WalletFile;
-pub use outlook::{Outlook, callee};
+pub use outlook::{Outlook, callee, findings};
 pub use shown::Shown;

@@ -58,8 +58,8 @@ impl Outlook<'_> {
         }
     }
 
-    pub fn for_relaying(&self) -> relay::Situation {
-        let annex = |(id, key): (usize, &ProviderKey)| Some((*key, self.annex(id)?.0));
+    /// `floor` is the first height that an index should cover.
+    pub fn for_relaying(&self, is_relay: bool, floor: u32) -> relay::Situation {
         let source = |callee: &Callee| match *callee {
             Callee::Peer(PeerId(peer)) => Some(Recipient::Relay(peer)),
             Callee::Provider(id) => {
@@ -67,19 +67,39 @@ impl Outlook<'_> {
             }
             Callee::Relay(_) => None,
         };
-        let target = &self.frontier.target;
-        let waypoints = relay::waypoints(target.height());
+        let Frontier { target, annexes, sources, .. } = self.frontier;
+        let signed = |held: &kestrel_protocol::HeldRoot| relay::Signed {
+            root: held.root,
+            is_on_chain: target.contains(held.root.block),
+            via: held.via.map(|PeerId(peer)| Recipient::Relay(peer)),
+        };
+        let signer = |(&key, annexed): (_, &kestrel_protocol::Annexed)| relay::Signer {
+            key,
+            is_pruned: annexed.is_pruned,
+            roots: annexed.roots.iter().map(signed).collect(),
+        };
         relay::Situation {
             now: self.now,
             target: target.height(),
             shown: self.frontier.fork_height,
-            tips: [target.id(), self.frontier.shown],
-            waypoints: waypoints.filter_map(|height| Some(target.ancestor(height)?.id())).collect(),
-            network: self.frontier.network,
-            roster: self.roster.to_vec(),
-            annexes: self.roster.iter().enumerate().filter_map(annex).collect(),
-            sources: self.frontier.sources.iter().filter_map(source).collect(),
+            floor,
+            is_relay,
+            providers: self.roster.iter().zip(annexes).map(signer).collect(),
+            sources: sources.iter().filter_map(source).collect(),
+            is_first_upstream: self.frontier.is_first_upstream,
         }
+    }
+}
+
+/// The same findings, for the machine.
+pub fn findings(found: &relay::Findings, roster: &[ProviderKey]) -> kestrel_protocol::Findings {
+    let set = |keys: &[ProviderKey]| {
+        (0..).zip(roster).filter(|(_, key)| keys.contains(key)).map(|(id, _)| id).collect()
+    };
+    kestrel_protocol::Findings {
+        doubted: set(&found.doubted),
+        convicted: set(&found.convicted),
+        unproved: set(&found.unproved),
     }
 }
 

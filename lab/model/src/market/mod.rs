@@ -203,7 +203,7 @@ impl Marketplace {
             Event::Told { peer, service: Service::Market, body, .. } => {
                 self.notes.push((peer, body))
             }
-            Event::Asked { peer, origin, call, service: Service::Market, body } => {
+            Event::Asked { peer, origin, call, service: Service::Market, body, .. } => {
                 self.last_caller += 1;
                 self.callers.insert(self.last_caller, (peer, call));
                 let member = Some(peer).filter(|peer| self.peers.contains_key(peer));

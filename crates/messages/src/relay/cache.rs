@@ -1,0 +1,58 @@
+//! The objects that a node keeps in memory, for its own wallet and for its callers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kestrel_index::Name;
+
+use crate::objects::Checked;
+
+/// What an entry takes beside its bytes and its links.
+const ENTRY_BYTES: usize = 256;
+
+/// Objects never change, so only the room limits how long one is kept. The least recently used goes first.
+#[derive(Default)]
+pub(super) struct Cache {
+    held: BTreeMap<Name, (Checked, u64)>,
+    /// The names by their last use.
+    uses: BTreeMap<u64, Name>,
+    last_use: u64,
+    bytes: usize,
+}
+
+fn weight(object: &Checked) -> usize {
+    ENTRY_BYTES + object.bytes.len() + size_of_val(&*object.links)
+}
+
+impl Cache {
+    pub fn get(&mut self, name: &Name) -> Option<Checked> {
+        let (object, used) = self.held.get_mut(name)?;
+        self.last_use += 1;
+        self.uses.remove(&std::mem::replace(used, self.last_use));
+        self.uses.insert(self.last_use, *name);
+        Some(object.clone())
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &Name> {
+        self.held.keys()
+    }
+
+    pub fn keep(&mut self, name: Name, mut object: Checked) {
+        if self.get(&name).is_none() {
+            // A slice would keep the whole reply that it came in.
+            object.bytes = Bytes::copy_from_slice(&object.bytes);
+            self.bytes += weight(&object);
+            self.last_use += 1;
+            self.held.insert(name, (object, self.last_use));
+            self.uses.insert(self.last_use, name);
+        }
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        while self.bytes > bytes
+            && let Some((_, name)) = self.uses.pop_first()
+        {
+            self.bytes -= self.held.remove(&name).map_or(0, |(object, _)| weight(&object));
+        }
+    }
+}

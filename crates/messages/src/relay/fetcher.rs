@@ -1,0 +1,314 @@
+//! Decides whom to ask for each object that the node lacks.
+//!
+//! A relay holds a call while it fetches, so it may itself wait only for a peer that is strictly nearer to
+//! the object: the one that first brought it the root, or the one that first brought it the best header.
+//! Each of those orders is one of time, so it has no circle, and [`Route`] keeps the two from making one together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_index::{Name, Root};
+
+use super::Situation;
+use super::accounts::Account;
+use crate::limits::{
+    BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSE, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
+    RARE_CALLS, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE, UNSHOWN_PATIENCE,
+};
+use crate::objects::{Route, Wanted, is_new, usual_bytes};
+use crate::query::{Query, Recipient, Request};
+
+/// Why the node wants an object now.
+#[derive(Clone, Debug)]
+pub(super) struct Demand {
+    /// The strictest of its callers'.
+    pub route: Route,
+    /// The node wants it for itself, and so tries every peer.
+    pub is_own: bool,
+    /// Who pays for the bytes.
+    pub payers: Vec<Account>,
+    /// For peaks: the tables that should come with them.
+    pub tables_from: Option<u32>,
+}
+
+pub(super) type Demands = BTreeMap<(Name, Root), Demand>;
+
+/// A request that has yet to end.
+pub(super) struct Open {
+    pub to: Recipient,
+    pub wanted: Wanted,
+    pub payers: Vec<Account>,
+    sent_at: Duration,
+}
+
+struct Fetch {
+    /// Those that it has asked in this round, with the requests.
+    asked: Vec<(Recipient, u64)>,
+    /// When it may turn to the root's signers.
+    signers_at: Duration,
+    /// When the next round begins, if everybody has been asked.
+    round_at: Duration,
+    /// Everybody has failed, and until this time nobody is asked.
+    failed_until: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    fetches: BTreeMap<(Name, Root), Fetch>,
+    open: BTreeMap<u64, Open>,
+    /// Relays that have sent something false. They come back only on a new connection.
+    forgers: BTreeSet<u64>,
+    last_request: u64,
+    deadline: Option<Duration>,
+    /// Keeps nodes from all choosing the same signer, or the same instant.
+    pub seed: u64,
+}
+
+impl Demand {
+    fn bytes(&self, name: &Name, root: Root) -> usize {
+        usual_bytes(name) + Wanted::table_bytes(root, self.tables_from)
+    }
+}
+
+impl Fetcher {
+    pub fn deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    pub fn has_failed(&self, name: Name, root: Root, now: Duration) -> bool {
+        self.fetches.get(&(name, root)).is_some_and(|it| it.failed_until > Some(now))
+    }
+
+    pub fn end(&mut self, request: u64) -> Option<Open> {
+        self.open.remove(&request)
+    }
+
+    /// The reply was full, so its sender may be asked for the rest.
+    pub fn ask_again(&mut self, request: u64) {
+        self.fetches.values_mut().for_each(|it| it.asked.retain(|(_, id)| *id != request));
+    }
+
+    pub fn on_forgery(&mut self, from: Recipient) {
+        if let Recipient::Relay(relay) = from {
+            self.forgers.insert(relay);
+        }
+    }
+
+    pub fn poll(&mut self, demands: &Demands, situation: &Situation) -> Vec<Request> {
+        let now = situation.now;
+        self.forgers.retain(|it| situation.sources.contains(&Recipient::Relay(*it)));
+        let open = &self.open;
+        self.fetches.retain(|key, fetch| match fetch.failed_until {
+            Some(until) => now < until,
+            None => {
+                demands.contains_key(key) || fetch.asked.iter().any(|it| open.contains_key(&it.1))
+            }
+        });
+        let mut lacking = BTreeMap::<Root, usize>::new();
+        for ((name, root), demand) in demands {
+            *lacking.entry(*root).or_default() += demand.bytes(name, *root);
+        }
+        self.deadline = None;
+        let mut batches = Vec::<(u64, usize)>::new();
+        for (&(name, root), demand) in demands {
+            let first_new = batches.first().map_or(u64::MAX, |it| it.0);
+            let turn = Turn { name, root, demand, situation, lacking: lacking[&root] };
+            let stripe = batches.len().saturating_sub(usize::from(
+                batches.last().is_some_and(|(_, bytes)| *bytes < BATCH_BYTES),
+            ));
+            let Some((to, route)) = self.next(&turn, stripe, first_new) else { continue };
+            let has_room = |(id, bytes): &&mut (u64, usize)| {
+                let Open { to: other, wanted, payers, .. } = &self.open[id];
+                (*other, wanted.root, wanted.route, payers) == (to, root, route, &demand.payers)
+                    && *bytes < BATCH_BYTES
+                    && wanted.names.len() < MAX_WANTED_NAMES
+            };
+            let id = match batches.iter_mut().find(has_room) {
+                Some((id, bytes)) => {
+                    *bytes += demand.bytes(&name, root);
+                    *id
+                }
+                None => {
+                    self.last_request += 1;
+                    batches.push((self.last_request, demand.bytes(&name, root)));
+                    self.last_request
+                }
+            };
+            let Open { wanted, .. } = self.open.entry(id).or_insert_with(|| Open {
+                to,
+                wanted: Wanted { route, ..Wanted::new(root, Vec::new()) },
+                payers: demand.payers.clone(),
+                sent_at: now,
+            });
+            wanted.names.push(name);
+            wanted.tables_from = wanted.tables_from.or(demand.tables_from);
+            self.fetches.entry((name, root)).and_modify(|fetch| fetch.asked.push((to, id)));
+            self.wake_at(now + turn.patience(to));
+        }
+        let request = |(id, _)| {
+            let Open { to, wanted, .. } = &self.open[&id];
+            Request { id, to: *to, query: Query::Objects(wanted.clone()) }
+        };
+        batches.into_iter().map(request).collect()
+    }
+
+    fn wake_at(&mut self, at: Duration) {
+        self.deadline = Some(self.deadline.map_or(at, |other| other.min(at)));
+    }
+
+    fn random(&self, salt: impl serde::Serialize) -> u64 {
+        let bytes = postcard::to_stdvec(&(self.seed, salt)).expect("plain data always encodes");
+        u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes"))
+    }
+
+    /// Whom to ask for this object now, if anybody.
+    fn next(&mut self, turn: &Turn, stripe: usize, first_new: u64) -> Option<(Recipient, Route)> {
+        let (key, now) = ((turn.name, turn.root), turn.situation.now);
+        if !self.fetches.contains_key(&key) {
+            let signers_at = now + turn.wait_for_relays(self.random(turn.root));
+            let round_at = now + RELAY_ROUND;
+            self.fetches
+                .insert(key, Fetch { asked: Vec::new(), signers_at, round_at, failed_until: None });
+        }
+        let fetch = &self.fetches[&key];
+        if let Some(until) = fetch.failed_until {
+            self.wake_at(until);
+            return None;
+        }
+        if let Some(due) = self.awaited_until(turn).filter(|due| now < *due) {
+            self.wake_at(due);
+            return None;
+        }
+        let is_unasked = |to: &Recipient| fetch.asked.iter().all(|(other, _)| other != to);
+        let peers = turn.peers(stripe).into_iter();
+        let mut peers =
+            peers.filter(|(to, _)| is_unasked(to) && self.may_ask(*to, turn, first_new));
+        let mut signers = turn.signers(self.random(turn.root)).into_iter().filter(is_unasked);
+        let (peer, signer) = (peers.next(), signers.next());
+        let has_tried_enough = fetch.asked.len() >= RELAY_TRIES;
+        let is_provider = |(to, _): &(Recipient, u64)| matches!(to, Recipient::Provider(_));
+        let due_signer = signer.filter(|_| now >= fetch.signers_at).map(|it| (it, Route::Held));
+        let next = match (has_tried_enough, turn.demand.is_own) {
+            (true, false) => due_signer,
+            (true, true) if !fetch.asked.iter().any(is_provider) => due_signer.or(peer),
+            _ => peer.or(due_signer),
+        };
+        if next.is_some() {
+            return next;
+        }
+        let (open, fetch) = (&self.open, self.fetches.get_mut(&key)?);
+        let is_open = |(_, id): &(Recipient, u64)| open.contains_key(id);
+        let has_hope =
+            signer.is_some() || fetch.asked.iter().any(|it| is_open(it) && is_provider(it));
+        let wake_at = match has_hope {
+            false if fetch.asked.iter().any(is_open) => return None,
+            false => {
+                fetch.failed_until = Some(now + FAILED_FETCH_PAUSE);
+                now
+            }
+            // Relays that lacked it have begun to fetch it, and may have it by now.
+            true if now >= fetch.round_at => {
+                fetch.asked.retain(|it| is_open(it) || is_provider(it));
+                fetch.round_at = now + RELAY_ROUND;
+                now
+            }
+            true if now < fetch.signers_at => fetch.round_at.min(fetch.signers_at),
+            true => fetch.round_at,
+        };
+        self.wake_at(wake_at);
+        None
+    }
+
+    /// How long the requests that are under way may still take. A provider waits for nobody, so a request
+    /// to one will do whatever its root and its route.
+    fn awaited_until(&self, turn: &Turn) -> Option<Duration> {
+        let will_do = |open: &&Open| {
+            open.wanted.names.contains(&turn.name)
+                && (matches!(open.to, Recipient::Provider(_))
+                    || open.wanted.root == turn.root && open.wanted.route <= turn.demand.route)
+        };
+        self.open.values().filter(will_do).map(|it| it.sent_at + turn.patience(it.to)).max()
+    }
+
+    /// Roots that nobody opens must not take all the calls that a relay lets this node have open.
+    fn may_ask(&self, to: Recipient, turn: &Turn, first_new: u64) -> bool {
+        let Recipient::Relay(relay) = to else { return true };
+        let is_rare = |root| !turn.situation.is_common(root);
+        let rare = self.open.iter().filter(|(id, open)| {
+            let may_be_joined = **id >= first_new && open.wanted.root == turn.root;
+            open.to == to && !may_be_joined && is_rare(open.wanted.root)
+        });
+        !self.forgers.contains(&relay) && (!is_rare(turn.root) || rare.count() < RARE_CALLS)
+    }
+}
+
+/// One object, at one poll.
+struct Turn<'a> {
+    name: Name,
+    root: Root,
+    demand: &'a Demand,
+    situation: &'a Situation,
+    /// About the bytes that the node lacks under this root, which share its line.
+    lacking: usize,
+}
+
+impl Turn<'_> {
+    fn patience(&self, to: Recipient) -> Duration {
+        let least = match to {
+            // A swarm that is slow with a block is as slow with its table.
+            _ if self.root.block.height > self.situation.shown => UNSHOWN_PATIENCE,
+            Recipient::Provider(_) => SIGNER_PATIENCE,
+            _ => RELAY_PATIENCE,
+        };
+        MAX_PATIENCE.min(least + LINE_RATE.time_for(self.lacking))
+    }
+
+    /// The time that relays have to themselves. It is random for bulk, so that a crowd whose relays are all
+    /// cold does not come to the providers at once.
+    fn wait_for_relays(&self, random: u64) -> Duration {
+        let Situation { sources, target, .. } = self.situation;
+        let has_only_relays = sources.iter().all(|it| matches!(it, Recipient::Relay(_)));
+        let (least, most) = BULK_WAIT;
+        match is_new(&self.name, *target) || !self.situation.is_common(self.root) {
+            _ if sources.is_empty() || !has_only_relays => Duration::ZERO,
+            true => SIGNER_PATIENCE,
+            false => least + Duration::from_millis(random % (most - least).as_millis() as u64),
+        }
+    }
+
+    /// The lasting peers, in the order in which to ask them, and how each may fetch.
+    fn peers(&self, stripe: usize) -> Vec<(Recipient, Route)> {
+        let Self { situation, root, .. } = *self;
+        let is_signer =
+            |to: &Recipient| situation.signers(root).any(|it| *to == Recipient::Provider(it));
+        let mut sources = situation.sources.clone();
+        let mut peers =
+            Vec::from_iter(sources.extract_if(.., |it| is_signer(it)).map(|it| (it, Route::Held)));
+        let via = situation.via(root).filter(|_| self.demand.route == Route::Signer);
+        if situation.is_relay {
+            let upstream = situation.sources.first().filter(|_| situation.is_first_upstream);
+            peers.extend(via.map(|it| (it, Route::Signer)));
+            peers.extend(upstream.map(|it| (*it, Route::Header)));
+            peers.extend(sources.into_iter().map(|it| (it, Route::Held)));
+        } else {
+            // Nobody waits for a leaf, so it spreads its requests over all its relays.
+            let turn = stripe % sources.len().max(1);
+            sources.rotate_left(turn);
+            let via = via.filter(|_| !situation.is_common(root));
+            peers.extend(via.into_iter().chain(sources).map(|it| (it, Route::Signer)));
+        }
+        peers
+    }
+
+    /// One signer is not enough, since it may be one that answers nobody. The node's own wallet may know a root
+    /// from elsewhere, and then any provider may have the object.
+    fn signers(&self, random: u64) -> Vec<Recipient> {
+        let mut keys = Vec::from_iter(self.situation.signers(self.root));
+        if keys.is_empty() {
+            keys.extend(self.situation.providers.iter().map(|it| it.key));
+        }
+        let turn = random as usize % keys.len().max(1);
+        keys.rotate_left(turn);
+        keys.into_iter().map(Recipient::Provider).collect()
+    }
+}

@@ -1,0 +1,283 @@
+//! Fetches the index's objects from the swarm, for the node's own wallet and, on a relay, for other nodes.
+//!
+//! Every object is named by its hash and checked before it is kept or passed on, so a peer can only withhold one.
+//! A relay fetches for others only what lies under a root that a provider has signed lately, and within
+//! [budgets](accounts). `docs/swarm.md` has the rules.
+
+mod accounts;
+mod cache;
+mod disputes;
+mod fetcher;
+mod situation;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use kestrel_index::{Name, Root};
+
+use self::accounts::{Account, Accounts};
+use self::cache::Cache;
+use self::disputes::Disputes;
+pub use self::disputes::Findings;
+use self::fetcher::{Demand, Demands, Fetcher, Open};
+pub use self::situation::{Signed, Signer, Situation};
+use crate::ProviderKey;
+use crate::limits::{
+    CALLS_OF_ORIGIN, LEAF_CACHE_BYTES, NEW_BLOCKS, OWN_CALL_TIME, RELAY_CACHE_BYTES,
+    RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, REQUEST_BYTES, UNSIGNED_CALL_TIME,
+};
+use crate::objects::{Checked, Gathered, Route, Wanted, is_new, table_height};
+use crate::query::{Answer, Query, Request};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    /// The node's own wallet.
+    Own,
+    /// A peer, by the number of its origin.
+    Peer(u64),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// None refuses the call.
+    Reply {
+        call: u64,
+        answer: Option<Answer>,
+    },
+    Ask(Request),
+    /// They have changed, or the roster has.
+    Found(Findings),
+}
+
+struct Call {
+    /// None once it has had its reply. A caller that does not wait may ask again, so the fetching goes on.
+    id: Option<u64>,
+    caller: Caller,
+    wanted: Wanted,
+    came_at: Duration,
+}
+
+/// While it [is busy](Relaying::is_busy), a driver calls [`Relaying::poll`] after each call and each answer, whenever
+/// the ledger or a provider's annex changes, and at the [deadline](Relaying::deadline).
+#[derive(Default)]
+pub struct Relaying {
+    cache: Cache,
+    calls: Vec<Call>,
+    fetcher: Fetcher,
+    accounts: Accounts,
+    disputes: Disputes,
+    replies: Vec<Action>,
+    deadline: Option<Duration>,
+}
+
+impl Relaying {
+    /// A monitor judges every provider's roots all the time.
+    pub fn new(seed: u64, is_monitor: bool) -> Self {
+        let mut relaying = Self { disputes: Disputes::new(is_monitor), ..Self::default() };
+        relaying.fetcher.seed = seed;
+        relaying
+    }
+
+    /// Names the providers for whose roots the wallet waits now. While there are any, the node judges roots too.
+    pub fn doubt(&mut self, providers: Vec<ProviderKey>) {
+        if self.disputes.doubt(providers) {
+            self.deadline = Some(Duration::ZERO);
+        }
+    }
+
+    /// Takes a question. The driver numbers the calls, and each gets one reply.
+    pub fn asked(&mut self, call: u64, caller: Caller, query: Query, now: Duration) {
+        self.deadline = Some(Duration::ZERO);
+        match query {
+            Query::Objects(wanted) if self.has_room_for(caller) => {
+                self.calls.push(Call { id: Some(call), caller, wanted, came_at: now })
+            }
+            _ => self.replies.push(Action::Reply { call, answer: None }),
+        }
+    }
+
+    fn has_room_for(&self, caller: Caller) -> bool {
+        caller == Caller::Own
+            || self.calls.len() < RELAYED_CALLS
+                && self.calls.iter().filter(|it| it.caller == caller).count() < CALLS_OF_ORIGIN
+    }
+
+    /// Takes the answer to a request, or None if the call has failed. Every request needs one.
+    pub fn answer(&mut self, id: u64, answer: Option<Answer>, now: Duration) {
+        let Some(Open { to, wanted, payers, .. }) = self.fetcher.end(id) else { return };
+        self.deadline = Some(Duration::ZERO);
+        let given = match answer {
+            Some(Answer::Objects(given)) => given,
+            _ => Vec::new(),
+        };
+        let (mut unread, mut bytes, mut is_forged) = (given.iter().peekable(), 0, false);
+        // An honest reply follows the same walk, so this takes nothing that was not asked for.
+        wanted.gather(|name| {
+            let Some((_, given)) = unread.next_if(|(other, _)| other == name) else {
+                return None;
+            };
+            let checked = Checked::new(name, given.clone());
+            is_forged |= checked.is_none();
+            bytes += checked.as_ref().map_or(0, |it| it.bytes.len());
+            checked.inspect(|it| self.cache.keep(*name, it.clone()))
+        });
+        if is_forged || unread.next().is_some() {
+            self.fetcher.on_forgery(to);
+        } else if bytes >= REPLY_BYTES {
+            self.fetcher.ask_again(id);
+        }
+        payers.into_iter().for_each(|it| self.accounts.charge(it, REQUEST_BYTES + bytes, now));
+    }
+
+    /// If it is not, a poll gives nothing.
+    pub fn is_busy(&self) -> bool {
+        self.deadline.is_some() || self.disputes.is_busy()
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
+        let (mut demands, mut deadlines) = (Demands::new(), Vec::new());
+        self.accounts.forget_paid(situation.now);
+        for mut call in std::mem::take(&mut self.calls) {
+            if let Some(until) = self.serve(&mut call, situation, &mut demands) {
+                deadlines.push(until);
+                self.calls.push(call);
+            }
+        }
+        let mut actions = std::mem::take(&mut self.replies);
+        let cache = RefCell::new(&mut self.cache);
+        let review = self
+            .disputes
+            .review(situation, &|name: &Name| Some(cache.borrow_mut().get(name)?.bytes));
+        for (root, name) in review.lacking {
+            demand(&mut demands, (name, root), Route::Signer, None, None);
+        }
+        actions.extend(review.findings.map(Action::Found));
+        actions.extend(self.fetcher.poll(&demands, situation).into_iter().map(Action::Ask));
+        self.deadline =
+            deadlines.into_iter().chain(self.fetcher.deadline()).chain(review.deadline).min();
+        // What calls still wait for was used just now, and so goes last.
+        let room = if situation.is_relay { RELAY_CACHE_BYTES } else { LEAF_CACHE_BYTES };
+        let own_calls = self.calls.iter().filter(|it| it.caller == Caller::Own).count();
+        self.cache.shrink_to(room + own_calls * 2 * REPLY_BYTES);
+        actions
+    }
+
+    /// Replies to the call if it can, and notes what it lacks. Returns until when to keep it.
+    fn serve(
+        &mut self,
+        call: &mut Call,
+        situation: &Situation,
+        demands: &mut Demands,
+    ) -> Option<Duration> {
+        let Call { caller, ref wanted, came_at, .. } = *call;
+        let (root, now) = (wanted.root, situation.now);
+        let upload = match caller {
+            Caller::Own => None,
+            Caller::Peer(origin) => Some(Account::Upload(origin)),
+        };
+        let Gathered { found, missing } = match upload {
+            Some(account) if !self.accounts.has_credit(account, now) => Gathered::default(),
+            _ => wanted.gather(|name| self.cache.get(name)),
+        };
+        let is_signed = situation.signers(root).next().is_some();
+        let until = came_at
+            + match caller {
+                Caller::Own => OWN_CALL_TIME,
+                Caller::Peer(_) if is_signed => RELAYED_CALL_TIME,
+                Caller::Peer(_) => UNSIGNED_CALL_TIME,
+            };
+        let mut waits = false;
+        for name in missing.into_iter().filter(|_| now < until) {
+            let (name, payers) = match caller {
+                Caller::Own => (name, None),
+                // The caller may have had the statement first.
+                Caller::Peer(_) if !is_signed => {
+                    waits = true;
+                    continue;
+                }
+                Caller::Peer(origin) => {
+                    let Some(name) = self.next_on_path(root, name) else { continue };
+                    let Some(payers) = self.payers(&name, root, origin, situation) else {
+                        continue;
+                    };
+                    (name, Some(payers))
+                }
+            };
+            if !self.fetcher.has_failed(name, root, now) {
+                let tables_from = self.tables_to_prefetch(&name, wanted);
+                demand(demands, (name, root), wanted.route, payers, tables_from);
+                waits = true;
+            }
+        }
+        if let Some(id) = call.id.take_if(|_| !waits || call.wanted.route == Route::Held) {
+            let bytes = REQUEST_BYTES + found.iter().map(|(_, it)| it.len()).sum::<usize>();
+            upload.into_iter().for_each(|account| self.accounts.charge(account, bytes, now));
+            let answer = (!found.is_empty()).then_some(Answer::Objects(found));
+            self.replies.push(Action::Reply { call: id, answer });
+        }
+        waits.then_some(until)
+    }
+
+    /// The first object that the node lacks on the way from the root down to this name. None if the root
+    /// does not lead there, so callers can't make up work.
+    fn next_on_path(&mut self, root: Root, name: Name) -> Option<Name> {
+        let mut at = Name::Peaks(root);
+        while let Some(object) = self.cache.get(&at) {
+            at = object.link_towards(&name)?;
+        }
+        Some(at)
+    }
+
+    /// Who pays if the relay fetches this object for a peer. None if they can't.
+    fn payers(
+        &self,
+        name: &Name,
+        root: Root,
+        origin: u64,
+        situation: &Situation,
+    ) -> Option<Vec<Account>> {
+        let has_credit = |account: &Account| self.accounts.has_credit(*account, situation.now);
+        match is_new(name, situation.target) {
+            true => Some(vec![situation.signers(root).map(Account::Signer).find(has_credit)?]),
+            false => Some(vec![Account::Caller(origin), Account::Callers])
+                .filter(|payers| payers.iter().all(has_credit)),
+        }
+    }
+
+    /// The newest tables come with the peaks, which saves a round trip at each hop. More than a few come
+    /// sooner from several relays.
+    fn tables_to_prefetch(&self, name: &Name, wanted: &Wanted) -> Option<u32> {
+        let tip = wanted.root.block.height;
+        let from = wanted.tables_from.filter(|_| matches!(name, Name::Peaks(_)))?;
+        (from <= tip && tip - from < NEW_BLOCKS).then_some(())?;
+        let held = self.cache.names().filter_map(table_height);
+        let held = Vec::from_iter(held.filter(|height| *height >= from));
+        (from..=tip).find(|height| !held.contains(height))
+    }
+}
+
+/// `payers` is None for the node's own needs.
+fn demand(
+    demands: &mut Demands,
+    key: (Name, Root),
+    route: Route,
+    payers: Option<Vec<Account>>,
+    tables_from: Option<u32>,
+) {
+    // A caller that does not wait can be in no circle.
+    let route = if route == Route::Held { Route::Signer } else { route };
+    let is_own = payers.is_none();
+    let new = Demand { route, is_own, payers: payers.unwrap_or_default(), tables_from };
+    let held = demands.entry(key).or_insert_with(|| new.clone());
+    held.route = held.route.min(route);
+    held.tables_from = held.tables_from.into_iter().chain(tables_from).min();
+    if is_own {
+        (held.is_own, held.payers) = (true, Vec::new());
+    }
+}

@@ -1,0 +1,60 @@
+//! What a driver tells [`Relaying`](super::Relaying) of its node.
+
+use std::time::Duration;
+
+use kestrel_index::Root;
+
+use crate::ProviderKey;
+use crate::query::Recipient;
+
+#[derive(Clone, Debug, Default)]
+pub struct Situation {
+    pub now: Duration,
+    /// The height of the best header.
+    pub target: u32,
+    /// The height up to which the node shows that header's branch.
+    pub shown: u32,
+    /// The first height that an index should cover.
+    pub floor: u32,
+    /// Other nodes may be waiting for this one.
+    pub is_relay: bool,
+    /// In the roster's order.
+    pub providers: Vec<Signer>,
+    /// The lasting peers to ask, best first.
+    pub sources: Vec<Recipient>,
+    /// The first of them had the best header before this node did.
+    pub is_first_upstream: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Signer {
+    pub key: ProviderKey,
+    pub is_pruned: bool,
+    /// Newest first.
+    pub roots: Vec<Signed>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Signed {
+    pub root: Root,
+    /// Its block is the best header or an ancestor of it.
+    pub is_on_chain: bool,
+    /// The relay from which this node first had the root.
+    pub via: Option<Recipient>,
+}
+
+impl Situation {
+    pub(super) fn signers(&self, root: Root) -> impl Iterator<Item = ProviderKey> {
+        let has_signed = move |it: &&Signer| it.roots.iter().any(|signed| signed.root == root);
+        self.providers.iter().filter(has_signed).map(|it| it.key)
+    }
+
+    pub(super) fn via(&self, root: Root) -> Option<Recipient> {
+        let mut roots = self.providers.iter().flat_map(|it| &it.roots);
+        roots.find(|signed| signed.root == root)?.via.filter(|via| self.sources.contains(via))
+    }
+
+    pub(super) fn is_common(&self, root: Root) -> bool {
+        2 * self.signers(root).count() > self.providers.len()
+    }
+}

@@ -1,0 +1,1 @@
+//! Relays, honest or not, in memory.

@@ -1,0 +1,150 @@
+//! What a node asks the monitors about providers' roots, and what it makes of their answers.
+//!
+//! It asks only while its wallet waits for some provider's root, and now and then while it relies on an answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_index::Root;
+
+use super::MonitorId;
+use crate::limits::{
+    INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, ROUND_DEADLINE, UNPROVED_FOR,
+};
+use crate::timing::Alarm;
+use crate::{Annexed, Event, Machine, ProviderId, ProviderSet, Statement};
+
+/// What the node's own services have found of providers' roots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// The wallet waits for these, over more blocks than it can index by itself.
+    pub doubted: ProviderSet,
+    /// A block has shown that one of their recent roots is false.
+    pub convicted: ProviderSet,
+    /// Their roots have been missing, unopened or convicted for 45 s. Only a monitor goes by this.
+    pub unproved: ProviderSet,
+}
+
+struct Report {
+    monitor: MonitorId,
+    asked_at: Duration,
+    unproved: ProviderSet,
+}
+
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    pub findings: Findings,
+    /// Since when the wallet has waited without a break.
+    waits_since: Duration,
+    asked_at: Option<Duration>,
+    /// The newest of each monitor.
+    reports: Vec<Report>,
+    /// What those reports come to.
+    unproved: ProviderSet,
+    /// The root that a provider has given to a monitor, which need not be the one that it gives this node.
+    supplied: Vec<(ProviderId, MonitorId, Root)>,
+}
+
+impl Inquiry {
+    pub fn on_report(&mut self, monitor: MonitorId, asked_at: Duration, unproved: ProviderSet) {
+        self.reports.retain(|report| report.monitor != monitor);
+        self.reports.push(Report { monitor, asked_at, unproved });
+    }
+
+    /// Returns whether the monitors' word has changed.
+    fn review(&mut self, now: Duration, online_since: Duration, alarm: &mut Alarm) -> bool {
+        self.reports.retain(|report| {
+            report.asked_at >= online_since
+                && (report.unproved.is_empty()
+                    || !alarm.reached(now, report.asked_at + UNPROVED_FOR))
+        });
+        let sets = self.reports.iter().map(|report| report.unproved);
+        let common = sets.reduce(|a, b| a.without(a.without(b)));
+        let unproved = common.filter(|_| self.reports.len() >= MONITORS_NEEDED).unwrap_or_default();
+        std::mem::replace(&mut self.unproved, unproved) != unproved
+    }
+
+    fn awaited(&self) -> ProviderSet {
+        self.findings.doubted.without(self.unproved).without(self.findings.convicted)
+    }
+
+    /// Whether to ask now. The pauses grow with the wait, so a fleet that is stuck asks little.
+    fn ask(&mut self, now: Duration, alarm: &mut Alarm) -> bool {
+        let (least, most) = INQUIRY_PAUSES;
+        let pause = |at: Duration| match self.awaited().is_empty() {
+            false => Some((at.saturating_sub(self.waits_since) / 8).clamp(least, most)),
+            true => (!self.unproved.is_empty()).then_some(INQUIRY_RENEWAL),
+        };
+        let last = self.asked_at.max(self.reports.iter().map(|it| it.asked_at).min());
+        let is_due = match last {
+            Some(at) => pause(at).is_some_and(|pause| alarm.reached(now, at + pause)),
+            None => !self.awaited().is_empty(),
+        };
+        if is_due {
+            self.asked_at = Some(now);
+            alarm.set(now + least);
+        }
+        is_due
+    }
+
+    pub fn describe(&self, provider: ProviderId, annexed: &mut Annexed) {
+        annexed.is_convicted = self.findings.convicted.contains(provider);
+        annexed.is_unproved = self.unproved.contains(provider);
+        let supplied = self.supplied.iter().filter(|it| it.0 == provider);
+        annexed.supplied = supplied.map(|it| it.2).collect();
+    }
+}
+
+impl Machine {
+    pub(crate) fn on_findings(&mut self, findings: Findings) {
+        let before = std::mem::replace(&mut self.inquiry.findings, findings);
+        if before.doubted.is_empty() {
+            self.inquiry.waits_since = self.out.now;
+        }
+        if before.convicted != findings.convicted {
+            self.out.event(Event::ProvidersChanged);
+        }
+        self.alarms.review.ring();
+    }
+
+    /// Runs with the review, under that alarm.
+    pub(crate) fn review_inquiry(&mut self) {
+        let (now, alarm) = (self.out.now, &mut self.alarms.review);
+        if self.inquiry.review(now, self.check.online_since(), alarm) {
+            self.out.event(Event::ProvidersChanged);
+        }
+        if self.monitor.is_some() || !self.inquiry.ask(now, alarm) {
+            return;
+        }
+        self.call_monitors();
+        // The monitors have found no fault, so they may have been given a better root.
+        if !self.inquiry.awaited().is_empty() && now >= self.inquiry.waits_since + ROUND_DEADLINE {
+            self.ask_monitors_for_roots();
+        }
+    }
+
+    /// The newest statement of each of these providers, for a node that has asked this monitor.
+    pub(super) fn statements_of(&self, providers: ProviderSet) -> Vec<Arc<Statement>> {
+        let asked = self.check.roster.iter().filter(|(it, _)| providers.contains(*it));
+        asked.filter_map(|(_, watch)| watch.latest.clone()).collect()
+    }
+
+    pub(super) fn awaited_roots(&self) -> ProviderSet {
+        self.inquiry.awaited()
+    }
+
+    /// They count only for their roots. A monitor may have chosen old ones.
+    pub(super) fn on_supplied(&mut self, monitor: MonitorId, statements: &[Arc<Statement>]) {
+        for statement in statements {
+            let provider = statement.claim.provider;
+            if let Some(root) = statement.claim.root()
+                && self.inquiry.awaited().contains(provider)
+                && self.verifier.is_signed(&self.rules, statement)
+            {
+                self.inquiry.supplied.retain(|it| (it.0, it.1) != (provider, monitor));
+                self.inquiry.supplied.push((provider, monitor, root));
+                self.out.event(Event::ProvidersChanged);
+            }
+        }
+    }
+}
