@@ -20,6 +20,8 @@ mod name;
 mod piece;
 mod range;
 mod sketch;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod trie;
 

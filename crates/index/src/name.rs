@@ -47,8 +47,7 @@ impl Name {
     /// The names that this object commits to. None unless `bytes` are exactly that object.
     pub fn links(&self, bytes: &[u8]) -> Option<Vec<Self>> {
         let names = |links: Vec<Link>| {
-            let block = |link: Link| link.range.is_block().then(|| Self::Block(link.last_block()));
-            links.into_iter().flat_map(move |link| [link.name()].into_iter().chain(block(link)))
+            links.into_iter().flat_map(|link| [Self::Block(link.last_block()), link.name()])
         };
         match *self {
             Self::Peaks(root) => Some(names(root.decode(bytes)?).collect()),
