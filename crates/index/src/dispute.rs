@@ -1,32 +1,25 @@
-//! The bisection of two roots, and the evidence that it ends in.
+//! The bisection of two roots.
 //!
 //! It goes down the nodes to a range of which both roots offer different tables, and down that table's
 //! trie to one entry. A block then says which is false. A malformed object never decodes, so its
 //! signer is left owing it, as if it had sent nothing.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use kestrel_chain::{BlockHash, BlockId, Header};
-use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::HASH_BITS;
 use crate::name::{Missing, Source, read};
-use crate::trie::{Entry, Place, Subtrie, Trie};
-use crate::{BlockTable, Fingerprint, Link, Name, Range, Root, SIZES, Sketch, Step, Table};
-
-/// Evidence has the peaks, two paths of five nodes, ten steps, and a block or a sketch.
-const MAX_EVIDENCE_OBJECTS: usize = 22;
+use crate::trie::{Digest, Entry, Place, Subtrie, Trie};
+use crate::{BlockTable, Fingerprint, Hit, Link, Name, Range, Root, SIZES, Sketch, Step, Table};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Comparison {
     /// Wherever both offer a table of the same blocks, it is the same. They may be on different
     /// forks, or differ in tables that one of them no longer offers.
     Agreed,
-    /// One of them is false. If both are, this convicts the first.
-    False(Box<Evidence>),
+    /// This one is false, whatever the other is. That follows from the objects under it alone, with no
+    /// headers, so whoever gets the same objects finds the same.
+    False(Root),
     /// The objects to fetch next under each root. A name that is in both lists is one on which
     /// they agree, such as a block, and which either signer can give.
     Needs([Vec<Name>; 2]),
@@ -42,12 +35,12 @@ pub fn compare(a: Root, b: Root, source: &impl Source) -> Comparison {
     };
     // An earlier range may yet turn out to differ, and would be bisected in place of this one.
     if !pair.is_waiting()
-        && let Some(lie) = pair.narrow(conflict)
+        && let Some(claims) = pair.narrow(conflict)
     {
-        for (root, needs) in pair.roots.into_iter().zip(&mut pair.needs) {
-            match Evidence::gather(root, lie, source) {
-                Ok(Some(evidence)) => return Comparison::False(Box::new(evidence)),
-                Ok(None) => {}
+        for ((root, claim), needs) in pair.roots.into_iter().zip(claims).zip(&mut pair.needs) {
+            match claim.is_false(root, source) {
+                Ok(true) => return Comparison::False(root),
+                Ok(false) => {}
                 Err(Missing(name)) => needs.push(name),
             }
         }
@@ -134,8 +127,8 @@ impl<S: Source> Pair<'_, S> {
         offered.find_map(|(a, b)| self.conflict_under([a, b]))
     }
 
-    /// A claim that at least one of the two has made falsely.
-    fn narrow(&mut self, conflict: Conflict) -> Option<Lie> {
+    /// A claim of each side, of which at least one is false.
+    fn narrow(&mut self, conflict: Conflict) -> Option<[Claim; 2]> {
         match conflict {
             Conflict::Chain(mut differing, mut shared) => {
                 while differing + 1 < shared {
@@ -147,24 +140,25 @@ impl<S: Source> Pair<'_, S> {
                     let [a, b] = self.both(|side| hash_at(roots[side], height, source))?;
                     *(if a == b { &mut shared } else { &mut differing }) = height;
                 }
-                Some(Lie::Parent { height: shared })
+                Some([Claim::Parent { height: shared }; 2])
             }
-            Conflict::Tables([a, _]) if a.range.is_block() => {
-                Some(Lie::BlockTable { height: a.range.first() })
+            Conflict::Tables(tables) if tables[0].range.is_block() => {
+                Some(tables.map(Claim::BlockTable))
             }
             Conflict::Tables(tables @ [a, b]) if a.trie == b.trie => self.narrow_sketches(tables),
             Conflict::Tables(tables) => self.narrow_tries(tables),
         }
     }
 
-    fn narrow_sketches(&mut self, tables: [Table; 2]) -> Option<Lie> {
+    fn narrow_sketches(&mut self, tables: [Table; 2]) -> Option<[Claim; 2]> {
         let source = self.source;
         let [a, b] = self.both(|side| sketch(tables[side], source))?;
         let cells = a.cells().merge_join_by(b.cells(), u64::cmp).find(|it| !it.is_both())?;
-        Some(Lie::Sketch { range: tables[0].range, cell: cells.into_left() })
+        let cell = cells.into_left();
+        Some(tables.map(|table| Claim::Sketch { table, cell }))
     }
 
-    fn narrow_tries(&mut self, tables: [Table; 2]) -> Option<Lie> {
+    fn narrow_tries(&mut self, tables: [Table; 2]) -> Option<[Claim; 2]> {
         let (source, trie) = (self.source, Trie::of(tables[0]));
         let mut paths = tables.map(Path::top);
         let entry = loop {
@@ -184,7 +178,11 @@ impl<S: Source> Pair<'_, S> {
         if a != b {
             return self.narrow(Conflict::Chain(hit.height, trie.range.last()));
         }
-        Some(Lie::Count { range: trie.range, height: hit.height, fingerprint: hit.fingerprint })
+        Some(tables.map(|table| Claim::Count {
+            table,
+            height: hit.height,
+            fingerprint: hit.fingerprint,
+        }))
     }
 }
 
@@ -201,7 +199,7 @@ impl Path {
         Self { trie, place, subtrie: Subtrie::Closed { digest, offset: 0 } }
     }
 
-    fn digest(&self) -> crate::trie::Digest {
+    fn digest(&self) -> Digest {
         self.trie.digest(self.place, &self.subtrie)
     }
 
@@ -243,15 +241,11 @@ impl Path {
     }
 }
 
-/// The block that `root` names at `height`. None if it has no such height.
-fn hash_at(root: Root, height: u32, source: &impl Source) -> Result<Option<BlockHash>, Missing> {
+/// The block that `root` names at `height`, which must be one of its heights.
+fn hash_at(root: Root, height: u32, source: &impl Source) -> Result<BlockHash, Missing> {
     let ranges = (0..SIZES.len()).rev().filter_map(|level| Range::around(height, level));
-    for range in ranges.filter(|range| range.last() == height) {
-        if let Some(link) = root.link(range, source)? {
-            return Ok(Some(link.last));
-        }
-    }
-    Ok(None)
+    let mut links = ranges.filter(|it| it.last() == height).map(|it| root.link(it, source));
+    Ok(links.find_map(Result::transpose).expect("every block is under a peak")?.last)
 }
 
 /// The true table of the block that `root` names at `height`, and that block's header.
@@ -259,119 +253,54 @@ fn block_at(
     root: Root,
     height: u32,
     source: &impl Source,
-) -> Result<Option<(BlockTable, Header)>, Missing> {
-    let id = hash_at(root, height, source)?.map(|hash| BlockId { height, hash });
-    id.map(|id| read(source, Name::Block(id), |raw| BlockTable::of_stripped(id, raw))).transpose()
+) -> Result<(BlockTable, Header), Missing> {
+    let id = BlockId { height, hash: hash_at(root, height, source)? };
+    read(source, Name::Block(id), |raw| BlockTable::of_stripped(id, raw))
 }
 
 fn sketch(table: Table, source: &impl Source) -> Result<Sketch, Missing> {
     read(source, Name::Sketch(table), |bytes| Sketch::decode(table, bytes))
 }
 
-/// A claim under a root that may be false. Each is judged by that root's own objects, with no chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Lie {
+/// What a root says, and a block or the root's own trie can refute.
+#[derive(Clone, Copy)]
+enum Claim {
     /// The block that it names below `height` is the parent of the one that it names there.
     Parent { height: u32 },
-    /// Its table of the block at `height` is that block's.
-    BlockTable { height: u32 },
-    /// Its merged table of `range` counts a fingerprint as the block at `height` does.
-    Count { range: Range, height: u32, fingerprint: Fingerprint },
-    /// Its sketch of `range` has this cell exactly if its trie has a script in it.
-    Sketch { range: Range, cell: u64 },
+    /// This is the table of its block.
+    BlockTable(Table),
+    /// The merged table counts a fingerprint as the block at `height` does.
+    Count { table: Table, height: u32, fingerprint: Fingerprint },
+    /// The table's sketch has this cell exactly if its trie has a script in it.
+    Sketch { table: Table, cell: u64 },
 }
 
-impl Lie {
-    /// Whether `root` makes this claim, and it is false.
-    fn is_told(self, root: Root, source: &impl Source) -> Result<bool, Missing> {
+impl Claim {
+    fn is_false(self, root: Root, source: &impl Source) -> Result<bool, Missing> {
         match self {
             Self::Parent { height } => {
-                let Some(below) = height.checked_sub(1) else { return Ok(false) };
-                let Some(parent) = hash_at(root, below, source)? else { return Ok(false) };
-                Ok(block_at(root, height, source)?
-                    .is_some_and(|(_, it)| it.prev_blockhash != parent))
+                let parent = hash_at(root, height - 1, source)?;
+                Ok(block_at(root, height, source)?.1.prev_blockhash != parent)
             }
-            Self::BlockTable { height } => {
-                let Some((table, _)) = block_at(root, height, source)? else { return Ok(false) };
-                let link = root.link(table.link().range, source)?;
-                Ok(link.is_some_and(|link| link != table.link()))
+            Self::BlockTable(table) => {
+                Ok(block_at(root, table.range.first(), source)?.0.link().hash != table.whole)
             }
-            Self::Count { range, height, fingerprint } => {
-                let is_sound = !range.is_block() && range.heights().contains(&height);
-                let Some(table) = root.table(range, source)?.filter(|_| is_sound) else {
-                    return Ok(false);
-                };
-                let key = Trie::of(table).entry(crate::Hit { height, fingerprint, count: 0 }).key;
+            Self::Count { table, height, fingerprint } => {
+                let key = Trie::of(table).entry(Hit { height, fingerprint, count: 0 }).key;
                 let claimed =
                     match Path::descend(table, Place { first: key, free_bits: 0 }, source)? {
                         Subtrie::Leaf(entries) => entries.first().map_or(0, |entry| entry.count),
                         _ => unreachable!("a single key has no fork"),
                     };
-                Ok(block_at(root, height, source)?
-                    .is_some_and(|(it, _)| it.count(fingerprint) != claimed))
+                Ok(block_at(root, height, source)?.0.count(fingerprint) != claimed)
             }
-            Self::Sketch { range, cell } => {
-                let Some(width) = range.cell_bits().filter(|width| cell >> width == 0) else {
-                    return Ok(false);
-                };
-                let Some(table) = root.table(range, source)? else { return Ok(false) };
+            Self::Sketch { table, cell } => {
+                let width = table.range.cell_bits().expect("it has a sketch");
                 let free_bits = HASH_BITS - width + Trie::of(table).offset_bits();
                 let scripts =
                     Path::descend(table, Place { first: cell << free_bits, free_bits }, source)?;
                 Ok(sketch(table, source)?.cells().contains(&cell) != (scripts.count() > 0))
             }
         }
-    }
-}
-
-/// Proves that whoever signed `root` signed a false index. It needs no headers and no other root.
-/// It takes a block or a sketch, and about 30 KB besides.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Evidence {
-    pub root: Root,
-    lie: Lie,
-    /// In the order in which the check first reads them.
-    objects: [Option<Bytes>; MAX_EVIDENCE_OBJECTS],
-}
-
-impl Evidence {
-    /// None if `root` does not tell this lie.
-    fn gather(root: Root, lie: Lie, source: &impl Source) -> Result<Option<Self>, Missing> {
-        let (is_told, read) = lie.judge(root, |name, _| source(name));
-        let mut read = read.into_iter();
-        Ok(is_told?.then(|| Self { root, lie, objects: std::array::from_fn(|_| read.next()) }))
-    }
-
-    /// Whether it proves its root false, and has nothing to spare.
-    pub fn is_valid(&self) -> bool {
-        let (is_told, read) =
-            self.lie.judge(self.root, |_, index| self.objects.get(index)?.clone());
-        is_told == Ok(true) && read.len() == self.objects.iter().flatten().count()
-    }
-
-    /// About what it takes to send.
-    pub fn bytes(&self) -> usize {
-        self.objects.iter().flatten().map(Bytes::len).sum()
-    }
-}
-
-impl Lie {
-    /// As [`Lie::is_told`], with the objects that were read. `fetch` gives each once, and is told how
-    /// many came before it.
-    fn judge(
-        self,
-        root: Root,
-        fetch: impl Fn(&Name, usize) -> Option<Bytes>,
-    ) -> (Result<bool, Missing>, Vec<Bytes>) {
-        let state = RefCell::new((BTreeMap::new(), Vec::<Bytes>::new()));
-        let is_told = self.is_told(root, &|name: &Name| {
-            let (places, read) = &mut *state.borrow_mut();
-            if !places.contains_key(name) {
-                read.push(fetch(name, read.len())?);
-                places.insert(*name, read.len() - 1);
-            }
-            Some(read[places[name]].clone())
-        });
-        (is_told, state.into_inner().1)
     }
 }

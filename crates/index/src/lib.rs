@@ -8,7 +8,7 @@
 //! - A provider keeps an [`Index`] of [`Piece`]s.
 //! - A wallet [covers](Root::cover) its blocks with tables. It takes a [`BlockTable`] or a [`Sketch`]
 //!   whole, and makes a [`Lookup`] in a merged table.
-//! - Anyone can [`compare`] two roots, and check the [`Evidence`] that comes of it.
+//! - Anyone can [`compare`] two roots, and so convict a false one.
 
 mod bits;
 mod block_table;
@@ -26,7 +26,7 @@ mod tree;
 mod trie;
 
 pub use block_table::BlockTable;
-pub use dispute::{Comparison, Evidence, compare};
+pub use dispute::{Comparison, compare};
 pub use fingerprint::{Fingerprint, Hit};
 pub use index::{Index, Work};
 pub use lookup::{Lookup, Request};

@@ -20,7 +20,7 @@ fn run(sides: [(Root, &dyn Source); 2], mut rng: Option<&mut SmallRng>) -> End {
     for round in 0.. {
         let needs = match compare(roots[0], roots[1], &|name: &Name| held.get(name).cloned()) {
             Comparison::Agreed => return End::Agreed,
-            Comparison::False(evidence) => return End::Convicted(check(&evidence)),
+            Comparison::False(root) => return End::Convicted(root),
             Comparison::Needs(needs) => needs,
         };
         assert!(round < 30 || rng.is_some());
@@ -48,23 +48,6 @@ fn run(sides: [(Root, &dyn Source); 2], mut rng: Option<&mut SmallRng>) -> End {
         }
     }
     unreachable!()
-}
-
-/// Evidence survives the wire, and is evidence no longer once it is altered.
-fn check(evidence: &Evidence) -> Root {
-    let bytes = postcard::to_stdvec(evidence).unwrap();
-    assert!(postcard::from_bytes::<Evidence>(&bytes).unwrap().is_valid());
-    assert!(evidence.bytes() < 40_000);
-    let rng = &mut SmallRng::seed_from_u64(0);
-    for altered in
-        (0..8).filter_map(|_| postcard::from_bytes::<Evidence>(&formats::alter(&bytes, rng)).ok())
-    {
-        assert!(
-            !altered.is_valid()
-                || altered.root == evidence.root && altered.bytes() == evidence.bytes()
-        );
-    }
-    evidence.root
 }
 
 fn host<'a>(index: &'a Index, chain: &'a Chain) -> impl Source {

@@ -182,7 +182,7 @@ impl Disputes {
         for pair in &BTreeSet::from_iter(pairs) - &self.agreed {
             match compare(pair[0], pair[1], source) {
                 Comparison::Agreed => _ = self.agreed.insert(pair),
-                Comparison::False(evidence) => return Err(evidence.root),
+                Comparison::False(root) => return Err(root),
                 Comparison::Needs(needs) => {
                     pending.extend(pair);
                     for (root, names) in pair.into_iter().zip(needs) {
