@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use kestrel_bench::{ReplayReport, Shape, Sizes, Workload};
+use kestrel_bench::{IndexReport, IndexShape, ReplayReport, SearchCost, Shape, Sizes, Workload};
 use kestrel_traffic::Load;
 
 use crate::cli::Context;
@@ -26,6 +26,26 @@ pub enum Command {
         /// Times to repeat the measurement
         #[arg(long, default_value = "5")]
         rounds: NonZeroUsize,
+    },
+    /// Build the index's tables, and measure what a wallet downloads to search them
+    Index {
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Blocks in the largest table. A restore needs 122880, which takes minutes and 4 GB
+        #[arg(long, default_value_t = 1_920)]
+        blocks: u32,
+        /// Taproot scripts that each block pays
+        #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u32).range(..=12_000))]
+        scripts: u32,
+        /// Outputs that each block spends
+        #[arg(long, default_value_t = 2_350, value_parser = clap::value_parser!(u32).range(..=12_000))]
+        spends: u32,
+        /// The wallet's keys
+        #[arg(long, default_value_t = 2_500, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+        keys: u32,
+        /// The wallet's coins
+        #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+        coins: u32,
     },
     /// Time the check and replay of blocks, against plain hashing and on eight threads
     Replay {
@@ -91,6 +111,10 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
         Command::Wallet { swaps, rounds } => {
             context.show(&kestrel_bench::wallet(swaps, rounds.get())?, wallet_text)
         }
+        Command::Index { seed, blocks, scripts, spends, keys, coins } => {
+            let shape = IndexShape { seed, blocks, scripts, spends, keys, coins };
+            context.show(&kestrel_bench::index(shape)?, index_text)
+        }
         Command::Replay { traffic, rounds } => {
             let workload = Workload::generate(&traffic.shape())?;
             context.show(&kestrel_bench::replay(&workload, rounds)?, replay_text)
@@ -122,6 +146,32 @@ fn wallet_text(report: &kestrel_bench::WalletReport) -> String {
     let rows =
         crate::cli::table(std::iter::once(heading).chain(report.milliseconds.iter().map(row)));
     format!("{} swaps, in a file of {:.1} MB\n{rows}", report.swaps, report.file_bytes as f64 / 1e6)
+}
+
+fn index_text(report: &IndexReport) -> String {
+    let stored = report.tables.iter().map(|it| {
+        [
+            it.blocks.to_string(),
+            format!("{:.0}", it.stored_bytes_per_block),
+            format!("{:.2}", it.build_ms_per_block),
+        ]
+    });
+    let row = |name: String, it: &SearchCost| {
+        let kb = [it.relayed_bytes, it.opening_bytes, it.request_bytes].map(|bytes| bytes / 1e3);
+        let [a, b, c, d, e] =
+            [kb[0], kb[1], kb[2], it.provider_ms, it.wallet_ms].map(|it| format!("{it:.1}"));
+        [name, a, b, c, d, e]
+    };
+    let tables =
+        report.tables.iter().map(|it| row(format!("a table of {}", it.blocks), &it.search));
+    let searches = tables.chain(report.absences.iter().map(|(name, it)| row(name.to_string(), it)));
+    let headings = (
+        ["blocks", "bytes stored for each", "ms to build each"].map(String::from),
+        ["search", "KB from relays", "KB from a provider", "KB to it", "its ms", "wallet's ms"]
+            .map(String::from),
+    );
+    let stored = crate::cli::table(std::iter::once(headings.0).chain(stored));
+    format!("{stored}\n{}", crate::cli::table(std::iter::once(headings.1).chain(searches)))
 }
 
 fn replay_text(report: &ReplayReport) -> String {

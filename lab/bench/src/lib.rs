@@ -1,6 +1,7 @@
 //! Benchmarks of the node's own code paths, on traffic from a seed.
 
 pub mod history;
+mod index;
 mod jobs;
 mod plain;
 mod replay;
@@ -9,6 +10,7 @@ mod sizes;
 mod wallet;
 mod workload;
 
+pub use index::{IndexReport, IndexShape, SearchCost, index};
 pub use replay::{Phases, ReplayReport, Round, replay};
 pub use run::{RunReport, run};
 pub use sizes::Sizes;
@@ -47,6 +49,24 @@ mod tests {
             ];
             assert!(bytes.is_sorted_by(|a, b| a < b), "{bytes:?}");
         }
+    }
+
+    #[test]
+    fn a_night_of_mean_blocks_takes_under_650_kb_and_under_50_of_a_provider() {
+        let shape = IndexShape {
+            seed: 1,
+            blocks: 240,
+            scripts: 600,
+            spends: 2_350,
+            keys: 2_500,
+            coins: 20,
+        };
+        let report = index(shape).unwrap();
+        let (_, night) = report.absences.iter().find(|(name, _)| *name == "night").unwrap();
+        assert!(report.tables[0].search.relayed_bytes < 12_000.0);
+        assert!(
+            night.relayed_bytes + night.opening_bytes < 650_000.0 && night.opening_bytes < 50_000.0
+        );
     }
 
     #[test]

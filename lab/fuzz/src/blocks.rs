@@ -9,9 +9,10 @@ use kestrel_chain::{
     Bundle, Chain, Checkpoint, Header, Leaf, Outline, Params, Pool, RawBlock, Reader, Slice, Tx,
     is_marked, merkle_root,
 };
+use kestrel_index::BlockTable;
 use kestrel_ledger::{Payload, SpendProof, apply};
+use kestrel_messages::Indexed;
 use kestrel_reference::Validator;
-use kestrel_wallet::filter::{Indexed, count_fingerprints};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, MARK};
@@ -54,7 +55,7 @@ pub const RAW_BLOCK: Target = Target {
     name: "raw_block",
     run: |data| {
         let Ok(mut block) = deserialize::<bitcoin::Block>(data) else {
-            let _ = Indexed::new(data, MARK);
+            let _ = (Indexed::new(data), BlockTable::of_block(1, data));
             return;
         };
         block.header.merkle_root = block.compute_merkle_root().unwrap_or(block.header.merkle_root);
@@ -67,9 +68,10 @@ pub const RAW_BLOCK: Target = Target {
                 .eq(block.txdata.iter().map(|tx| tx.compute_txid()))
         );
         assert_travels_whole(&bundle);
-        let counts = count_fingerprints(&RawBlock::read(&raw).unwrap());
-        let asked: Vec<_> = counts.iter().step_by(7).map(|(fingerprint, _)| *fingerprint).collect();
-        let (proofs, _) = Indexed::new(&raw, MARK).unwrap().proofs(&asked, 0);
+        let (table, _) = BlockTable::of_block(1, &raw).unwrap();
+        let asked: Vec<_> =
+            table.entries().iter().step_by(7).map(|(fingerprint, _)| *fingerprint).collect();
+        let (proofs, _) = Indexed::new(&raw).unwrap().proofs(&asked, 0);
         assert!(proofs.verify(&block.header).is_some());
     },
     seeds: || [0, 1].map(|depth| FIXTURE.below_tip(depth).raw.to_vec()).into(),

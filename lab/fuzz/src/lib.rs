@@ -8,6 +8,7 @@ mod blocks;
 mod datagram;
 mod files;
 mod fixture;
+mod index;
 mod kept;
 mod machine;
 mod market;
@@ -63,6 +64,8 @@ pub const TARGETS: &[Target] = &[
     releases::SUMS,
     trading::WALLET_TEXT,
     trading::ENDING,
+    index::INDEX_OBJECT,
+    index::INDEX_LOOKUP,
 ];
 
 /// # Panics

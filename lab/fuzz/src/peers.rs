@@ -19,8 +19,8 @@ impl Honest {
     pub fn statement(&self, provider: ProviderId, nonce: Option<Nonce>) -> Statement {
         let (block, ledger, time_ms) =
             (self.tip.chain.id(), Some(self.tip.hash), self.now.unix.as_millis() as u64);
-        let annex =
-            Some(Annex { digest: [1; 16], fee_rate: Some(2_000), index: Some((1, 7, [2; 16])) });
+        let root = kestrel_index::Root { first: 1, block, hash: [2; 32] };
+        let annex = Some(Annex::new(Some(2_000), Some(root), false));
         let claim = Claim {
             provider,
             block,

@@ -7,8 +7,8 @@ use bitcoin::consensus::serialize;
 use bitcoin::{Amount, Block, Transaction, TxIn, TxOut};
 use kestrel_chain::{BlockId, Bundle, Header, OutPoint, TxMerkleNode};
 use kestrel_ledger::{Entry, MemoryLedger, Owner, Payload, Tokens, View, apply, find_nonce};
+use kestrel_messages::Indexed;
 use kestrel_wallet::api::Outcome;
-use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::{
     Action, Ledger, Network, Offer, Origin, Posting, Seed, Side, Signer, Terms, Vault, Wallet,
 };
@@ -82,7 +82,7 @@ impl Shown {
             wallet.observe(self.block(), &bundle, &delta);
             wallet.follow(self);
         }
-        Indexed::new(&serialize(&block), MARK).unwrap()
+        Indexed::new(&serialize(&block)).unwrap()
     }
 }
 

@@ -16,7 +16,7 @@ use crate::babble::Babbler;
 use crate::cover_up::Books;
 use crate::forgery::Forger;
 use crate::plot::Plot;
-use crate::wallets;
+use crate::wallets::Annexes;
 
 /// A stale liar can trail by at most this many blocks.
 const MAX_TRAIL_BLOCKS: usize = 4_096;
@@ -30,14 +30,15 @@ pub struct Claims {
     first_seen: BTreeMap<ProviderId, Arc<Statement>>,
     /// The last forgery, because one statement goes to many peers.
     forged: Option<Arc<Statement>>,
+    pub annexes: Annexes,
     pub books: Books,
     pub forger: Option<Forger>,
 }
 
 impl Claims {
     pub fn new(network: NetworkId, signer: Option<(ProviderId, SigningKey)>) -> Self {
-        let (trail, first_seen, forged, books, forger) = Default::default();
-        Self { network, signer, trail, first_seen, forged, books, forger }
+        let (trail, first_seen, forged, annexes, books, forger) = Default::default();
+        Self { network, signer, trail, first_seen, forged, annexes, books, forger }
     }
 
     /// A babbler that signs in this host's name, and knows where its ledger stands.
@@ -63,6 +64,7 @@ impl Claims {
     pub fn start_over(&mut self) {
         self.trail.drain(..self.trail.len().saturating_sub(1));
         self.first_seen.clear();
+        self.annexes.start_over();
         self.books = Books::default();
     }
 
@@ -198,7 +200,7 @@ impl Claims {
         }
         claim.ledger.take_if(|_| plot.tells(Lie::NoLedgerHash));
         let annex = honest.annex.filter(|_| claim.block == honest.block);
-        claim.annex = annex.and_then(|annex| wallets::annex(plot, annex));
+        claim.annex = annex.and_then(|annex| self.annexes.falsify(plot, annex, honest.block));
         if claim == *honest {
             return None;
         }

@@ -24,7 +24,8 @@ use crate::headers::FalseBranch;
 use crate::outages::FalseReports;
 use crate::plot::Plot;
 use crate::post::{Post, Waiter};
-use crate::{routers, wallets};
+use crate::routers;
+use crate::wallets::{self, Next};
 
 /// A trickler's gap between pieces: just under the silence after which a node asks another peer.
 const TRICKLE_GAP: Duration = Duration::from_millis(350);
@@ -124,7 +125,7 @@ impl Liar {
 
     /// What this liar says to a wallet's call, if not what an honest provider would.
     fn false_answer(&self, peer: PeerId, call: &[u8]) -> Option<Bytes> {
-        wallets::answer(self.plot_against(peer)?, call)
+        self.claims.annexes.answer(self.plot_against(peer)?, call)
     }
 
     fn follow_switch(&mut self) {
@@ -315,6 +316,12 @@ impl Tap for Liar {
             Input::Closed { peer, .. } => self.post.close(*peer),
             Input::Flushed { peer } if self.post.flushed(*peer) == Some(Waiter::Liar) => return,
             Input::Done(done) => self.watch(done),
+            &Input::Command(Command::Annex { block, annex }) => {
+                return self.claims.annexes.hold(block, annex);
+            }
+            Input::Command(Command::Answer { peer: wallets::ITSELF, body, .. }) => {
+                return self.claims.annexes.answered(body.as_deref());
+            }
             &Input::Command(Command::Answer { peer, call, body: Some(ref body) }) => {
                 let plot = self.plot_against(peer);
                 if let body @ Some(_) = plot.and_then(|plot| wallets::alter(plot, body)) {
@@ -343,6 +350,11 @@ impl Tap for Liar {
         if self.tells(Lie::Flood) && self.flood_at <= now.elapsed {
             self.flood_at = now.elapsed + FLOOD_GAP;
             self.flood(now);
+        }
+        match self.claims.annexes.poll(self.plot.as_ref()) {
+            Some(Next::Sign(command)) => machine.handle(now, Input::Command(command)),
+            Some(Next::Ask(event)) => return Some(Output::Event(event)),
+            None => {}
         }
         loop {
             self.babble(now);

@@ -13,6 +13,7 @@ mod cover_up;
 mod flood;
 mod forgery;
 mod headers;
+mod hollow;
 mod liar;
 mod outages;
 mod plot;

@@ -1,31 +1,109 @@
-//! False answers to wallets.
+//! False roots, and false answers to wallets.
 
 use bytes::Bytes;
-use kestrel_messages::commitment::Node;
-use kestrel_messages::limits::MAX_QUERY_BLOCKS;
+use kestrel_chain::BlockId;
+use kestrel_index::{Missing, Root};
+use kestrel_messages::Wanted;
 use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_messages::query::{self, Answer, Query};
-use kestrel_messages::{Digest, Excerpt};
-use kestrel_protocol::Annex;
+use kestrel_protocol::{Annex, Command, Event, Origin, PeerId, Service};
 use kestrel_scenario::Lie;
 
+use crate::hollow::Hollow;
 use crate::plot::Plot;
 
-fn empty_digest() -> Digest {
-    Digest(vec![kestrel_messages::filter::hash(&[0]); MAX_QUERY_BLOCKS])
+/// The caller in whose name a liar reads its own provider's honest index.
+pub const ITSELF: PeerId = PeerId(u64::MAX);
+
+/// What a provider signs for wallets and tells them.
+#[derive(Default)]
+pub struct Annexes {
+    hollow: Hollow,
+    /// The newest honest annex, and the tip that it was made at.
+    newest: Option<(BlockId, Annex)>,
+    /// The machine has yet to get it, since its false root may not be ready.
+    is_held: bool,
+    is_asking: bool,
+    /// The provider has refused what that root is made from.
+    is_refused: bool,
 }
 
-/// The annex that a provider signs in place of its honest one.
-pub fn annex(plot: &Plot, honest: Annex) -> Option<Annex> {
-    let mut annex = Some(honest).filter(|_| !plot.tells(Lie::NoAnnex))?;
-    if plot.tells(Lie::Truncate) {
-        (annex.digest, annex.fee_rate) = (empty_digest().hash(), Some(u64::MAX));
+pub enum Next {
+    /// For the machine.
+    Sign(Command),
+    /// For the honest provider. Its answer goes to [`Annexes::answered`].
+    Ask(Event),
+}
+
+impl Annexes {
+    pub fn hold(&mut self, block: BlockId, annex: Annex) {
+        (self.newest, self.is_held) = (Some((block, annex)), true);
     }
-    if plot.tells(Lie::FalseAnnex) {
-        annex.digest = kestrel_messages::filter::hash(&plot.hash(&honest.digest));
-        annex.index = honest.index.map(|(first, last, _)| (first, last, annex.digest));
+
+    /// A new plot needs a false root for the annex that is being signed.
+    pub fn start_over(&mut self) {
+        self.is_held = true;
     }
-    Some(annex)
+
+    pub fn poll(&mut self, plot: Option<&Plot>) -> Option<Next> {
+        let (block, annex) = self.newest.filter(|_| self.is_held && !self.is_asking)?;
+        let lies =
+            plot.is_some_and(|it| it.tells(Lie::Truncate)) && !std::mem::take(&mut self.is_refused);
+        if let Some(root) = annex.root(block).filter(|_| lies)
+            && let Err(Missing(name)) = self.hollow.imitate(root)
+        {
+            self.is_asking = true;
+            let body = query::encode(&Query::Objects(Wanted::new(root, vec![name]))).into();
+            let (origin, service) = (Origin::own(0), Service::Wallet);
+            return Some(Next::Ask(Event::Asked {
+                peer: ITSELF,
+                origin,
+                is_member: true,
+                call: 0,
+                service,
+                body,
+            }));
+        }
+        self.is_held = false;
+        Some(Next::Sign(Command::Annex { block, annex }))
+    }
+
+    pub fn answered(&mut self, body: Option<&[u8]>) {
+        self.is_asking = false;
+        match body.and_then(query::decode) {
+            Some(Answer::Objects(objects)) => self.hollow.give(objects),
+            _ => self.is_refused = true,
+        }
+    }
+
+    /// The annex that a provider signs in place of its honest one, in a claim about `claimed`.
+    pub fn falsify(&self, plot: &Plot, honest: Annex, claimed: BlockId) -> Option<Annex> {
+        let (mut root, mut fee_rate) = (honest.root(claimed), honest.fee_rate);
+        if plot.tells(Lie::Truncate) {
+            root = root.map(|root| self.hollow.in_place_of(root).unwrap_or(root));
+            fee_rate = Some(u64::MAX);
+        }
+        if plot.tells(Lie::FalseAnnex) {
+            root = root.map(|root| Root { hash: plot.hash(&root.hash), ..root });
+        }
+        let is_honest = (root, fee_rate) == (honest.root(claimed), honest.fee_rate);
+        let annex = if is_honest { honest } else { Annex::new(fee_rate, root, honest.is_pruned) };
+        Some(annex).filter(|_| !plot.tells(Lie::NoAnnex))
+    }
+
+    /// The lie that answers a wallet's query, which the honest provider then never sees.
+    pub fn answer(&self, plot: &Plot, body: &[u8]) -> Option<Bytes> {
+        let answer = match query::decode(body)? {
+            Query::Submit(_) if plot.tells(Lie::DropSwaps) => Answer::Accepted,
+            Query::Outspends(query) if plot.tells(Lie::DropSwaps) => {
+                let outputs = vec![Outspend::Gone; query.outputs.len()];
+                Answer::Outspends(Outspends { outputs, shortfall: Some(u64::MAX) })
+            }
+            query if plot.tells(Lie::Truncate) => self.hollow.answer(&query)?,
+            _ => return None,
+        };
+        Some(query::encode(&answer).into())
+    }
 }
 
 /// Whether a wallet's call gets no answer at all.
@@ -33,45 +111,20 @@ pub fn ignores(plot: &Plot, body: &[u8]) -> bool {
     plot.tells(Lie::IgnoreWallets) || plot.tells(Lie::IgnoreSomeWallets) && plot.pick(body, 2) == 0
 }
 
-/// The lie that answers a wallet's query, which the honest provider then never sees.
-pub fn answer(plot: &Plot, body: &[u8]) -> Option<Bytes> {
-    let answer = match query::decode(body)? {
-        Query::Submit(_) if plot.tells(Lie::DropSwaps) => Answer::Accepted,
-        Query::Outspends(query) if plot.tells(Lie::DropSwaps) => {
-            let outputs = vec![Outspend::Gone; query.outputs.len()];
-            Answer::Outspends(Outspends { outputs, shortfall: Some(u64::MAX) })
-        }
-        // An empty filter is well formed, and hides every deposit.
-        Query::Hashes(blocks) if plot.tells(Lie::Truncate) => {
-            let hashes = vec![kestrel_messages::filter::hash(&[0]); blocks.len()];
-            Answer::Hashes { hashes, fee_rate: Some(u64::MAX) }
-        }
-        // It is a forgery unless the annex is that of a provider that tells the same lie.
-        Query::Excerpt { .. } if plot.tells(Lie::Truncate) => {
-            Answer::Excerpt(Excerpt { digest: empty_digest(), filter: vec![0].into() })
-        }
-        Query::Filters(blocks) if plot.tells(Lie::Truncate) => {
-            Answer::Filters(vec![vec![0]; blocks.len()])
-        }
-        _ => return None,
-    };
-    Some(query::encode(&answer).into())
-}
-
-/// The lie that takes the place of an honest provider's answer to a wallet.
+/// The lie that takes the place of an honest host's answer to a wallet.
 pub fn alter(plot: &Plot, body: &[u8]) -> Option<Bytes> {
     let mut answer = query::decode(body)?;
+    let halve = |bytes: &mut Bytes| bytes.truncate(bytes.len() / 2);
     match &mut answer {
         Answer::Proofs { proofs, next, .. } if plot.tells(Lie::Omit) => {
             (*proofs, *next) = Default::default()
         }
         Answer::Opening(opening) if plot.tells(Lie::Truncate) || plot.tells(Lie::Omit) => {
-            let leaves = opening.nodes.iter_mut().filter(|node| matches!(node, Node::Leaf(_)));
-            leaves.for_each(|leaf| *leaf = Node::Leaf(Vec::new()));
+            halve(opening)
         }
-        Answer::Block(raw) if plot.tells(Lie::Truncate) => raw.truncate(raw.len() / 2),
-        Answer::Listing { listing, fee_rate } if plot.tells(Lie::Truncate) => {
-            (listing.hits, *fee_rate) = (Vec::new(), Some(u64::MAX))
+        Answer::Block(raw) if plot.tells(Lie::Truncate) => halve(raw),
+        Answer::Objects(objects) if plot.tells(Lie::Truncate) => {
+            objects.iter_mut().for_each(|(_, bytes)| halve(bytes))
         }
         _ => return None,
     }

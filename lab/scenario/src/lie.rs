@@ -14,7 +14,7 @@ pub enum Lie {
     Invent,
     /// Swaps two transactions of each block.
     Reorder,
-    /// Cuts block data short.
+    /// Cuts block data and the index's objects short. As a provider, signs and opens an index of empty blocks.
     Truncate,
     /// Flips bits in block data.
     Corrupt,
@@ -73,7 +73,7 @@ pub enum Lie {
     IgnoreWallets,
     /// As a monitor, reports as many providers long down as a node could believe.
     FalseOutages,
-    /// Signs a digest and a commitment that fit no data, and others at each block.
+    /// Signs an index's root that fits no data, and another at each block.
     FalseAnnex,
     /// Signs no annex.
     NoAnnex,

@@ -67,7 +67,7 @@ def late_restores_count_no_spent_coin(case: Case) -> Iterator[Check]:
         for call in purse.answers("/v1/wallet/balance"):
             coin = call.reply["coin"]
             first, last = case.tree.find(coin["block"]), case.tree.find(call.reply["block"])
-            if first and last and _has_honest_filters(case, call):
+            if first and last and _has_honest_index(case, call):
                 links = [first, *last.chain[first.height :]]
                 true = max(case.held(purse, link).coin for link in links)
                 yield Check(int(coin["spendable"]) <= true, call, (true, coin))
@@ -105,15 +105,15 @@ def keys_stay_in_the_ring(case: Case) -> Iterator[Check]:
 
 
 def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
-    """Balances with a base-coin total that rests on an honest provider's filters.
+    """Balances with a base-coin total that rests on an honest provider's index.
 
-    Those cover no invalid block.
+    That covers no invalid block.
     """
     for purse in case.purses:
         for call in purse.answers("/v1/wallet/balance"):
             coin = call.reply["coin"]
             link = case.tree.find(coin["block"])
-            if link and link.valid and coin["total"] and _has_honest_filters(case, call):
+            if link and link.valid and coin["total"] and _has_honest_index(case, call):
                 yield purse, call, link
 
 
@@ -124,7 +124,7 @@ def _found(case: Case, purse: Purse, call: Call, asset: str) -> int:
     return int(call.reply[asset]["total"]) + int(uncounted)
 
 
-def _has_honest_filters(case: Case, call: Call) -> bool:
+def _has_honest_index(case: Case, call: Call) -> bool:
     """Either the reply says so, or one is in reach, even if the node has only just started."""
     timeline = case.timeline
     heard = call.reply["coin"]["unheard_providers"] < len(timeline.honest)

@@ -10,6 +10,7 @@ use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::{BlockHash, BlockId, Header, Run, Span};
+use kestrel_index::Root;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
@@ -328,10 +329,11 @@ impl Composer<'_> {
                 Dissent::new(it.block(), it.pick(&[Ground::Lacking, Ground::Rejected]))
             }),
             nonce: self.maybe(Self::nonce).flatten(),
-            annex: self.maybe(|it| Annex {
-                digest: it.noise.random(),
-                index: Some((0, u32::MAX, [0; 16])),
-                fee_rate: it.noise.random::<bool>().then_some(u64::MAX),
+            annex: self.maybe(|it| {
+                let (first, block) = (it.pick(&[0, block.height, u32::MAX]), it.block());
+                let root = Root { first, block, hash: it.noise.random() };
+                let fee_rate = it.noise.random::<bool>().then_some(u64::MAX);
+                Annex::new(fee_rate, Some(root), it.style.random())
             }),
         }
     }

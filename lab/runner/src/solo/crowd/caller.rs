@@ -1,16 +1,17 @@
 //! Callers that do to a provider what a node does when it wakes, each from an address of its own.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use bytes::Bytes;
-use kestrel_chain::BlockId;
-use kestrel_messages::lookup::{FINGERPRINT_BITS, Lookup};
+use kestrel_chain::{BlockId, OutPoint};
+use kestrel_index::{Fingerprint, Lookup, Missing, Name, Root, Table};
+use kestrel_messages::Wanted;
 use kestrel_messages::query::{self, Answer, Query};
 use kestrel_network::{Endpoint, Network, SigningKey};
 use kestrel_node::dialling::{Channel, Inbox, Outbox, QUIC_HEAD_START, Quic, of_dial, race, tls};
@@ -27,10 +28,9 @@ use tokio::time::{interval, sleep, timeout};
 use super::Settings;
 use super::handshake::lighten;
 
-/// What a wallet in use watches.
-const FINGERPRINTS: usize = 2_500;
-/// Enough that the provider's caches hold no wallet's part of the index from one call to its next.
-const WALLETS: usize = 256;
+/// What a wallet asks about in each table: its coins, and the keys that the table's sketch matches.
+const COINS: usize = 20;
+const MATCHED_KEYS: usize = 15;
 /// A signature takes longer to check than all the rest of a call.
 const CALLS_PER_CHECKED_SIGNATURE: u32 = 31;
 const CALLS_PER_TURN: u32 = 4;
@@ -55,7 +55,9 @@ pub struct Crowd {
     callers: u32,
     tcp_percent: u32,
     lookup_percent: u32,
-    lookups: Vec<Bytes>,
+    /// How many of the newest blocks a wallet has missed, and the merged tables that cover those.
+    missed_blocks: u32,
+    tables: OnceLock<Vec<Table>>,
     over_tcp: Arc<rustls::ClientConfig>,
     over_quic: Arc<rustls::ClientConfig>,
     /// Where the provider is asked to call back. It is bound and does not listen, so those calls are refused.
@@ -78,7 +80,6 @@ impl Crowd {
         };
         let closed_port = TcpSocket::new_v4()?;
         closed_port.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
-        let blocks = settings.provider.extra_blocks.max(1);
         let crowd = Self {
             provider,
             rules: network.rules(&network.roster),
@@ -86,7 +87,8 @@ impl Crowd {
             callers: settings.callers.get(),
             tcp_percent: settings.tcp_percent,
             lookup_percent: settings.lookup_percent,
-            lookups: (0..WALLETS).map(|_| random_lookup(rng, tip.height, blocks)).collect(),
+            missed_blocks: settings.provider.extra_blocks.max(1),
+            tables: OnceLock::new(),
             over_tcp: lighten(tls::tcp_caller(&tls::Keys::default()))?,
             over_quic: lighten(tls::quic_caller(&tls::Keys::default()))?,
             closed_port,
@@ -169,7 +171,8 @@ impl Crowd {
         };
         match timeout(DIAL_TIMEOUT, dial).await {
             Ok(Ok(secured)) => {
-                let mut visit = Visit { channel: secured.channel, inbox: Inbox::default(), rng };
+                let mut visit =
+                    Visit { channel: secured.channel, inbox: Inbox::default(), calls: 0, rng };
                 let errands = self.visit(&mut visit, secured.link.transport, looks_up);
                 if timeout(ROUND_DEADLINE, errands).await.unwrap_or(Ok(false))? {
                     self.counts().served += 1;
@@ -212,30 +215,64 @@ impl Crowd {
         if !looks_up {
             return Ok(true);
         }
-        let body = self.lookups[visit.rng.random_range(..WALLETS)].clone();
-        let question = Message::Ask { call: 1, service: Service::Wallet, body };
-        let Some(Message::Answer { body: Some(body), .. }) = visit.ask(question).await else {
-            return Ok(false);
-        };
-        let answer = query::decode(&body).context("a lookup's answer does not decode")?;
-        Ok(matches!(answer, Answer::Listing { listing, .. } if listing.last == self.tip))
+        let Some(tables) = self.tables(visit, fresh.claim.root()).await else { return Ok(false) };
+        for &table in tables {
+            let coins = [(); COINS].map(|()| {
+                Fingerprint::spend(&OutPoint { vout: visit.rng.random(), ..OutPoint::null() })
+            });
+            let keys = [(); MATCHED_KEYS].map(|()| Fingerprint::script(&visit.rng.random()));
+            let mut lookup = Lookup::new(table, &[&coins[..], &keys].concat());
+            let query = Query::Opening(lookup.request().context("a lookup asks for nothing")?);
+            let Some(Answer::Opening(opening)) = visit.query(&query).await else {
+                return Ok(false);
+            };
+            ensure!(!is_checked || lookup.accept(&opening).is_some(), "a false opening");
+        }
+        Ok(true)
     }
-}
 
-fn random_lookup(rng: &mut SmallRng, tip: u32, blocks: u32) -> Bytes {
-    let random = rng.random_iter::<u64>().take(FINGERPRINTS);
-    let mut fingerprints = Vec::from_iter(random.map(|bits| bits >> (64 - FINGERPRINT_BITS)));
-    fingerprints.sort_unstable();
-    query::encode(&Query::Lookup(Lookup::new(tip + 1 - blocks..=tip, blocks, &fingerprints))).into()
+    /// Relays give wallets the peaks and the nodes, so only the first caller asks for them.
+    async fn tables(&self, visit: &mut Visit, root: Option<Root>) -> Option<&[Table]> {
+        if let Some(tables) = self.tables.get() {
+            return Some(tables);
+        }
+        let from = self.tip.height + 1 - self.missed_blocks;
+        let root = root.filter(|root| root.block == self.tip && root.first <= from)?;
+        let mut ranges = root.cover(from..=self.tip.height, |range| !range.has_sketch());
+        let (mut objects, mut tables) = (BTreeMap::new(), Vec::new());
+        ranges.retain(|range| !range.is_block());
+        while let Some(&range) = ranges.get(tables.len()) {
+            match root.table(range, &|name: &Name| objects.get(name).cloned()) {
+                Ok(table) => tables.push(table?),
+                Err(Missing(name)) => {
+                    match visit.query(&Query::Objects(Wanted::new(root, vec![name]))).await? {
+                        Answer::Objects(given) => objects.extend(given),
+                        _ => return None,
+                    }
+                }
+            }
+        }
+        Some(self.tables.get_or_init(|| tables))
+    }
 }
 
 struct Visit {
     channel: Box<dyn Channel>,
     inbox: Inbox,
+    calls: u32,
     rng: SmallRng,
 }
 
 impl Visit {
+    async fn query(&mut self, query: &Query) -> Option<Answer> {
+        self.calls += 1;
+        let (call, body) = (self.calls, query::encode(query).into());
+        match self.ask(Message::Ask { call, service: Service::Wallet, body }).await? {
+            Message::Answer { body, .. } => query::decode(&body?),
+            _ => None,
+        }
+    }
+
     /// Skips what a provider sends unasked to the few callers that it makes members.
     async fn ask(&mut self, message: Message) -> Option<Message> {
         let mut outbox = Outbox::default();
