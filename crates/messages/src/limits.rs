@@ -66,7 +66,7 @@ pub(crate) const REQUEST_BYTES: usize = 1_000;
 /// A provider's index is unproved once it has owed a root, or its opening, for this long.
 pub const PROOF_TIME: Duration = Duration::from_secs(45);
 /// A root that is not opened counts against its signer for this long, whatever that signs afterwards.
-pub const CHARGE_TIME: Duration = Duration::from_secs(3_600);
+pub const CHARGE_TIME: Duration = Duration::from_secs(600);
 /// One provider's roots that are judged at once.
 pub(crate) const OPEN_CASES: usize = 4;
 /// A convicted provider's roots are ignored for this many blocks.

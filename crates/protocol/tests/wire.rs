@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
+use kestrel_index::Root;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::{MAX_HEADERS, MAX_MESSAGE_BYTES};
 use kestrel_protocol::{
@@ -57,7 +58,9 @@ fn the_documented_vectors_are_the_real_bytes() {
     let page: String = include_str!("../../../docs/wire.md").split_whitespace().collect();
     let slices: SliceSet = [0, 9].into_iter().collect();
     let request = Message::GetSlices { block: block(), slices, outline: true, form: Form::Thin };
-    let vectors = [claim(3).signed_bytes(&NETWORK), encoded(&statements()), encoded(&request)];
+    let root = Root { first: 30, block: BlockId { height: 999, ..block() }, hash: [0x55; 32] };
+    let annexed = Claim { annex: Some(Annex::new(Some(9), Some(root), false)), ..claim(3) };
+    let vectors = [claim(3).signed_bytes(&NETWORK), annexed.signed_bytes(&NETWORK), encoded(&statements()), encoded(&request)];
     let missing: Vec<_> =
         vectors.iter().map(hex::encode).filter(|hex| !page.contains(hex)).collect();
     assert!(missing.is_empty(), "not in the page: {missing:#?}");
@@ -83,12 +86,18 @@ fn grounds_are_signed_last_and_only_with_a_rejection() {
     assert_eq!(signed(Ground::Rejected), [lacking, vec![0, 1, 1]].concat());
 }
 
+/// An annex as earlier releases have written it in their evidence.
+fn kept_annex(index: Option<(u32, u32, [u8; 16])>) -> Option<Annex> {
+    let digest = [0x55; 16];
+    let written = serde_json::json!({ "digest": digest, "fee_rate": 9, "index": index });
+    let annex: Annex = serde_json::from_value(written).unwrap();
+    // The node writes its evidence anew whenever it has more.
+    serde_json::from_str(&serde_json::to_string(&annex).unwrap()).unwrap()
+}
+
 #[test]
 fn the_signature_covers_an_annexs_index() {
-    let annex = |index| Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index });
-    let signed = |index| {
-        Claim { annex: annex(index), dissents: Vec::new(), ..kept_claim() }.signed_bytes(&NETWORK)
-    };
+    let signed = |index| Claim { annex: kept_annex(index), ..kept_claim() }.signed_bytes(&NETWORK);
     assert_eq!(
         signed(Some((2, 7, [0x66; 16]))),
         [&signed(None)[..], &[0, 1, 2, 7], &[0x66; 16]].concat()
@@ -97,19 +106,48 @@ fn the_signature_covers_an_annexs_index() {
 
 #[test]
 fn an_annex_is_signed_after_the_bytes_that_a_claim_has_without_one() {
-    let annex = Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index: None });
     let expected = [&kept_claim().signed_bytes(&NETWORK)[..], &[1], &[0x55; 16], &[1, 9]].concat();
-    assert_eq!(Claim { annex, ..kept_claim() }.signed_bytes(&NETWORK), expected);
+    assert_eq!(Claim { annex: kept_annex(None), ..kept_claim() }.signed_bytes(&NETWORK), expected);
 }
 
 #[test]
 fn the_signature_covers_the_boot_and_everything_before_it() {
     let expected = [&kept_claim().signed_bytes(&NETWORK)[..], &[0, 0, 0, 5]].concat();
     assert_eq!(claim(3).signed_bytes(&NETWORK), expected);
-    let annex = Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index: Some((2, 7, [6; 16])) });
+    let annex = kept_annex(Some((2, 7, [6; 16])));
     let full = Claim { annex, dissents: vec![Dissent::new(block(), Ground::Rejected)], ..claim(3) };
     let expected = [Claim { boot: 0, ..full.clone() }.signed_bytes(&NETWORK), vec![5]].concat();
     assert_eq!(full.signed_bytes(&NETWORK), expected);
+}
+
+#[test]
+fn no_two_annexes_have_the_same_signed_bytes() {
+    let root = Root { first: 2, block: block(), hash: [0x66; 32] };
+    let lower = BlockId { height: 999, ..block() };
+    let roots = [root, Root { first: 3, ..root }, Root { block: lower, ..root }];
+    let roots = roots.into_iter().chain([Root { hash: [0; 32], ..root }]).map(Some).chain([None]);
+    let mut annexes = vec![None];
+    for root in roots {
+        for (fee_rate, is_pruned) in [(None, false), (Some(9), false), (Some(9), true)] {
+            let written = serde_json::to_value(Annex::new(fee_rate, root, is_pruned)).unwrap();
+            // A relay could add what an earlier release signed, or shorten the root.
+            let additions = [
+                ("/is_pruned", is_pruned.into()),
+                ("/digest", serde_json::json!(vec![0x55; 16])),
+                ("/index", serde_json::json!((2, 7, vec![0x66; 16]))),
+                ("/root/block", serde_json::Value::Null),
+            ];
+            for (field, value) in additions {
+                let mut written = written.clone();
+                written.pointer_mut(field).into_iter().for_each(|it| *it = value.clone());
+                annexes.push(Some(serde_json::from_value::<Annex>(written).unwrap()));
+            }
+        }
+    }
+    let signed = |annex| Claim { annex, ..claim(3) }.signed_bytes(&NETWORK);
+    for (a, b) in annexes.iter().flat_map(|a| annexes.iter().map(move |b| (*a, *b))) {
+        assert_eq!(signed(a) == signed(b), a == b, "{a:?} {b:?}");
+    }
 }
 
 #[test]

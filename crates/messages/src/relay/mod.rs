@@ -9,8 +9,6 @@ mod cache;
 mod disputes;
 mod fetcher;
 mod situation;
-#[cfg(test)]
-mod tests;
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -216,7 +214,7 @@ impl Relaying {
             }
         }
         if let Some(id) = call.id.take_if(|_| !waits || call.wanted.route == Route::Held) {
-            let bytes = REQUEST_BYTES + found.iter().map(|(_, it)| it.len()).sum::<usize>();
+            let bytes = found.iter().map(|(name, it)| size_of_val(name) + it.len()).sum();
             upload.into_iter().for_each(|account| self.accounts.charge(account, bytes, now));
             let answer = (!found.is_empty()).then_some(Answer::Objects(found));
             self.replies.push(Action::Reply { call: id, answer });

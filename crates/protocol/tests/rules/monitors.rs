@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_index::Root;
 use kestrel_protocol::Presence::{Expected, Lapsed, Present, Stuck};
 use kestrel_protocol::Symptom::{Behind, Late, Replaying, Unheard};
 use kestrel_protocol::*;
@@ -507,4 +508,123 @@ fn a_report_may_follow_a_few_unknown_messages() {
         bench.report(0..1, &down(0..1));
         assert_eq!(bench.machine.stats().monitor_reports, reports);
     }
+}
+
+fn set(providers: &[ProviderId]) -> ProviderSet {
+    providers.iter().copied().collect()
+}
+
+impl Bench {
+    fn doubt(&mut self, providers: &[ProviderId]) {
+        let findings = Findings { doubted: set(providers), ..Findings::default() };
+        self.give(Input::Command(Command::Findings(findings)));
+        self.wait(1);
+    }
+
+    fn report_unproved(&mut self, monitors: Range<MonitorId>, providers: &[ProviderId]) {
+        self.give_report(monitors, OutageReport { unproved: set(providers), ..self.bare_report(&[]) });
+    }
+
+    fn unproved(&self) -> Vec<usize> {
+        let annexes = self.machine.frontier().annexes;
+        (0..annexes.len()).filter(|&it| annexes[it].is_unproved).collect()
+    }
+
+    fn reports_asked_of_first_monitor(&self) -> usize {
+        let is_one = |(peer, message): &&(PeerId, Message)| {
+            self.monitor_links[peer] == 0
+                && matches!(message, Message::Monitor(MonitorMessage::GetReport { .. }))
+        };
+        self.sent_to_monitors.iter().filter(is_one).count()
+    }
+}
+
+#[test]
+fn a_root_is_unproved_only_if_two_monitors_and_every_other_that_answers_say_so() {
+    for (reports, unproved) in [
+        (&[&[0, 1][..]][..], &[][..]),
+        (&[&[0, 1], &[1, 2]], &[1]),
+        (&[&[0], &[0], &[]], &[]),
+        // One honest provider is enough, so this is no sign that the monitors are cut off.
+        (&[&[0, 1, 2, 3, 4, 5, 6, 7, 8][..]; 2], &[0, 1, 2, 3, 4, 5, 6, 7, 8]),
+    ] {
+        let mut bench = Bench::arriving(0..0, hang);
+        bench.doubt(&[0]);
+        (0..).zip(reports).for_each(|(monitor, it)| bench.report_unproved(monitor..monitor + 1, it));
+        assert_eq!(bench.unproved(), unproved, "{reports:?}");
+    }
+}
+
+#[test]
+fn the_word_against_a_root_ends_with_a_sleep_a_later_report_or_its_age() {
+    let ends: [fn(&mut Bench); 3] = [
+        |bench| bench.give(Input::Woke),
+        |bench| bench.report_unproved(0..1, &[]),
+        |bench| bench.wait(limits::UNPROVED_FOR.as_secs()),
+    ];
+    for (index, end) in ends.into_iter().enumerate() {
+        let mut bench = Bench::arriving(0..0, hang);
+        bench.doubt(&[0]);
+        bench.report_unproved(0..2, &[0]);
+        bench.doubt(&[]);
+        bench.wait(limits::INQUIRY_RENEWAL.as_secs());
+        assert_eq!((bench.unproved(), bench.reports_asked_of_first_monitor()), (vec![0], 2));
+        end(&mut bench);
+        bench.wait(1);
+        assert_eq!(bench.unproved(), [0; 0], "{index}");
+    }
+}
+
+#[test]
+fn a_wallet_that_waits_for_a_root_asks_the_monitors_ever_less_often_and_stops_with_the_wait() {
+    let mut bench = Bench::arriving(0..0, hang);
+    bench.doubt(&[0]);
+    let mut asked_in = |seconds, doubted: &[ProviderId]| {
+        let before = bench.reports_asked_of_first_monitor();
+        bench.doubt(doubted);
+        bench.wait(seconds);
+        bench.reports_asked_of_first_monitor() - before
+    };
+    let asked = [asked_in(58, &[0]), asked_in(940, &[0]), asked_in(599, &[0]), asked_in(599, &[])];
+    assert_eq!(asked, [15, 24, 5, 0]);
+}
+
+#[test]
+fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was_given_another() {
+    let mut monitor = Bench::monitoring();
+    let root = Root { first: 0, block: monitor.block("a1").id(), hash: [1; 32] };
+    monitor.change(0..2, |script| script.annex = Some(Annex::new(None, Some(root), false)));
+    monitor.wait(2);
+    monitor.call_monitor(MonitorMessage::GetStatements(set(&[0, 1])));
+    let Some(Message::Monitor(MonitorMessage::Statements(mut all))) = monitor.sent.pop() else {
+        panic!("the monitor gave no statements");
+    };
+    Arc::make_mut(&mut all[1]).claim.time_ms += 1;
+
+    let mut bench = Bench::arriving(0..0, hang);
+    bench.doubt(&[0, 1]);
+    bench.wait(12);
+    let asked = Message::Monitor(MonitorMessage::GetStatements(set(&[0, 1])));
+    let &(peer, _) = bench.sent_to_monitors.iter().rfind(|(_, it)| *it == asked).unwrap();
+    let message = Message::Monitor(MonitorMessage::Statements(all));
+    bench.give(Input::Received { peer, message });
+    let annexes = bench.machine.frontier().annexes;
+    assert_eq!([&annexes[0].supplied[..], &annexes[1].supplied], [&[root][..], &[]]);
+}
+
+#[test]
+fn a_monitor_reports_unproved_roots_only_once_its_own_line_has_worked_for_as_long() {
+    let mut bench = Bench::monitoring();
+    let findings = Findings { unproved: set(&[2]), ..Findings::default() };
+    bench.give(Input::Command(Command::Findings(findings)));
+    let reported_after = |bench: &mut Bench, seconds| {
+        bench.reported_after(seconds);
+        let Some(Message::Monitor(MonitorMessage::Report(signed))) = bench.sent.last() else {
+            panic!("the monitor gave no report");
+        };
+        signed.report.unproved == findings.unproved
+    };
+    assert_eq!([20, 10].map(|it| reported_after(&mut bench, it)), [false, true]);
+    (0..4).for_each(|_| bench.fail_one_turn(CloseReason::Local));
+    assert_eq!([40, 10].map(|it| reported_after(&mut bench, it)), [false, true]);
 }

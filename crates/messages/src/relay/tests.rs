@@ -1,1 +1,0 @@
-//! Relays, honest or not, in memory.

@@ -1,0 +1,114 @@
+//! What strangers and providers can make a relay fetch, keep and send.
+
+use kestrel_index::{Link, Name, Root};
+use kestrel_messages::relay::Caller::{Own, Peer};
+use kestrel_messages::{Route, Wanted};
+
+use crate::net::{Net, SECOND, blocks, to_provider, to_relay};
+
+fn megabytes(bytes: usize) -> usize {
+    (bytes + (1 << 19)) >> 20
+}
+
+#[test]
+fn an_unsigned_root_and_a_name_that_is_not_under_the_root_cause_no_fetch() {
+    let mut net = Net::new(blocks(100, 20), 1);
+    let (relay, root) = (net.add_relay([to_provider(0)]), net.root(0));
+    let (names, unsigned) = (net.tables(0, 0), Root { hash: [0; 32], ..root });
+    assert_eq!(net.ask(relay, Peer(1), Wanted::new(unsigned, names.clone())), (0, 2 * SECOND));
+    assert_eq!(net.nodes[relay].requests, []);
+
+    net.ask(relay, Peer(1), Wanted::peaks(root));
+    let Some(&Name::BlockTable(link)) = names.last() else { panic!() };
+    let stranger = kestrel_chain::BlockId { height: 99, ..net.block(98) };
+    let made_up =
+        [Name::BlockTable(Link { hash: [0; 32], ..link }), Name::Peaks(unsigned), Name::Block(stranger)];
+    assert_eq!(net.ask(relay, Peer(1), Wanted::new(root, made_up.into())).0, 0);
+    assert_eq!(net.nodes[relay].requests.len(), 1);
+}
+
+/// Blocks of 0.3 MB.
+fn large_blocks(count: u32) -> Net {
+    Net::new(blocks(count, 7_000), 1)
+}
+
+fn whole_block(net: &Net, height: u32) -> Wanted {
+    Wanted::new(net.root(0), vec![Name::Block(net.block(height))])
+}
+
+#[test]
+fn strangers_that_ask_for_the_whole_past_are_cut_off_and_others_still_get_new_blocks() {
+    let mut net = large_blocks(420);
+    let relay = net.add_relay([to_provider(0)]);
+    let mut fetched_for = |origins: u64| {
+        for (height, origin) in (0..400).zip((0..origins).cycle()) {
+            net.ask(relay, Peer(origin), whole_block(&net, height));
+        }
+        megabytes(net.providers[0].bytes)
+    };
+    assert_eq!([fetched_for(1), fetched_for(50), fetched_for(100)], [24, 96, 96]);
+    let new = Wanted::peaks(net.root(0)).with_tables_from(net.tip);
+    assert_eq!(net.ask(relay, Peer(999), new).0, 2);
+    // The relay has dropped the first block to make room, and its own wallet pays nothing.
+    let before = net.providers[0].calls;
+    assert_eq!(net.ask(relay, Own, whole_block(&net, 0)).0, 1);
+    assert_eq!(net.providers[0].calls, before + 1);
+}
+
+#[test]
+fn a_caller_that_asks_for_one_object_again_and_again_is_held_to_its_share_of_the_uplink() {
+    let mut net = large_blocks(3);
+    let (relay, wanted) = (net.add_relay([to_provider(0)]), whole_block(&net, 2));
+    let served = |net: &mut Net, origin| {
+        (0..500).map(|_| net.ask(relay, Peer(origin), wanted.clone()).0).sum::<usize>()
+    };
+    assert_eq!([served(&mut net, 1), served(&mut net, 2)], [112, 112]);
+    net.wait(15 * SECOND);
+    assert!((9..=11).contains(&served(&mut net, 1)));
+}
+
+#[test]
+fn a_provider_with_ever_new_roots_spends_only_its_own_budget() {
+    let mut net = Net::new(blocks(16, 7_000), 2);
+    let relay = net.add_relay([to_provider(0), to_provider(1)]);
+    for round in 1..60 {
+        (0..16).for_each(|height| net.index(1, height, round));
+        let root = net.sign(1, 15);
+        net.ask(relay, Peer(round as u64), Wanted::peaks(root).with_tables_from(0));
+    }
+    assert_eq!(megabytes(net.providers[1].bytes), 16);
+    assert_eq!(net.ask(relay, Peer(1), Wanted::peaks(net.root(0)).with_tables_from(0)).0, 17);
+}
+
+#[test]
+fn roots_that_nobody_opens_leave_half_of_a_relays_calls_to_the_common_one() {
+    let mut net = Net::new(blocks(5, 20), 5);
+    let member = net.add_relay([to_provider(0)]);
+    let relay = net.add_relay([to_relay(member)]);
+    for (liar, hidden) in (3..5).flat_map(|liar| (1..9).map(move |it| (liar, it + liar * 2))) {
+        net.index(liar, liar as u32, hidden);
+        net.providers[liar].withholds = Some(|_| true);
+        let root = net.sign(liar, 4);
+        net.begin(relay, Peer(1), Wanted { route: Route::Held, ..Wanted::peaks(root) });
+    }
+    net.wait(SECOND / 10);
+    assert_eq!(net.recipients(relay), [to_relay(member); 8]);
+    assert_eq!(net.ask(relay, Peer(2), Wanted::peaks(net.root(0))).0, 1);
+}
+
+#[test]
+fn the_swarm_falls_silent_once_nobody_asks_for_a_root_that_is_never_opened() {
+    let mut net = Net::new(blocks(5, 20), 3);
+    let root = net.lie(2, 4);
+    net.providers[2].withholds = Some(|_| true);
+    for node in 0..12 {
+        let first = if node == 0 { to_provider(0) } else { to_relay(node - 1) };
+        net.add_relay([first, to_relay((node + 1) % 12), to_relay((node + 5) % 12)]);
+    }
+    assert_eq!(net.ask(11, Peer(99), Wanted::peaks(root)).0, 0);
+    let requests = |net: &Net| net.nodes.iter().map(|it| it.requests.len()).sum::<usize>();
+    net.wait(120 * SECOND);
+    let before = requests(&net);
+    net.wait(120 * SECOND);
+    assert!(requests(&net) == before && before < 12 * 30, "{before} {}", requests(&net));
+}

@@ -1,0 +1,117 @@
+//! What a monitor, or a node whose wallet waits, finds of providers' roots.
+
+use kestrel_index::Name;
+use kestrel_messages::ProviderKey;
+use kestrel_messages::limits::{CHARGE_TIME, CONVICTION_BLOCKS};
+
+use crate::net::{Net, SECOND, blocks, to_provider, to_relay};
+
+/// Three providers, a member of the first, and a monitor behind that.
+fn watched(length: u32) -> (Net, usize) {
+    let mut net = Net::new(blocks(length, 20), 3);
+    let relay = net.add_relay([to_provider(0)]);
+    let monitor = net.add_monitor([to_relay(relay)]);
+    (net, monitor)
+}
+
+fn numbers(keys: &[ProviderKey]) -> Vec<u8> {
+    keys.iter().map(|key| key[0]).collect()
+}
+
+fn unproved_after(net: &mut Net, node: usize, seconds: u32) -> Vec<u8> {
+    net.wait(seconds * SECOND);
+    numbers(&net.nodes[node].findings.unproved)
+}
+
+#[test]
+fn a_false_root_convicts_all_its_signers_for_a_thousand_blocks() {
+    for height in [5, 260, 299] {
+        let (mut net, monitor) = watched(300);
+        [0, 2].into_iter().for_each(|liar| _ = net.lie(liar, height));
+        assert_eq!(unproved_after(&mut net, monitor, 2), [0, 2]);
+        assert_eq!(numbers(&net.nodes[monitor].findings.convicted), [0, 2]);
+        (net.providers[0], net.providers[2]) = (net.providers[1].clone(), net.providers[1].clone());
+        net.tip += CONVICTION_BLOCKS;
+        assert_eq!(unproved_after(&mut net, monitor, 100), [0, 2]);
+        net.tip += 1;
+        assert_eq!(unproved_after(&mut net, monitor, 1), [0; 0]);
+    }
+}
+
+#[test]
+fn a_wallet_that_waits_gets_the_evidence_from_its_relay_at_no_cost_to_providers() {
+    let (mut net, monitor) = watched(300);
+    net.lie(2, 5);
+    let leaf = net.add_leaf(net.nodes[monitor].sources.clone());
+    net.wait(5 * SECOND);
+    assert_eq!(net.nodes[leaf].requests, []);
+    let calls = |net: &Net| net.providers.iter().map(|it| it.calls).sum::<usize>();
+    let before = calls(&net);
+    net.providers[2].withholds = Some(|_| true);
+    net.doubt(leaf, &[2]);
+    net.wait(SECOND);
+    assert_eq!((numbers(&net.nodes[leaf].findings.convicted), calls(&net)), (vec![2], before));
+}
+
+#[test]
+fn a_root_that_stops_opening_at_any_step_is_unproved_after_45_seconds_and_its_opponent_is_not() {
+    let stops: [fn(&Name) -> bool; 3] =
+        [|_| true, |it| matches!(it, Name::Node(_)), |it| matches!(it, Name::Step(_))];
+    for stop in stops {
+        let (mut net, monitor) = watched(300);
+        net.lie(2, 5);
+        net.providers[2].withholds = Some(stop);
+        assert_eq!([44, 2, 400].map(|it| unproved_after(&mut net, monitor, it)), [&[][..], &[2], &[2]]);
+        net.providers[2].withholds = None;
+        net.wait(30 * SECOND);
+        assert_eq!(numbers(&net.nodes[monitor].findings.convicted), [2]);
+    }
+}
+
+#[test]
+fn a_later_good_root_does_not_clear_one_that_was_never_opened() {
+    let (mut net, monitor) = watched(40);
+    net.lie(2, 5);
+    net.providers[2].withholds = Some(|_| true);
+    net.wait(SECOND);
+    net.providers[2] = net.providers[0].clone();
+    assert_eq!(unproved_after(&mut net, monitor, 45), [2]);
+    net.wait(CHARGE_TIME);
+    assert_eq!(unproved_after(&mut net, monitor, 1), [0; 0]);
+}
+
+#[test]
+fn a_liar_that_takes_a_few_seconds_for_each_step_is_unproved_before_the_last() {
+    let (mut net, monitor) = watched(300);
+    net.lie(2, 5);
+    net.providers[2].delay = 19 * SECOND;
+    assert_eq!(unproved_after(&mut net, monitor, 47), [2]);
+    assert_eq!(net.nodes[monitor].findings.convicted, [[0; 32]; 0]);
+}
+
+#[test]
+fn an_honest_provider_that_opens_late_is_cleared() {
+    let (mut net, monitor) = watched(40);
+    net.providers.iter_mut().for_each(|it| it.withholds = Some(|_| true));
+    assert_eq!(unproved_after(&mut net, monitor, 46), [0, 1, 2]);
+    net.providers[1].withholds = None;
+    assert_eq!(unproved_after(&mut net, monitor, 30), [0; 0]);
+}
+
+#[test]
+fn a_provider_whose_root_lacks_new_or_old_blocks_is_unproved_but_not_one_that_always_trails() {
+    let (mut net, monitor) = watched(100);
+    for height in 40..100 {
+        net.tip = height;
+        net.sign(0, height);
+        net.sign(1, height - 5);
+        net.sign(2, 40);
+        assert_eq!(unproved_after(&mut net, monitor, 2), &[2][..usize::from(height >= 63)], "{height}");
+    }
+    net.sign(1, 99);
+    let partial = net.providers[2].index.root(30, net.block(99)).unwrap();
+    net.providers[2].roots = vec![partial];
+    assert_eq!(unproved_after(&mut net, monitor, 100), [2]);
+    net.sign(2, 99);
+    assert_eq!(unproved_after(&mut net, monitor, 1), [0; 0]);
+}

@@ -1,0 +1,6 @@
+//! Relays, leaves and providers in memory, honest or not.
+
+mod budgets;
+mod disputes;
+mod fetching;
+mod net;
