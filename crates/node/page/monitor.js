@@ -17,11 +17,10 @@ function span(seconds) {
 }
 
 /** @param {MonitoredProvider} provider */
-function row({ name, standing, tip, outage, outage_s, version, delay_ms, uptime }) {
+function row({ name, standing, tip, outage, outage_s, index_unproved, version, delay_ms, uptime }) {
   const { tone, label } = standingOf({ standing, checking: false });
-  const state = outage
-    ? badge("bad", `${OUTAGES[outage]} for ${span(outage_s ?? 0)}`)
-    : badge(tone, label);
+  const sound = index_unproved ? badge("bad", "Index unproved") : badge(tone, label);
+  const state = outage ? badge("bad", `${OUTAGES[outage]} for ${span(outage_s ?? 0)}`) : sound;
   return h(
     "tr",
     { key: name },

@@ -37,13 +37,15 @@ pub struct MonitoredProvider {
     pub outage: Option<Symptom>,
     /// How long that has lasted.
     pub outage_s: Option<u64>,
+    /// Its index has been missing, unopened or shown false for 45 s, so wallets no longer wait for it.
+    pub index_unproved: bool,
     /// The release that it says it runs. This is the provider's own text.
     pub version: Option<String>,
     /// How long its last answer to a nonce took.
     pub delay_ms: Option<u64>,
     /// The share of this monitor's run, from 0 to 1, in which it had no outage.
     pub uptime: Option<f64>,
-    /// What the maintainer runs to drop it. Null unless it has an outage or is blamed.
+    /// What the maintainer runs to drop it. Null unless it has an outage or an unproved index, or is blamed.
     pub drop_command: Option<String>,
 }
 
@@ -64,24 +66,28 @@ async fn monitor(State(handle): State<Handle>) -> Result<Json<MonitorReply>, Api
         return Err(ApiError::new(StatusCode::NOT_FOUND, "not_a_monitor", message));
     };
     let rows = report.roster.providers.iter().zip(report.providers).zip(observed.providers);
+    let entry = |((listed, row), seen): ((_, ProviderReport), _)| {
+        entry(listed, &row, seen, observed.unproved.contains(row.provider))
+    };
     Ok(Json(MonitorReply {
         listed: report.roster.monitors.iter().any(|monitor| monitor.key == key.into()),
         online: observed.is_online,
         target: handle.view().target.into(),
-        providers: rows.map(|((listed, row), seen)| entry(listed, &row, seen)).collect(),
+        providers: rows.map(entry).collect(),
     }))
 }
 
-fn entry(listed: &Provider, row: &ProviderReport, seen: Observation) -> MonitoredProvider {
+fn entry(listed: &Provider, row: &ProviderReport, seen: Observation, index_unproved: bool) -> MonitoredProvider {
     let lasted = |symptom| Some((symptom, seen.outage?.lasted(symptom)?.as_secs()));
     let (outage, outage_s) = Symptom::ALL.into_iter().find_map(lasted).unzip();
-    let is_sick = outage.is_some() || row.standing == Standing::Blamed;
+    let is_sick = outage.is_some() || index_unproved || row.standing == Standing::Blamed;
     MonitoredProvider {
         name: listed.name.clone(),
         standing: row.standing,
         tip: row.tip.map(Block::from),
         outage,
         outage_s,
+        index_unproved,
         delay_ms: seen.delay.map(|delay| delay.as_millis() as u64),
         uptime: seen.uptime(),
         version: seen.version,
