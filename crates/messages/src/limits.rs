@@ -30,16 +30,19 @@ pub(crate) const MAX_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) const RELAY_ROUND: Duration = Duration::from_secs(1);
 /// For older objects, a node that has relays turns to providers after a random time between these.
 pub const BULK_WAIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(30));
-/// Once everybody has failed to give an object, calls for it are refused for this long.
-pub(crate) const FAILED_FETCH_PAUSE: Duration = Duration::from_secs(1);
+/// A node that has no relay yet, but is dialling some, gives them this long.
+pub(crate) const RELAY_DIAL_TIME: Duration = Duration::from_secs(3);
+/// Once everybody has failed to give an object, calls for it are refused for the first time. That doubles with each
+/// failure, up to the second.
+pub(crate) const FAILED_FETCH_PAUSES: (Duration, Duration) =
+    (Duration::from_secs(1), Duration::from_secs(16));
 /// How long a relay keeps a peer's call for objects that it lacks, and a node its own wallet's.
 pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
 pub(crate) const OWN_CALL_TIME: Duration = Duration::from_secs(60);
 /// How long a peer's call waits for a statement with its root.
 pub(crate) const UNSIGNED_CALL_TIME: Duration = Duration::from_secs(2);
-/// Peers' calls that a relay works on at once, from one origin and from all.
-pub(crate) const CALLS_OF_ORIGIN: usize = 128;
-pub(crate) const RELAYED_CALLS: usize = 2_048;
+/// Peers' calls that may wait at a relay.
+pub(crate) const RELAYED_CALLS: usize = 256;
 /// Of the 16 calls that a node may have open at a relay, those for roots that most providers have not signed.
 pub(crate) const RARE_CALLS: usize = 8;
 /// The names in one call.
@@ -60,8 +63,8 @@ pub(crate) const SIGNER_FETCHES: Rate = Rate { burst: 16 << 20, per_second: 10_0
 /// What it fetches of older blocks, for one origin and for all together.
 pub(crate) const CALLER_FETCHES: Rate = Rate { burst: 24 << 20, per_second: 4_000 };
 pub(crate) const OLD_FETCHES: Rate = Rate { burst: 96 << 20, per_second: 20_000 };
-/// What a request costs those accounts, whatever comes of it.
-pub(crate) const REQUEST_BYTES: usize = 1_000;
+/// What a name costs those accounts, even if nothing comes of it.
+pub(crate) const LEAST_FETCH_BYTES: usize = 2_000;
 
 /// A provider's index is unproved once it has owed a root, or its opening, for this long.
 pub const PROOF_TIME: Duration = Duration::from_secs(45);

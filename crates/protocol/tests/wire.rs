@@ -60,7 +60,12 @@ fn the_documented_vectors_are_the_real_bytes() {
     let request = Message::GetSlices { block: block(), slices, outline: true, form: Form::Thin };
     let root = Root { first: 30, block: BlockId { height: 999, ..block() }, hash: [0x55; 32] };
     let annexed = Claim { annex: Some(Annex::new(Some(9), Some(root), false)), ..claim(3) };
-    let vectors = [claim(3).signed_bytes(&NETWORK), annexed.signed_bytes(&NETWORK), encoded(&statements()), encoded(&request)];
+    let vectors = [
+        claim(3).signed_bytes(&NETWORK),
+        annexed.signed_bytes(&NETWORK),
+        encoded(&statements()),
+        encoded(&request),
+    ];
     let missing: Vec<_> =
         vectors.iter().map(hex::encode).filter(|hex| !page.contains(hex)).collect();
     assert!(missing.is_empty(), "not in the page: {missing:#?}");

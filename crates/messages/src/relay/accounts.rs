@@ -12,6 +12,8 @@ pub(super) enum Account {
     Upload(u64),
     /// What it fetches of the newest blocks. Only a provider can make that much, by signing ever new roots.
     Signer(ProviderKey),
+    /// The same for whole blocks, with which a stranger could otherwise spend an honest provider's budget.
+    Blocks(ProviderKey),
     /// What it fetches of older blocks for one origin, and for all together.
     Caller(u64),
     Callers,
@@ -21,7 +23,7 @@ impl Account {
     fn rate(self) -> Rate {
         match self {
             Self::Upload(_) => CALLER_UPLOAD,
-            Self::Signer(_) => SIGNER_FETCHES,
+            Self::Signer(_) | Self::Blocks(_) => SIGNER_FETCHES,
             Self::Caller(_) => CALLER_FETCHES,
             Self::Callers => OLD_FETCHES,
         }

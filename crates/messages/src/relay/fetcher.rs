@@ -12,8 +12,9 @@ use kestrel_index::{Name, Root};
 use super::Situation;
 use super::accounts::Account;
 use crate::limits::{
-    BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSE, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
-    RARE_CALLS, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE, UNSHOWN_PATIENCE,
+    BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
+    RARE_CALLS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE,
+    UNSHOWN_PATIENCE,
 };
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
@@ -41,15 +42,17 @@ pub(super) struct Open {
     sent_at: Duration,
 }
 
+#[derive(Default)]
 struct Fetch {
     /// Those that it has asked in this round, with the requests.
     asked: Vec<(Recipient, u64)>,
-    /// When it may turn to the root's signers.
-    signers_at: Duration,
+    began_at: Duration,
     /// When the next round begins, if everybody has been asked.
     round_at: Duration,
     /// Everybody has failed, and until this time nobody is asked.
     failed_until: Option<Duration>,
+    /// How long the last such pause was.
+    pause: Duration,
 }
 
 #[derive(Default)]
@@ -99,7 +102,7 @@ impl Fetcher {
         self.forgers.retain(|it| situation.sources.contains(&Recipient::Relay(*it)));
         let open = &self.open;
         self.fetches.retain(|key, fetch| match fetch.failed_until {
-            Some(until) => now < until,
+            Some(until) => now < until + FAILED_FETCH_PAUSES.1,
             None => {
                 demands.contains_key(key) || fetch.asked.iter().any(|it| open.contains_key(&it.1))
             }
@@ -164,17 +167,19 @@ impl Fetcher {
     /// Whom to ask for this object now, if anybody.
     fn next(&mut self, turn: &Turn, stripe: usize, first_new: u64) -> Option<(Recipient, Route)> {
         let (key, now) = ((turn.name, turn.root), turn.situation.now);
-        if !self.fetches.contains_key(&key) {
-            let signers_at = now + turn.wait_for_relays(self.random(turn.root));
-            let round_at = now + RELAY_ROUND;
-            self.fetches
-                .insert(key, Fetch { asked: Vec::new(), signers_at, round_at, failed_until: None });
+        let begun =
+            |pause| Fetch { began_at: now, round_at: now + RELAY_ROUND, pause, ..Fetch::default() };
+        let fetch = self.fetches.entry(key).or_insert_with(|| begun(Duration::ZERO));
+        match fetch.failed_until {
+            Some(until) if now < until => {
+                self.wake_at(until);
+                return None;
+            }
+            Some(_) => *fetch = begun(fetch.pause),
+            None => {}
         }
         let fetch = &self.fetches[&key];
-        if let Some(until) = fetch.failed_until {
-            self.wake_at(until);
-            return None;
-        }
+        let signers_at = fetch.began_at + turn.wait_for_relays(self.random(turn.root));
         if let Some(due) = self.awaited_until(turn).filter(|due| now < *due) {
             self.wake_at(due);
             return None;
@@ -187,7 +192,7 @@ impl Fetcher {
         let (peer, signer) = (peers.next(), signers.next());
         let has_tried_enough = fetch.asked.len() >= RELAY_TRIES;
         let is_provider = |(to, _): &(Recipient, u64)| matches!(to, Recipient::Provider(_));
-        let due_signer = signer.filter(|_| now >= fetch.signers_at).map(|it| (it, Route::Held));
+        let due_signer = signer.filter(|_| now >= signers_at).map(|it| (it, Route::Held));
         let next = match (has_tried_enough, turn.demand.is_own) {
             (true, false) => due_signer,
             (true, true) if !fetch.asked.iter().any(is_provider) => due_signer.or(peer),
@@ -203,7 +208,8 @@ impl Fetcher {
         let wake_at = match has_hope {
             false if fetch.asked.iter().any(is_open) => return None,
             false => {
-                fetch.failed_until = Some(now + FAILED_FETCH_PAUSE);
+                fetch.pause = (2 * fetch.pause).clamp(FAILED_FETCH_PAUSES.0, FAILED_FETCH_PAUSES.1);
+                fetch.failed_until = Some(now + fetch.pause);
                 now
             }
             // Relays that lacked it have begun to fetch it, and may have it by now.
@@ -212,7 +218,7 @@ impl Fetcher {
                 fetch.round_at = now + RELAY_ROUND;
                 now
             }
-            true if now < fetch.signers_at => fetch.round_at.min(fetch.signers_at),
+            true if now < signers_at => fetch.round_at.min(signers_at),
             true => fetch.round_at,
         };
         self.wake_at(wake_at);
@@ -266,10 +272,11 @@ impl Turn<'_> {
     /// The time that relays have to themselves. It is random for bulk, so that a crowd whose relays are all
     /// cold does not come to the providers at once.
     fn wait_for_relays(&self, random: u64) -> Duration {
-        let Situation { sources, target, .. } = self.situation;
+        let Situation { sources, target, expects_relay, .. } = self.situation;
         let has_only_relays = sources.iter().all(|it| matches!(it, Recipient::Relay(_)));
         let (least, most) = BULK_WAIT;
         match is_new(&self.name, *target) || !self.situation.is_common(self.root) {
+            _ if sources.is_empty() && *expects_relay => RELAY_DIAL_TIME,
             _ if sources.is_empty() || !has_only_relays => Duration::ZERO,
             true => SIGNER_PATIENCE,
             false => least + Duration::from_millis(random % (most - least).as_millis() as u64),

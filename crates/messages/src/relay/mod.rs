@@ -11,6 +11,7 @@ mod fetcher;
 mod situation;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_index::{Name, Root};
@@ -23,13 +24,13 @@ use self::fetcher::{Demand, Demands, Fetcher, Open};
 pub use self::situation::{Signed, Signer, Situation};
 use crate::ProviderKey;
 use crate::limits::{
-    CALLS_OF_ORIGIN, LEAF_CACHE_BYTES, NEW_BLOCKS, OWN_CALL_TIME, RELAY_CACHE_BYTES,
-    RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, REQUEST_BYTES, UNSIGNED_CALL_TIME,
+    LEAF_CACHE_BYTES, LEAST_FETCH_BYTES, NEW_BLOCKS, OWN_CALL_TIME, RELAY_CACHE_BYTES,
+    RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, UNSIGNED_CALL_TIME,
 };
 use crate::objects::{Checked, Gathered, Route, Wanted, is_new, table_height};
 use crate::query::{Answer, Query, Request};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Caller {
     /// The node's own wallet.
     Own,
@@ -58,7 +59,7 @@ struct Call {
 }
 
 /// While it [is busy](Relaying::is_busy), a driver calls [`Relaying::poll`] after each call and each answer, whenever
-/// the ledger or a provider's annex changes, and at the [deadline](Relaying::deadline).
+/// the ledger, its peers or a provider's annex change, and at the [deadline](Relaying::deadline).
 #[derive(Default)]
 pub struct Relaying {
     cache: Cache,
@@ -89,17 +90,11 @@ impl Relaying {
     pub fn asked(&mut self, call: u64, caller: Caller, query: Query, now: Duration) {
         self.deadline = Some(Duration::ZERO);
         match query {
-            Query::Objects(wanted) if self.has_room_for(caller) => {
+            Query::Objects(wanted) => {
                 self.calls.push(Call { id: Some(call), caller, wanted, came_at: now })
             }
             _ => self.replies.push(Action::Reply { call, answer: None }),
         }
-    }
-
-    fn has_room_for(&self, caller: Caller) -> bool {
-        caller == Caller::Own
-            || self.calls.len() < RELAYED_CALLS
-                && self.calls.iter().filter(|it| it.caller == caller).count() < CALLS_OF_ORIGIN
     }
 
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
@@ -113,9 +108,7 @@ impl Relaying {
         let (mut unread, mut bytes, mut is_forged) = (given.iter().peekable(), 0, false);
         // An honest reply follows the same walk, so this takes nothing that was not asked for.
         wanted.gather(|name| {
-            let Some((_, given)) = unread.next_if(|(other, _)| other == name) else {
-                return None;
-            };
+            let (_, given) = unread.next_if(|(other, _)| other == name)?;
             let checked = Checked::new(name, given.clone());
             is_forged |= checked.is_none();
             bytes += checked.as_ref().map_or(0, |it| it.bytes.len());
@@ -126,7 +119,8 @@ impl Relaying {
         } else if bytes >= REPLY_BYTES {
             self.fetcher.ask_again(id);
         }
-        payers.into_iter().for_each(|it| self.accounts.charge(it, REQUEST_BYTES + bytes, now));
+        let cost = bytes.max(wanted.names.len() * LEAST_FETCH_BYTES);
+        payers.into_iter().for_each(|it| self.accounts.charge(it, cost, now));
     }
 
     /// If it is not, a poll gives nothing.
@@ -147,6 +141,7 @@ impl Relaying {
                 self.calls.push(call);
             }
         }
+        self.shed_calls();
         let mut actions = std::mem::take(&mut self.replies);
         let cache = RefCell::new(&mut self.cache);
         let review = self
@@ -164,6 +159,22 @@ impl Relaying {
         let own_calls = self.calls.iter().filter(|it| it.caller == Caller::Own).count();
         self.cache.shrink_to(room + own_calls * 2 * REPLY_BYTES);
         actions
+    }
+
+    /// Every poll goes through all the calls that wait, so they must be few. The origin with the most gives way.
+    fn shed_calls(&mut self) {
+        let mut counts = BTreeMap::<Caller, usize>::new();
+        let peers = self.calls.iter().filter(|call| call.caller != Caller::Own);
+        peers.for_each(|call| *counts.entry(call.caller).or_default() += 1);
+        for _ in RELAYED_CALLS..counts.values().sum() {
+            let Some((caller, count)) = counts.iter_mut().max_by_key(|(_, count)| **count) else {
+                return;
+            };
+            *count -= 1;
+            let newest = self.calls.iter().rposition(|call| call.caller == *caller);
+            let shed = newest.and_then(|place| self.calls.remove(place).id);
+            self.replies.extend(shed.map(|call| Action::Reply { call, answer: None }));
+        }
     }
 
     /// Replies to the call if it can, and notes what it lacks. Returns until when to keep it.
@@ -241,8 +252,10 @@ impl Relaying {
         situation: &Situation,
     ) -> Option<Vec<Account>> {
         let has_credit = |account: &Account| self.accounts.has_credit(*account, situation.now);
+        let of_signer =
+            if matches!(name, Name::Block(_)) { Account::Blocks } else { Account::Signer };
         match is_new(name, situation.target) {
-            true => Some(vec![situation.signers(root).map(Account::Signer).find(has_credit)?]),
+            true => Some(vec![situation.signers(root).map(of_signer).find(has_credit)?]),
             false => Some(vec![Account::Caller(origin), Account::Callers])
                 .filter(|payers| payers.iter().all(has_credit)),
         }

@@ -24,6 +24,8 @@ pub struct Situation {
     pub sources: Vec<Recipient>,
     /// The first of them had the best header before this node did.
     pub is_first_upstream: bool,
+    /// It is dialling a relay, as it does for a moment after each wake.
+    pub expects_relay: bool,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -21,8 +21,11 @@ fn an_unsigned_root_and_a_name_that_is_not_under_the_root_cause_no_fetch() {
     net.ask(relay, Peer(1), Wanted::peaks(root));
     let Some(&Name::BlockTable(link)) = names.last() else { panic!() };
     let stranger = kestrel_chain::BlockId { height: 99, ..net.block(98) };
-    let made_up =
-        [Name::BlockTable(Link { hash: [0; 32], ..link }), Name::Peaks(unsigned), Name::Block(stranger)];
+    let made_up = [
+        Name::BlockTable(Link { hash: [0; 32], ..link }),
+        Name::Peaks(unsigned),
+        Name::Block(stranger),
+    ];
     assert_eq!(net.ask(relay, Peer(1), Wanted::new(root, made_up.into())).0, 0);
     assert_eq!(net.nodes[relay].requests.len(), 1);
 }
@@ -111,4 +114,27 @@ fn the_swarm_falls_silent_once_nobody_asks_for_a_root_that_is_never_opened() {
     let before = requests(&net);
     net.wait(120 * SECOND);
     assert!(requests(&net) == before && before < 12 * 30, "{before} {}", requests(&net));
+}
+
+#[test]
+fn strangers_whose_calls_wait_leave_room_for_anybody_else() {
+    let mut net = Net::new(blocks(5, 20), 1);
+    let (relay, root) = (net.add_relay([to_provider(0)]), net.root(0));
+    let unsigned = Wanted::peaks(Root { hash: [0; 32], ..root });
+    let flood =
+        Vec::from_iter((0..1_000).map(|it| net.begin(relay, Peer(it % 50), unsigned.clone())));
+    assert_eq!(net.ask(relay, Peer(99), Wanted::peaks(root)).0, 1);
+    let waited = flood.into_iter().filter(|&call| !net.finish(call).1.is_zero());
+    assert_eq!(waited.count(), 255);
+}
+
+#[test]
+fn a_provider_that_refuses_to_open_its_root_is_asked_ever_less_often() {
+    let mut net = Net::new(blocks(5, 20), 2);
+    net.lie(1, 4);
+    net.providers[1].index = Default::default();
+    let leaf = net.add_leaf([]);
+    net.doubt(leaf, &[1]);
+    net.wait(100 * SECOND);
+    assert_eq!(net.providers[1].calls, 10);
 }

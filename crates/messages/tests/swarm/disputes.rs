@@ -61,7 +61,10 @@ fn a_root_that_stops_opening_at_any_step_is_unproved_after_45_seconds_and_its_op
         let (mut net, monitor) = watched(300);
         net.lie(2, 5);
         net.providers[2].withholds = Some(stop);
-        assert_eq!([44, 2, 400].map(|it| unproved_after(&mut net, monitor, it)), [&[][..], &[2], &[2]]);
+        assert_eq!(
+            [44, 2, 400].map(|it| unproved_after(&mut net, monitor, it)),
+            [&[][..], &[2], &[2]]
+        );
         net.providers[2].withholds = None;
         net.wait(30 * SECOND);
         assert_eq!(numbers(&net.nodes[monitor].findings.convicted), [2]);
@@ -106,7 +109,11 @@ fn a_provider_whose_root_lacks_new_or_old_blocks_is_unproved_but_not_one_that_al
         net.sign(0, height);
         net.sign(1, height - 5);
         net.sign(2, 40);
-        assert_eq!(unproved_after(&mut net, monitor, 2), &[2][..usize::from(height >= 63)], "{height}");
+        assert_eq!(
+            unproved_after(&mut net, monitor, 2),
+            &[2][..usize::from(height >= 63)],
+            "{height}"
+        );
     }
     net.sign(1, 99);
     let partial = net.providers[2].index.root(30, net.block(99)).unwrap();

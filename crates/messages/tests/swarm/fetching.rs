@@ -22,7 +22,8 @@ fn a_new_blocks_table_follows_the_header_at_one_message_for_each_node() {
     let relay = net.add_relay([to_relay(member)]);
     let leaves = [(); 3].map(|()| net.add_leaf([relay, member].map(to_relay)));
     let wanted = new_block(&net, 0);
-    let calls = [relay, leaves[0], leaves[1], leaves[2]].map(|it| net.begin(it, Own, wanted.clone()));
+    let calls =
+        [relay, leaves[0], leaves[1], leaves[2]].map(|it| net.begin(it, Own, wanted.clone()));
     let ends = calls.map(|call| net.finish(call)).map(|(objects, at)| (objects.len(), at));
     assert_eq!(ends, [4, 5, 5, 5].map(|hops| (2, hops * HOP)));
     net.wait(60 * SECOND);
@@ -130,6 +131,20 @@ fn a_wallet_whose_relays_give_nothing_turns_to_providers_for_older_tables_after_
     assert!(waits[19] - waits[0] > 15 * SECOND);
     let alone = net.add_leaf([]);
     assert_eq!(net.ask(alone, Own, wanted), (2, 2 * HOP));
+}
+
+#[test]
+fn a_node_that_wakes_gives_its_dials_to_relays_a_moment_before_it_calls_a_provider() {
+    for (dial_takes, asked) in [(2, to_relay(0)), (4, to_provider(0))] {
+        let mut net = Net::new(blocks(5, 20), 1);
+        let relay = net.add_relay([to_provider(0)]);
+        let leaf = net.add_leaf([]);
+        net.nodes[leaf].expects_relay = true;
+        let call = net.begin(leaf, Own, new_block(&net, 0));
+        net.wait(dial_takes * SECOND);
+        net.nodes[leaf].sources.push(to_relay(relay));
+        assert_eq!((net.finish(call).0.len(), net.recipients(leaf)), (2, vec![asked]));
+    }
 }
 
 /// All but one of the node's relays lie, and so do all but one of the providers.

@@ -77,6 +77,7 @@ pub struct Node {
     pub conduct: Conduct,
     pub sources: Vec<Recipient>,
     pub is_first_upstream: bool,
+    pub expects_relay: bool,
     /// Who brought it every root.
     pub via: Option<usize>,
     /// It has yet to get any statement.
@@ -129,7 +130,8 @@ impl Net {
     }
 
     pub fn sign(&mut self, provider: usize, height: u32) -> Root {
-        let (block, Provider { index, roots, .. }) = (self.block(height), &mut self.providers[provider]);
+        let (block, Provider { index, roots, .. }) =
+            (self.block(height), &mut self.providers[provider]);
         index.settle(0, block).unwrap();
         roots.insert(0, index.root(0, block).unwrap());
         roots.truncate(8);
@@ -156,7 +158,8 @@ impl Net {
     }
 
     pub fn add_leaf(&mut self, sources: impl IntoIterator<Item = Recipient>) -> usize {
-        let (relaying, sources) = (Relaying::new(self.nodes.len() as u64, false), Vec::from_iter(sources));
+        let (relaying, sources) =
+            (Relaying::new(self.nodes.len() as u64, false), Vec::from_iter(sources));
         self.nodes.push(Node { relaying, sources, is_first_upstream: true, ..Node::default() });
         self.nodes.len() - 1
     }
@@ -217,7 +220,11 @@ impl Net {
     }
 
     fn step(&mut self, until: Duration) -> bool {
-        let due = self.nodes.iter().enumerate().filter_map(|(id, it)| Some((it.relaying.deadline()?, id)));
+        let due = self
+            .nodes
+            .iter()
+            .enumerate()
+            .filter_map(|(id, it)| Some((it.relaying.deadline()?, id)));
         let (due, event) = (due.min(), self.events.keys().next().map(|it| it.0));
         match due.filter(|(at, _)| event.is_none_or(|event| *at < event)) {
             Some((at, node)) if at <= until => {
@@ -249,27 +256,39 @@ impl Net {
     fn deliver(&mut self, event: Event) {
         match event {
             Event::Answer(node, id, answer) => {
-                self.nodes[node].bytes_taken += answer.as_ref().map_or(0, |it| query::encode(it).len());
+                self.nodes[node].bytes_taken +=
+                    answer.as_ref().map_or(0, |it| query::encode(it).len());
                 self.nodes[node].relaying.answer(id, answer, self.now)
             }
             Event::Ask(from, Request { id, to: Recipient::Relay(relay), query }) => {
                 match self.nodes[relay as usize].conduct {
                     Conduct::Silent => self.after(CALL_TIMEOUT, Event::Answer(from, id, None)),
                     Conduct::Refuses => self.after(HOP, Event::Answer(from, id, None)),
-                    _ => self.take_call(relay as usize, (Some(from), id), Caller::Peer(from as u64), query),
+                    _ => self.take_call(
+                        relay as usize,
+                        (Some(from), id),
+                        Caller::Peer(from as u64),
+                        query,
+                    ),
                 }
             }
             Event::Ask(from, Request { id, to: Recipient::Provider([number, ..]), query }) => {
-                let (Query::Objects(wanted), provider) = (query, &mut self.providers[usize::from(number)]) else {
+                let (Query::Objects(wanted), provider) =
+                    (query, &mut self.providers[usize::from(number)])
+                else {
                     panic!("no question for objects")
                 };
                 if provider.only_caller.is_some_and(|only| only != from)
-                    || provider.withholds.is_some_and(|withholds| wanted.names.iter().any(withholds))
+                    || provider
+                        .withholds
+                        .is_some_and(|withholds| wanted.names.iter().any(withholds))
                 {
                     return self.after(CALL_TIMEOUT, Event::Answer(from, id, None));
                 }
                 let answer = wanted.answer(|name| match name {
-                    Name::Block(block) => Some(serialize(&self.blocks[block.height as usize]).into()),
+                    Name::Block(block) => {
+                        Some(serialize(&self.blocks[block.height as usize]).into())
+                    }
                     _ => provider.index.object(name).unwrap(),
                 });
                 provider.calls += 1;
@@ -302,22 +321,28 @@ impl Net {
             providers: self.providers.iter().enumerate().map(signer).collect(),
             sources: node.sources.clone(),
             is_first_upstream: node.is_first_upstream,
+            expects_relay: node.expects_relay,
         };
         for action in self.nodes[id].relaying.poll(&situation) {
             let node = &mut self.nodes[id];
             match action {
                 Action::Found(findings) => node.findings = findings,
                 Action::Ask(request) => {
-                    let Some(Query::Objects(wanted)) = query::decode(&query::encode(&request.query)) else {
+                    let Some(Query::Objects(wanted)) =
+                        query::decode(&query::encode(&request.query))
+                    else {
                         panic!("{request:?}")
                     };
                     node.requests.push((request.to, wanted));
                     self.after(HOP, Event::Ask(id, request));
                 }
                 Action::Reply { call, mut answer } => {
-                    if let (Conduct::Forges, Some(Answer::Objects(objects))) = (node.conduct, &mut answer) {
+                    if let (Conduct::Forges, Some(Answer::Objects(objects))) =
+                        (node.conduct, &mut answer)
+                    {
                         let (_, bytes) = objects.last_mut().unwrap();
-                        *bytes = [&bytes[..bytes.len() - 1], &[!bytes[bytes.len() - 1]]].concat().into();
+                        *bytes =
+                            [&bytes[..bytes.len() - 1], &[!bytes[bytes.len() - 1]]].concat().into();
                     }
                     match node.callers.remove(&call).expect("a call gets one reply") {
                         (Some(to), request) => self.after(HOP, Event::Answer(to, request, answer)),

@@ -77,7 +77,12 @@ async fn monitor(State(handle): State<Handle>) -> Result<Json<MonitorReply>, Api
     }))
 }
 
-fn entry(listed: &Provider, row: &ProviderReport, seen: Observation, index_unproved: bool) -> MonitoredProvider {
+fn entry(
+    listed: &Provider,
+    row: &ProviderReport,
+    seen: Observation,
+    index_unproved: bool,
+) -> MonitoredProvider {
     let lasted = |symptom| Some((symptom, seen.outage?.lasted(symptom)?.as_secs()));
     let (outage, outage_s) = Symptom::ALL.into_iter().find_map(lasted).unzip();
     let is_sick = outage.is_some() || index_unproved || row.standing == Standing::Blamed;

@@ -68,12 +68,13 @@ pub(super) async fn serve(
     let relaying =
         Relaying::new(getrandom::u64().unwrap_or_default(), handle.config().monitor_key.is_some());
     let mut desk = Desk { relaying, callers: BTreeMap::new(), last_call: 0 };
-    let (mut requests, network) = (JoinSet::new(), handle.network());
+    let (mut requests, mut peers, network) = (JoinSet::new(), handle.peers(), handle.network());
     let floor = network.chain.first_taproot_height().min(network.genesis.block.height);
     loop {
         let shown = handle.view().block();
         if desk.relaying.is_busy() {
             annexes.mark_unchanged();
+            peers.mark_unchanged();
             let look = purse.look(|outlook, _| outlook.for_relaying(handle.is_relaying(), floor));
             let Some(situation) = look.await else { return };
             for action in desk.relaying.poll(&situation) {
@@ -117,6 +118,7 @@ pub(super) async fn serve(
                 desk.relaying.answer(id, answer, handle.clock().elapsed())
             }
             _ = annexes.changed(), if is_busy => {}
+            _ = peers.changed(), if is_busy => {}
             _ = handle.wait_for(|view| view.block() != shown), if is_busy => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
         }

@@ -10,7 +10,7 @@ use super::peer::Peer;
 use super::peers::Peers;
 use crate::limits::{ANNEX_TAKES, KEPT_ROOTS};
 use crate::timing::Alarm;
-use crate::{Annex, Callee, Claim, Event, Machine, PeerId, Statement};
+use crate::{Annex, Callee, Claim, Event, Machine, PeerId, Statement, Target};
 
 /// The newest blocks and roots, as a wallet or a relay's service to wallets needs to know them.
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub struct Frontier {
     /// The first of those had the target before this node did, so relays that each wait for their first
     /// form no circle.
     pub is_first_upstream: bool,
+    /// The node is dialling a relay, or has yet to be admitted by it.
+    pub expects_relay: bool,
 }
 
 /// What one provider has told wallets.
@@ -99,6 +101,9 @@ impl Annexes {
             annexes: self.0.clone(),
             sources: sources.collect(),
             is_first_upstream,
+            expects_relay: peers
+                .chosen()
+                .any(|(_, it)| matches!(it.dialled, Some(Target::Relay(_))) && !it.is_greeted()),
         }
     }
 }

@@ -522,7 +522,10 @@ impl Bench {
     }
 
     fn report_unproved(&mut self, monitors: Range<MonitorId>, providers: &[ProviderId]) {
-        self.give_report(monitors, OutageReport { unproved: set(providers), ..self.bare_report(&[]) });
+        self.give_report(
+            monitors,
+            OutageReport { unproved: set(providers), ..self.bare_report(&[]) },
+        );
     }
 
     fn unproved(&self) -> Vec<usize> {
@@ -550,7 +553,9 @@ fn a_root_is_unproved_only_if_two_monitors_and_every_other_that_answers_say_so()
     ] {
         let mut bench = Bench::arriving(0..0, hang);
         bench.doubt(&[0]);
-        (0..).zip(reports).for_each(|(monitor, it)| bench.report_unproved(monitor..monitor + 1, it));
+        (0..)
+            .zip(reports)
+            .for_each(|(monitor, it)| bench.report_unproved(monitor..monitor + 1, it));
         assert_eq!(bench.unproved(), unproved, "{reports:?}");
     }
 }
