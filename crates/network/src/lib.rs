@@ -3,6 +3,7 @@
 mod announcement;
 mod endpoint;
 mod file;
+mod index_pin;
 mod key;
 mod network;
 mod release;
@@ -16,6 +17,7 @@ pub use semver::Version;
 pub use announcement::{Announcement, AnnouncementError, program_version};
 pub use endpoint::{Endpoint, EndpointError};
 pub use file::{FileError, read_toml, write_private, write_public};
+pub use index_pin::IndexPin;
 pub use kestrel_protocol::is_public;
 pub use key::{KeyError, PublicKey, generate_key, read_key, write_key};
 pub use network::{Network, NetworkError};

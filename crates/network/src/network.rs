@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::file::{FileError, read_up_to_version, with_version, write_public};
 use crate::{Endpoint, Notice, PublicKey, Release, ReleaseSignature, Revoked, Roster, RosterError};
 
-/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`, and version 3 its `poll_window`.
+/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`, and version 3 its `poll_window`
+/// and each signature's `index`.
 const VERSION: u32 = 3;
 const MAX_PREFIX_BYTES: usize = 16;
 
@@ -126,9 +127,10 @@ impl Network {
         let is_plain = self.signatures.is_empty()
             && self.revoked.is_empty()
             && self.roster.monitors.is_empty();
-        let version = match (self.roster.poll_window, is_plain) {
-            (0, true) => 1,
-            (0, false) => 2,
+        let signs_index = self.signatures.iter().any(|it| it.index.is_some());
+        let version = match (self.roster.poll_window, signs_index, is_plain) {
+            (0, false, true) => 1,
+            (0, false, false) => 2,
             _ => VERSION,
         };
         with_version(

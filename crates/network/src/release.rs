@@ -4,14 +4,16 @@ use std::fmt;
 
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use kestrel_chain::BlockId;
+use kestrel_index::Root;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{NetworkId, NodeKey, SignedRelease};
 use serde::{Deserialize, Serialize};
 
-use crate::{Network, Provider, PublicKey};
+use crate::index_pin::{IndexSignature, Subject};
+use crate::{IndexPin, Network, Provider, PublicKey};
 
-/// Starts an attestation's text.
-const TAG: &str = "kestrelsig1";
+/// Starts an attestation's text. A 2 follows if it signs the wallets' index too, and otherwise a 1.
+const TAG: &str = "kestrelsig";
 
 /// The pin of the snapshot that ships with a release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,9 +38,16 @@ pub struct ReleaseSignature {
     ledger_hash: LedgerHash,
     #[serde(with = "hex")]
     signature: [u8; 64],
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) index: Option<IndexSignature>,
 }
 
 impl ReleaseSignature {
+    /// The root of the index that it signs too, if that signature is valid.
+    fn index(&self, subject: Subject) -> Option<Root> {
+        self.index.filter(|it| it.is_of(subject, self.key)).map(|it| it.root(subject.block))
+    }
+
     fn is_of(&self, network: &NetworkId, block: BlockId, pin: &[u8; 32]) -> bool {
         let signature = Signature::from_bytes(&self.signature);
         self.key
@@ -73,7 +82,15 @@ impl Attestation {
     ) -> Self {
         let signature =
             key.sign(&SignedRelease::signed_bytes(network, block, &pin, ledger_hash)).to_bytes();
-        Self { block, pin, signed: ReleaseSignature { key: key.into(), ledger_hash, signature } }
+        let signed = ReleaseSignature { key: key.into(), ledger_hash, signature, index: None };
+        Self { block, pin, signed }
+    }
+
+    /// Signs a root of the wallets' index at the same block too. The caller must have computed it itself.
+    pub fn with_index(mut self, network: &NetworkId, index: Root, key: &SigningKey) -> Self {
+        let subject = Subject { network, block: self.block, pin: &self.pin };
+        self.signed.index = Some(IndexSignature::new(subject, index, key));
+        self
     }
 
     pub fn key(&self) -> PublicKey {
@@ -98,10 +115,11 @@ impl Attestation {
         let plain = message.iter().filter(|byte| byte.is_ascii_alphanumeric());
         let plain: String = plain.map(|byte| char::from(byte.to_ascii_lowercase())).collect();
         let parse = |digits| Self::parse(digits, network).ok_or(BadAttestation);
-        plain.split(TAG).skip(1).map(parse).collect()
+        plain.split(TAG).skip(1).filter(|it| it.starts_with(['1', '2'])).map(parse).collect()
     }
 
-    fn parse(mut digits: &str, network: &NetworkId) -> Option<Self> {
+    fn parse(digits: &str, network: &NetworkId) -> Option<Self> {
+        let (version, mut digits) = digits.split_at_checked(1)?;
         let mut take = |bytes: usize| {
             let field;
             (field, digits) = digits.split_at_checked(2 * bytes)?;
@@ -112,12 +130,12 @@ impl Attestation {
         let block = BlockId { height, hash: take(32)?.parse().ok()? };
         let pin = hex::FromHex::from_hex(take(32)?).ok()?;
         let ledger_hash = LedgerHash(hex::FromHex::from_hex(take(32)?).ok()?);
-        let signed = ReleaseSignature {
-            key,
-            ledger_hash,
-            signature: hex::FromHex::from_hex(take(64)?).ok()?,
-        };
-        signed.is_of(network, block, &pin).then_some(Self { block, pin, signed })
+        let signature = hex::FromHex::from_hex(take(64)?).ok()?;
+        let index = if version == "2" { Some(IndexSignature::parse(digits)?) } else { None };
+        let signed = ReleaseSignature { key, ledger_hash, signature, index };
+        let subject = Subject { network, block, pin: &pin };
+        (signed.is_of(network, block, &pin) && index.is_none_or(|it| it.is_of(subject, key)))
+            .then_some(Self { block, pin, signed })
     }
 }
 
@@ -126,7 +144,9 @@ impl fmt::Display for Attestation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (key, BlockId { height, hash }) = (self.key(), self.block);
         let (pin, signature) = (hex::encode(self.pin), hex::encode(self.signed.signature));
-        write!(f, "{TAG}{key}{height:08x}{hash}{pin}{}{signature}", self.ledger_hash())
+        let version = if self.signed.index.is_some() { 2 } else { 1 };
+        write!(f, "{TAG}{version}{key}{height:08x}{hash}{pin}{}{signature}", self.ledger_hash())?;
+        self.signed.index.map_or(Ok(()), |index| index.fmt(f))
     }
 }
 
@@ -135,6 +155,20 @@ impl Network {
     pub fn signed_release(&self) -> Option<Release> {
         self.release
             .filter(|it| !self.revoked.contains(&Revoked(it.hash)) && self.yet_to_sign().is_empty())
+    }
+
+    /// The root of the wallets' index that comes with the signed release, if all its signers have signed one alike.
+    pub fn index_pin(&self) -> Option<IndexPin> {
+        let (release, signed) = (self.signed_release()?.hash, self.signed_indexes());
+        let root = signed.first()?.1?;
+        signed.iter().all(|(_, it)| *it == Some(root)).then_some(IndexPin { release, root })
+    }
+
+    /// Each signer of the pinned release, and the root of the wallets' index that it has signed with it.
+    pub fn signed_indexes(&self) -> Vec<(PublicKey, Option<Root>)> {
+        let Some(Release { hash, block, .. }) = self.release else { return Vec::new() };
+        let subject = Subject { network: &self.id(), block, pin: &hash };
+        self.valid_signatures().iter().map(|it| (it.key, it.index(subject))).collect()
     }
 
     /// The providers of this file's roster whose valid signature of the pinned release it lacks.
@@ -187,12 +221,14 @@ impl Network {
         }
     }
 
-    /// Takes an attestation if it is of the pinned release and by a provider of the roster.
+    /// Takes an attestation if it is of the pinned release and by a provider of the roster. Anyone can cut
+    /// the index off an attestation, so such a copy replaces nothing.
     pub fn add_signature(&mut self, attestation: &Attestation) {
         let Attestation { signed, .. } = *attestation;
+        let without_index = |it: &ReleaseSignature| ReleaseSignature { index: None, ..*it };
         if self.release.is_some_and(|it| signed.is_of(&self.id(), it.block, &it.hash))
             && self.roster.find(&signed.key).is_some()
-            && !self.signatures.contains(&signed)
+            && !self.signatures.iter().any(|it| [*it, without_index(it)].contains(&signed))
         {
             self.signatures.retain(|it| it.key != signed.key);
             self.signatures.push(signed);
@@ -213,7 +249,11 @@ impl Network {
     /// The roster's valid signatures of the pinned release, one on each line.
     pub fn signatures_as_text(&self) -> String {
         let Some(Release { hash: pin, block, .. }) = self.release else { return String::new() };
-        let line = |signed| format!("{}\n", Attestation { block, pin, signed });
+        let subject = Subject { network: &self.id(), block, pin: &pin };
+        let line = |mut signed: ReleaseSignature| {
+            signed.index.take_if(|it| !it.is_of(subject, signed.key));
+            format!("{}\n", Attestation { block, pin, signed })
+        };
         self.valid_signatures().into_iter().map(line).collect()
     }
 

@@ -2,6 +2,7 @@ use std::fs;
 
 use bitcoin::hashes::Hash;
 use kestrel_chain::{Checkpoint, Params, Txid};
+use kestrel_index::Root;
 use kestrel_ledger::{Allocation, Genesis, LedgerHash, Owner, Tokens};
 use kestrel_network::*;
 
@@ -200,11 +201,53 @@ fn a_signed_release_convinces_a_node_whose_file_lacks_it_while_most_of_its_roste
     }
 }
 
+fn index() -> Root {
+    Root { first: 0, block: network().release.unwrap().block, hash: [6; 32] }
+}
+
+fn attestation(seed: u8, index: Option<Root>) -> Attestation {
+    let (id, Release { hash, block, .. }) = (network().id(), network().release.unwrap());
+    let plain = Attestation::new(&id, block, hash, LEDGER, &key(seed));
+    index.map_or(plain, |index| plain.with_index(&id, index, &key(seed)))
+}
+
+#[test]
+fn a_release_pins_the_index_only_if_every_provider_has_signed_the_same() {
+    let with = |other| {
+        let mut network = signed();
+        network.add_signature(&attestation(1, Some(index())));
+        network.add_signature(&attestation(2, other));
+        let read = read(network.to_toml()).unwrap();
+        assert!(read.signed_release().is_some() && read.to_toml().contains("\nversion = 3\n"));
+        read
+    };
+    let (mut pinned, Release { hash, .. }) = (with(Some(index())), network().release.unwrap());
+    let pin = Some(IndexPin { release: hash, root: index() });
+    assert_eq!(pinned.index_pin(), pin);
+    let others = [Root { first: 1, ..index() }, Root { hash: [7; 32], ..index() }];
+    for other in others.map(Some).into_iter().chain([None]) {
+        assert_eq!(with(other).index_pin(), None, "{other:?}");
+    }
+
+    let mut older = network();
+    older.add_signatures_from(pinned.signatures_as_text().as_bytes());
+    older.add_signatures_from(signed().signatures_as_text().as_bytes());
+    assert_eq!(older.index_pin(), pin);
+
+    let forged = read(pinned.to_toml().replace(&"06".repeat(32), &"07".repeat(32))).unwrap();
+    assert_eq!((forged.signed_release(), forged.index_pin()), (network().release, None));
+    assert_eq!(forged.signatures_as_text(), signed().signatures_as_text());
+    pinned.revoked.push(Revoked(hash));
+    assert_eq!(pinned.index_pin(), None);
+}
+
 #[test]
 fn an_attestation_survives_mail_and_no_change_of_a_digit() {
-    let (id, Release { hash, block, .. }) = (network().id(), network().release.unwrap());
-    let attestation = Attestation::new(&id, block, hash, LEDGER, &key(1));
-    let text = attestation.to_string();
+    [None, Some(index())].map(|index| attestation(1, index)).into_iter().for_each(survives_mail);
+}
+
+fn survives_mail(attestation: Attestation) {
+    let (id, text) = (network().id(), attestation.to_string());
     let wrapped = |glue: &str| Vec::from_iter(text.as_bytes().chunks(7)).join(glue.as_bytes());
     let utf16 = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     let letter = format!("Here it is: “{}”. Be good, Ann", text.to_uppercase()).into_bytes();

@@ -1,5 +1,6 @@
 //! The texts that vouch for a release.
 
+use kestrel_index::Root;
 use kestrel_ledger::LedgerHash;
 use kestrel_network::{Attestation, Package, PublicKey, Sums, Version};
 
@@ -21,15 +22,23 @@ pub const ATTESTATIONS: Target = Target {
         }
         network.add_signatures_from(data);
         assert!(network.release_ledger_hash().is_none_or(|hash| hash == LEDGER));
+        assert!(network.index_pin().is_none_or(|pin| pin.root == index_root()));
     },
     seeds: || {
         let mut signed = network();
         signed.sign_release(LEDGER, &key());
         let text = signed.signatures_as_text();
         assert_eq!(Attestation::find_all(text.as_bytes(), &signed.id()).len(), 1);
-        vec![format!("> Mine:\r\n> {text}").into(), text.into()]
+        let (id, release) = (signed.id(), signed.release.expect("it pins a release"));
+        let plain = Attestation::new(&id, release.block, release.hash, LEDGER, &key());
+        let with_index = plain.with_index(&id, index_root(), &key()).to_string();
+        vec![format!("> Mine:\r\n> {text}").into(), text.into(), with_index.into()]
     },
 };
+
+fn index_root() -> Root {
+    Root { first: 0, block: network().release.expect("it pins a release").block, hash: [8; 32] }
+}
 
 fn sums() -> Sums {
     let packages = vec![Package { name: "kestrel.tar.gz".into(), sha256: [6; 32] }];

@@ -1,12 +1,14 @@
 //! What a provider's full node answers.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hex::DisplayHex;
 use kestrel_chain::{Bundle, OutPoint};
-use kestrel_provider::{BaseNode, Grade, Login, Rpc};
+use kestrel_provider::{BaseNode, Grade, Login, OfflineIndex, Rpc};
+use kestrel_store::MemoryDisk;
 use serde_json::{Value, json};
 use ureq::middleware::MiddlewareNext;
 use ureq::{Body, SendBody, http};
@@ -24,8 +26,9 @@ fn ask(data: &[u8]) -> bool {
     let (base, network, tip) = (full_node(replies), network(), FIXTURE.below_tip(0).chain.id());
     match errand % 9 {
         0 => {
-            let findings =
-                kestrel_provider::check(&base, &network, &network.roster, &(&key()).into(), false);
+            let index = OfflineIndex::open(Arc::new(MemoryDisk::new()), &network).unwrap();
+            let (roster, key) = (&network.roster, (&key()).into());
+            let findings = kestrel_provider::check(&base, &network, roster, &key, &index, false);
             findings.iter().all(|finding| finding.grade != Grade::Failed)
         }
         1 => {
