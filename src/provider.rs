@@ -1,15 +1,19 @@
 //! `kestrel provider`: sets up, checks and runs a provider beside a full node.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context as _, bail, ensure};
+use kestrel_chain::BlockId;
+use kestrel_index::Root;
 use kestrel_node::folder::is_in_use;
 use kestrel_node::{Hooks, ProverCommand, stored_roster};
 use kestrel_prover::Build;
-use kestrel_provider::{BaseNode, Grade, Login, Rpc};
+use kestrel_provider::{BaseNode, Grade, Login, OfflineIndex, Rpc};
 use kestrel_store::Folder;
+use serde::Serialize;
 
-use crate::cli::{Context, ProviderSettings, Settings, table};
+use crate::cli::{BLOCKS_BAR, Context, ProviderSettings, Settings, progress_bar, table};
 use crate::server::{Args, Server};
 
 pub const PROVIDER: Server = Server("provider");
@@ -31,6 +35,8 @@ pub enum Command {
         #[command(flatten)]
         args: Args,
     },
+    /// Build the wallets' index now, as before an upgrade. An earlier release's provider can keep running
+    Index(Args),
     /// Make the proofs of one run, for a provider that has started this process
     #[command(hide = true)]
     Prove,
@@ -53,6 +59,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let base = rpc(&Settings::from(args).complete(context)?.provider).map(BaseNode::new);
             crate::snapshot::attest(&file, &PROVIDER.key(context)?, base, context)
         }
+        Command::Index(args) => index(args.into(), context),
         Command::Prove => Ok(kestrel_prover::run()?),
         Command::ProverBuilds => {
             for build in Build::all() {
@@ -67,12 +74,15 @@ fn check(settings: Settings, context: &Context) -> anyhow::Result<()> {
     let settings = settings.complete(context)?;
     let (network, key) = (settings.read_network(context)?, PROVIDER.key(context)?);
     let base = BaseNode::new(rpc(&settings.provider)?);
-    let roster = stored_roster(&Folder::open(context.folder()?)?, network.clone().into())?;
+    let folder = Folder::open(context.folder()?)?;
+    let roster = stored_roster(&folder, network.clone().into())?;
+    let index = OfflineIndex::open(Arc::new(folder), &network)?;
     let findings = kestrel_provider::check(
         &base,
         &network,
         &roster,
         &(&key).into(),
+        &index,
         is_in_use(&context.folder()?),
     );
     context.show(&findings, |findings| {
@@ -85,6 +95,34 @@ fn check(settings: Settings, context: &Context) -> anyhow::Result<()> {
         "the provider can't run like this"
     );
     Ok(())
+}
+
+#[derive(Serialize)]
+struct Indexed {
+    first: u32,
+    block: BlockId,
+    root: String,
+}
+
+fn index(settings: Settings, context: &Context) -> anyhow::Result<()> {
+    let settings = settings.complete(context)?;
+    let (network, base) =
+        (settings.read_network(context)?, BaseNode::new(rpc(&settings.provider)?));
+    let tip = base.ready(&network)?.tip();
+    let index = OfflineIndex::open(Arc::new(Folder::open(context.folder()?)?), &network)?;
+    let Root { first, block, hash } = build_index(&index, &base, tip)?;
+    context.show(&Indexed { first, block, root: hex::encode(hash) }, |_| {
+        format!("The index has the blocks from {first} to {}.", block.height)
+    })
+}
+
+/// The root at `block`. What is built stays, so the work can be interrupted and begun again.
+pub fn build_index(index: &OfflineIndex, base: &BaseNode, block: BlockId) -> anyhow::Result<Root> {
+    let blocks_from = |first: u32| u64::from((block.height + 1).saturating_sub(first));
+    let bar = progress_bar(blocks_from(index.floor()), BLOCKS_BAR);
+    bar.set_message("indexing the full node's blocks");
+    let root = index.build(base, block, |first| bar.set_position(blocks_from(first)));
+    root.context("cannot build the wallets' index")
 }
 
 fn start(settings: Settings, context: &Context) -> anyhow::Result<()> {

@@ -1,4 +1,5 @@
-//! `kestrel provider attest`: builds a release from the provider's own ledger, and signs its pin.
+//! `kestrel provider attest`: builds a release from the provider's own ledger, and signs its pin
+//! and the root of the provider's own index.
 
 use std::path::Path;
 
@@ -10,6 +11,7 @@ use kestrel_provider::BaseNode;
 use kestrel_store::Pin;
 use serde::Serialize;
 
+use super::index_pin;
 use super::workshop::Workshop;
 use crate::cli::Context;
 
@@ -39,9 +41,15 @@ pub fn attest(
     })?;
     let workshop = Workshop::open(&context.folder()?, Some((path, &network)))?;
     let claimed = Pin(pinned.hash);
-    let (block, pin, ledger_hash) = rebuild(&workshop, pinned.block.height, claimed, base)?;
+    let base = || base.as_ref().map_err(|cause| anyhow::anyhow!("{cause:#}"));
+    let (block, pin, ledger_hash) = rebuild(&workshop, pinned.block.height, claimed, base())?;
 
-    let signature = Attestation::new(&network.id(), block, pin.0, ledger_hash, key).to_string();
+    let mut attestation = Attestation::new(&network.id(), block, pin.0, ledger_hash, key);
+    match index_pin::own_root(&network, block, base(), context) {
+        Ok(root) => attestation = attestation.with_index(&network.id(), root, key),
+        Err(cause) => eprintln!("warning: this signature leaves out the wallets' index: {cause:#}"),
+    }
+    let signature = attestation.to_string();
     let matches = (block, pin) == (pinned.block, claimed);
     context.show(&Attested { provider: &provider.name, block, pin, matches, signature }, |it| {
         let finding = if matches { "the pinned snapshot" } else { "ANOTHER snapshot" };
@@ -64,22 +72,21 @@ fn rebuild(
     workshop: &Workshop,
     height: u32,
     claimed: Pin,
-    base: anyhow::Result<BaseNode>,
+    base: anyhow::Result<&BaseNode>,
 ) -> anyhow::Result<(BlockId, Pin, LedgerHash)> {
     let build = |heights, base| {
         let built = workshop.build(height, heights, base, (workshop.scratch(), "own.snapshot"))?;
         anyhow::Ok((built.block(), built.nearest_pin(claimed), built.ledger_hash()))
     };
-    let heights = workshop.undo_heights(height, base.as_ref().ok())?;
+    let heights = workshop.undo_heights(height, base.as_ref().ok().copied())?;
     let logged = &heights[..heights.partition_point(|at| workshop.reaches(*at))];
     if workshop.reaches(height) {
-        let built @ (_, pin, _) = build(logged, base.as_ref().ok())?;
+        let built @ (_, pin, _) = build(logged, base.as_ref().ok().copied())?;
         if pin == claimed || logged == heights {
             return Ok(built);
         }
     }
     eprintln!("This provider lacks older blocks, and gets them from its full node.");
-    let base = base.as_ref().map_err(|cause| anyhow::anyhow!("{cause:#}"));
     base.and_then(|base| build(&heights, Some(base))).with_context(|| {
         let remedy = match workshop.reaches(height) {
             true => format!("with --undo-blocks {}", logged.last().map_or(0, |at| height - at)),

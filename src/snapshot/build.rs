@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use kestrel_network::{Network, Revoked, SigningKey};
+use kestrel_network::{Attestation, Network, Revoked, SigningKey};
 use kestrel_os::file;
 use kestrel_store::{Disk, Folder, Release, map_file};
 
@@ -58,7 +58,7 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
     // Such a ledger is good enough to propose a first release, but only `attest` may sign for it.
     let key =
         || anyhow::Ok(PROVIDER.stored_key(context)?.filter(|_| !workshop.has_unknown_origin()));
-    let pinned = pin_in.as_deref().map(|path| pin(&release, path, key()?)).transpose()?;
+    let pinned = pin_in.as_deref().map(|path| pin(&release, path, key()?, context)).transpose()?;
     let (Some(path), Some(earlier), Some(network)) = (pin_in, &next, &pinned) else {
         return draft.publish(name, !heights.is_empty()).map(|()| (release, None));
     };
@@ -106,7 +106,12 @@ impl Drop for Draft<'_> {
     }
 }
 
-fn pin(release: &Release, path: &Path, key: Option<SigningKey>) -> anyhow::Result<Network> {
+fn pin(
+    release: &Release,
+    path: &Path,
+    key: Option<SigningKey>,
+    context: &Context,
+) -> anyhow::Result<Network> {
     let mut network = Network::read(path)?;
     let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
     ensure!(
@@ -115,7 +120,13 @@ fn pin(release: &Release, path: &Path, key: Option<SigningKey>) -> anyhow::Resul
         path.display()
     );
     network.pin(kestrel_network::Release { hash, bytes, block });
-    key.inspect(|key| network.sign_release(release.ledger_hash(), key));
+    if let Some(key) = key {
+        let (id, no_full_node) = (network.id(), Err(anyhow::anyhow!("it lacks blocks")));
+        let signed = Attestation::new(&id, block, hash, release.ledger_hash(), &key);
+        // `gather` names a provider that has left the index out, and `attest` can build it.
+        let root = super::index_pin::own_root(&network, block, no_full_node, context);
+        network.add_signature(&root.map_or(signed, |root| signed.with_index(&id, root, &key)));
+    }
     Ok(network)
 }
 

@@ -34,6 +34,8 @@ struct Tally {
     pin: Pin,
     /// Whether nodes will use the release.
     signed: bool,
+    /// Whether it pins the wallets' index too.
+    pins_index: bool,
     providers: Vec<Row>,
 }
 
@@ -87,6 +89,7 @@ pub fn gather(Args { network: path, messages }: Args, context: &Context) -> anyh
         block: pinned.block,
         pin: Pin(pinned.hash),
         signed: awaited.is_empty(),
+        pins_index: network.index_pin().is_some(),
         providers,
     };
     context.show(&tally, describe)?;
@@ -95,6 +98,9 @@ pub fn gather(Args { network: path, messages }: Args, context: &Context) -> anyh
             "A differing signature counts until you delete its line from {}.",
             objections.file.display()
         );
+    }
+    if let Some(lack) = super::index_pin::lack(&network).filter(|_| tally.signed) {
+        eprintln!("warning: {lack}");
     }
     let names = Vec::from_iter(awaited.iter().map(|it| it.name.as_str())).join(", ");
     ensure!(tally.signed, "no node will use this release until it is signed by {names}");

@@ -3,6 +3,7 @@
 mod attest;
 mod build;
 mod gather;
+mod index_pin;
 mod objections;
 mod pins;
 mod verify;
@@ -92,6 +93,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let undo = if verify_undo(&file, &release)? { ", as does its undo data" } else { "" };
             if reproduce {
                 reproduce_from_genesis(&release, &network()?, settings()?, context)?;
+                index_pin::reproduce(&network()?, &settings()?, context)?;
             }
             let also =
                 if reproduce { ", and a replay from the genesis gives the same bytes" } else { "" };

@@ -5,6 +5,7 @@ mod archives;
 mod bad_pages;
 mod downloads;
 mod full_disk;
+mod index;
 mod init;
 #[cfg(target_os = "linux")]
 mod installed;

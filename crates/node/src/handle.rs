@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Extent};
-use kestrel_network::{Network, Roster};
+use kestrel_network::{IndexPin, Network, Roster};
 use kestrel_protocol::{
     Annex, CallCounts, Callee, CatchUp, ClockRefusal, Command, Done, Event, Frontier, Observations,
     PeerId, ProviderReport, ProviderSet, Reach, Reason, Service, Stats, Target,
@@ -148,6 +148,14 @@ impl Handle {
 
     pub(crate) fn release_standing(&self) -> Standing {
         self.0.release_standing.borrow().clone()
+    }
+
+    /// The root of the wallets' index that comes with the release in use.
+    pub fn index_pin(&self) -> Option<IndexPin> {
+        match *self.0.release_standing.borrow() {
+            Standing::Signed(_, pin) => pin,
+            _ => None,
+        }
     }
 
     /// A later release that the maintainer has announced.

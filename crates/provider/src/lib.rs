@@ -12,6 +12,7 @@ mod metrics;
 mod naming;
 mod offers;
 mod proving;
+mod ration;
 mod register;
 mod rpc;
 mod saved_offers;
@@ -23,6 +24,7 @@ use kestrel_node::{Config, Error, Hooks, Node};
 
 pub use base::{BaseNode, Submitted, Unready};
 pub use check::{Finding, Grade, check};
+pub use index::{IndexError, OfflineIndex};
 pub use proving::{least_prover_memory, usual_prover_memory};
 pub use rpc::{Login, Rpc, RpcError};
 
@@ -31,21 +33,20 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
     if config.listen.is_none() {
         return Err(Error::service("a provider needs an address to listen on"));
     }
-    config.provider_key = Some(key.clone());
+    config.provider_key = Some(key);
     let rpc_metrics = rpc.metrics.clone();
     let base = BaseNode::new(rpc);
     Node::start_with(config, hooks, |setup| {
-        source::attach(setup, base.clone());
+        let tips = source::attach(setup, base.clone());
         doubt::attach(setup, base.clone());
         archive::attach(setup, base.clone());
         proving::attach(setup);
-        let index = index::attach(setup, base.clone());
-        let older = index::OlderIndex::attach(setup, base.clone());
-        metrics::attach(setup, rpc_metrics, &index, &older);
+        let index = index::attach(setup, base.clone(), tips);
+        metrics::attach(setup, rpc_metrics, index.signed.clone());
         offers::attach(setup, base.clone(), index.clone());
         saved_offers::attach(setup, base.clone());
         let endings = endings::attach(setup, base.clone());
-        wallets::attach(setup, base.clone(), index, older, endings, key);
+        wallets::attach(setup, base.clone(), index.pieces, endings);
         Ok(())
     })
 }
@@ -67,7 +68,7 @@ pub fn start_monitor(
     }
     config.monitor_key = Some(key);
     Node::start_with(config, hooks, |setup| {
-        rpc.into_iter().for_each(|rpc| source::attach(setup, BaseNode::new(rpc)));
+        rpc.into_iter().for_each(|rpc| _ = source::attach(setup, BaseNode::new(rpc)));
         Ok(())
     })
 }

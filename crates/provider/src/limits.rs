@@ -1,5 +1,6 @@
 //! Every limit and time-out of a provider's dealings with its full node.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// For one connection to the full node.
@@ -35,38 +36,51 @@ pub const CLOCK_SLACK_S: u64 = 60;
 /// with the most gives way. A call counts once for each [`WALLET_CALL_BYTES`] of its length.
 pub const WAITING_WALLET_CALLS: usize = 1_024;
 pub const WALLET_CALL_BYTES: usize = 32 << 10;
-/// Calls to the full node at once, for wallets' transactions, for their filters, and for the rows of their books.
+/// Calls to the full node at once, for wallets' transactions, for their blocks, and for the rows of their books.
 pub const PARALLEL_SUBMISSIONS: usize = 4;
-pub const PARALLEL_INDEXING: usize = 2;
+pub const PARALLEL_BLOCK_READS: usize = 2;
 pub const PARALLEL_BOOK_CHECKS: usize = 2;
-/// A query for filters, or a lookup, is answered with the blocks that are ready in this time.
-pub const INDEXING_BUDGET: Duration = Duration::from_secs(2);
-/// Whole blocks kept for proofs, at about 2 MB each, and filters, at about 20 KB.
+/// A query for ancestors is answered from the blocks that are read in this time.
+pub const ANCESTORS_BUDGET: Duration = Duration::from_secs(2);
+/// Whole blocks kept for proofs, at about 2 MB each.
 pub const CACHED_BLOCKS: usize = 16;
-pub const CACHED_FILTERS: usize = 4_096;
-/// The blocks in each size of the index's segments, and in the smallest that is written to disk.
-pub const SEGMENT_BLOCKS: [u32; 5] = [8, 64, 512, 4_096, 32_768];
-pub const SAVED_SEGMENT_BLOCKS: u32 = 32;
-/// Smaller tries stay in memory, since each is replaced within minutes.
-pub const SAVED_TRIE_BLOCKS: u32 = 2_048;
-/// Tries are kept for this many blocks after they are replaced, so that a wallet can finish its bisection.
-pub const KEPT_TRIE_BLOCKS: u32 = 64;
-/// The full node is asked how far it is pruned after this many blocks are indexed, or this long.
-pub const INDEX_BATCH_BLOCKS: usize = 16;
-pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
-/// Tries in a row, a [`RETRY_PAUSE`] apart, after which wallets are told that a block is missing.
-pub const UNREADABLE_TRIES: u32 = 45;
-/// Lookups in the index at once. Each may wait for the disk.
-pub const PARALLEL_LOOKUPS: usize = 4;
-/// Steps of bisections that are worked out at once.
-pub const PARALLEL_STEPS: usize = 2;
-/// Answers for other providers that are made at once. They share the rate that such answers may take.
-pub const PARALLEL_STAND_INS: usize = 2;
+/// Blocks that are read for one query for objects.
+pub const NAMED_BLOCKS: usize = 16;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
-/// A lookup needs only the index, so it waits no longer than this for the fee rate of a hung full node.
-pub const FEE_PATIENCE: Duration = Duration::from_secs(4);
+
+/// The bytes a second that go to the index's objects and to whole blocks: a third of the line.
+pub const INDEX_RATE: u64 = 4_000_000;
+/// A lane may run ahead of its rate by this much.
+pub const RATION_BURST: Duration = Duration::from_secs(1);
+/// Calls that wait in a lane of small answers, and in one of large ones. Either is several seconds of work.
+pub const WAITING_LIGHT: usize = 256;
+pub const WAITING_BULK: usize = 64;
+/// Calls of one lane that are worked on at once. Each may wait for the disk.
+pub const PARALLEL_LOOKUPS: usize = 2;
+
+/// The newest blocks that are indexed ahead of all other work, which covers an ordinary reorganisation.
+pub const FOLLOWED_BLOCKS: u32 = 6;
+/// A merge of up to this many bytes is made in memory. It takes about a second.
+pub const SMALL_MERGE_BYTES: usize = 32 << 20;
+/// What the index keeps in memory while the disk takes nothing: about 2,000 full blocks.
+pub const UNSAVED_BYTES: usize = 192 << 20;
+/// A root can be opened for this long after another has taken its place.
+pub const ROOT_LIFETIME: Duration = Duration::from_secs(600);
+/// While the index is being built, a longer root is signed after a pause that doubles within these.
+pub const SHORT_ROOT_PAUSES: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(60);
+/// Tries in a row, a [`RETRY_PAUSE`] apart, after which wallets are told that a block is pruned.
+pub const UNREADABLE_TRIES: u32 = 45;
+/// Between later tries, and between two sweeps of an idle index.
+pub const INDEX_REST: Duration = Duration::from_secs(10);
+/// How long the full node has to follow most providers' block, and each of those to hand it over.
+pub const FOREIGN_PATIENCE: Duration = Duration::from_millis(300);
+/// The most steps in one try to index their branch.
+pub const FOREIGN_BLOCKS: usize = 64;
+/// `provider check` fails an upgrade whose index lacks more blocks, which take over a minute to read.
+pub const UPGRADE_SLACK_BLOCKS: u32 = 1_920;
 
 /// The most new blocks at once that are searched for spent offers.
 pub const WATCHED_BLOCKS: usize = 32;

@@ -1,15 +1,14 @@
 //! What a provider adds to a node's metrics: its calls to the full node, and the state of its index.
 
-use std::sync::Arc;
-
 use kestrel_node::Setup;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use tokio::sync::watch;
 
 use crate::RpcError;
-use crate::index::{Chain, Index, OlderIndex};
+use crate::index::{Signed, floor};
 
 /// Each starts at 0, since Prometheus sees no rise in a series that begins at 1.
 const CAUSES: [&str; 7] =
@@ -47,33 +46,26 @@ impl RpcMetrics {
     }
 }
 
-pub fn attach(setup: &mut Setup, rpc: RpcMetrics, index: &Arc<Index>, older: &Arc<OlderIndex>) {
-    // A handle can outlive its node, and must not keep the index's files open.
-    let (index, genesis) = (Arc::downgrade(index), setup.handle().network().genesis.block.height);
-    let older = Arc::downgrade(older);
+pub fn attach(setup: &mut Setup, rpc: RpcMetrics, signed: watch::Receiver<Signed>) {
+    let handle = setup.handle();
+    let (floor, genesis) = (floor(handle.network()), handle.network().genesis.block.height);
     setup.metrics(move |registry, view| {
         rpc.register(registry);
-        if let Some((index, older)) = index.upgrade().zip(older.upgrade()) {
-            register_index(registry, &index, &older, genesis, &view.ledger);
-        }
+        register_index(registry, *signed.borrow(), [floor, genesis, view.target.height]);
     });
 }
 
-fn register_index(
-    registry: &mut Registry,
-    index: &Index,
-    older: &OlderIndex,
-    genesis: u32,
-    chain: &impl Chain,
-) {
-    let covered = index.covered_blocks(chain);
-    let missing = (chain.height() + 1).saturating_sub(genesis + covered);
-    let missing_older = older.blocks() - older.index.covered_blocks(&older);
+fn register_index(registry: &mut Registry, signed: Signed, [floor, genesis, tip]: [u32; 3]) {
+    let (first, end) = signed.root.map_or((genesis, 0), |it| (it.first, it.block.height + 1));
+    let covered = end.min(tip + 1).saturating_sub(first.max(genesis));
+    let missing = (tip + 1).saturating_sub(genesis + covered);
+    let missing_older = first.min(genesis).saturating_sub(floor);
+    let pruned = if signed.is_pruned { first - floor } else { 0 };
     for (name, help, blocks) in [
-        ("index_blocks", "Blocks that the wallets' index covers", covered),
-        ("index_missing_blocks", "Blocks of the ledger's chain that the index lacks", missing),
-        ("index_pruned_blocks", "Blocks that wallets are told are pruned", index.floor() - genesis),
+        ("index_blocks", "Blocks since the genesis that the signed root covers", covered),
+        ("index_missing_blocks", "Blocks since the genesis that it lacks", missing),
         ("index_missing_older_blocks", "Blocks before the genesis that it lacks", missing_older),
+        ("index_pruned_blocks", "Blocks that wallets are told are pruned", pruned),
     ] {
         registry.register(name, help, ConstGauge::new(i64::from(blocks)));
     }

@@ -3,22 +3,21 @@
 //! whose openings have left the mempool, and passes over others while no buyer could take them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bitcoin::{OutPoint, TxOut};
+use itertools::Itertools;
 use kestrel_chain::{BlockId, Bundle};
+use kestrel_index::Fingerprint;
 use kestrel_market::WholeBlock;
-use kestrel_messages::filter::spend_fingerprint;
-use kestrel_messages::limits::{LOOKUP_BLOCKS, MAX_QUERY_OUTPUTS};
-use kestrel_messages::lookup::Lookup;
-use kestrel_node::{Handle, Market, Setup, blocking};
+use kestrel_messages::limits::MAX_QUERY_OUTPUTS;
+use kestrel_node::{Handle, Market, Setup, View, blocking};
 use tokio::time::sleep;
 
-use crate::index::{Chain, Index};
+use crate::index::{Running, Signed, is_on};
 use crate::limits::{OFFER_CHECK, RETRY_PAUSE, WATCHED_BLOCKS};
 use crate::{BaseNode, RpcError};
 
-pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
+pub fn attach(setup: &mut Setup, base: BaseNode, index: Running) {
     let (handle, market) = (setup.handle(), setup.market());
     let full_node = base.clone();
     market.check_offers_with(Box::new(move |query| full_node.outspends(query).ok()));
@@ -46,8 +45,9 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
             checked.retain(|offer| reads_all && offers.contains(offer));
             let unchecked: Vec<_> = offers.difference(&checked).copied().collect();
             let (node, index, view) = (base.clone(), index.clone(), view.clone());
-            let (done, older) =
-                blocking(move || check(&node, &index, &view.ledger, &unchecked)).await;
+            let genesis = handle.network().genesis.block.height;
+            let spenders = move |spent: &[OutPoint]| spenders(&index, &view, genesis, spent);
+            let (done, older) = blocking(move || check(&node, spenders, &unchecked)).await;
             checked.extend(done);
             blocks.extend(older);
             for block in blocks {
@@ -124,31 +124,35 @@ pub fn sort(base: &BaseNode, outputs: &[OutPoint]) -> (Vec<OutPoint>, BTreeSet<O
 /// for only a few spent ones at a time, since each costs the reading of a block.
 fn check(
     base: &BaseNode,
-    index: &Index,
-    chain: &impl Chain,
+    spenders: impl FnOnce(&[OutPoint]) -> Option<Vec<BlockId>>,
     offers: &[OutPoint],
 ) -> (Vec<OutPoint>, Vec<BlockId>) {
     let (mut done, spent) = sort(base, offers);
     let spent: Vec<_> = spent.into_iter().take(WATCHED_BLOCKS).collect();
-    let blocks = spenders(index, chain, &spent);
+    let blocks = spenders(&spent);
     done.extend(spent.into_iter().filter(|_| blocks.is_some()));
     (done, blocks.unwrap_or_default())
 }
 
 /// None while the index lacks some of the blocks that the full node has.
-fn spenders(index: &Index, chain: &impl Chain, outputs: &[OutPoint]) -> Option<Vec<BlockId>> {
-    let mut wanted: Vec<_> = outputs.iter().map(spend_fingerprint).collect();
-    wanted.sort_unstable();
-    // The index may be a moment behind, and the newest block is read anyway.
-    let (mut first, mut heights) = (index.floor(), BTreeSet::new());
-    while first < chain.height() && !wanted.is_empty() {
-        let lookup = Lookup::new(first..=first + (LOOKUP_BLOCKS - 1), LOOKUP_BLOCKS, &wanted);
-        let listing = index.look_up(&lookup, chain)?;
-        let hits = listing.hits.iter().filter(|hit| wanted.contains(&hit.fingerprint));
-        heights.extend(hits.map(|hit| hit.height));
-        first = listing.last.height + 1;
-    }
-    heights.into_iter().map(|height| chain.block_at(height)).collect()
+fn spenders(
+    index: &Running,
+    view: &View,
+    genesis: u32,
+    outputs: &[OutPoint],
+) -> Option<Vec<BlockId>> {
+    let Signed { root, is_pruned } = *index.signed.borrow();
+    // The root may be a moment behind, and the newest block is read anyway.
+    let root = root.filter(|root| {
+        (root.first <= genesis || is_pruned)
+            && root.block.height + 1 >= view.block().height
+            && is_on(&view.ledger, root.block)
+    })?;
+    let wanted = Vec::from_iter(outputs.iter().map(Fingerprint::spend));
+    let hits = index.pieces.read(|index| index.hits(root, genesis, &wanted))??;
+    let block =
+        |height| Some(BlockId { height, hash: view.ledger.header(height).ok()??.block_hash() });
+    hits.iter().map(|hit| hit.height).dedup().map(block).collect()
 }
 
 /// Waits out a full node that is busy or restarting, since no later block shows this one's spends.

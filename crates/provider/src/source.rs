@@ -9,24 +9,27 @@ use kestrel_chain::{BlockId, Bundle};
 use kestrel_node::{Handle, Setup, SourceLink, blocking, finished};
 use kestrel_protocol::Message;
 use kestrel_protocol::limits::{MAX_HEADERS, SOURCE_POLL};
-use tokio::sync::Notify;
 use tokio::sync::mpsc::Sender;
+use tokio::sync::{Notify, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
 use crate::limits::PARALLEL_FETCHES;
 use crate::{BaseNode, RpcError, Unready};
 
-pub fn attach(setup: &mut Setup, base: BaseNode) {
+/// Gives the full node's tip, as soon as it has named one.
+pub fn attach(setup: &mut Setup, base: BaseNode) -> watch::Receiver<Option<BlockId>> {
     let (handle, mut dials) = (setup.handle(), setup.source());
+    let (tips, followed) = watch::channel(None);
     setup.spawn(async move {
         let mut log = Log::default();
         while let Some(link) = dials.recv().await {
-            if let Err(cause) = follow(&handle, &base, link, &mut log).await {
+            if let Err(cause) = follow(&handle, &base, link, &tips, &mut log).await {
                 log.down(&cause);
             }
         }
     });
+    followed
 }
 
 /// Says each thing once, however often the machine dials.
@@ -54,6 +57,7 @@ async fn follow(
     handle: &Handle,
     base: &BaseNode,
     link: SourceLink,
+    tips: &watch::Sender<Option<BlockId>>,
     log: &mut Log,
 ) -> Result<(), Unready> {
     let (node, network) = (base.clone(), handle.config().network.clone());
@@ -61,7 +65,7 @@ async fn follow(
     log.up(tip);
     let (announcer, pinged) = (link.outgoing.clone(), Notify::new());
     tokio::select! {
-        ended = announce(base, tip, announcer, &pinged) => Ok(ended?),
+        ended = announce(base, tip, announcer, tips, &pinged) => Ok(ended?),
         ended = serve(base, handle.network().mark, link, &pinged) => Ok(ended?),
     }
 }
@@ -73,6 +77,7 @@ async fn announce(
     base: &BaseNode,
     mut tip: BlockId,
     machine: Sender<Message>,
+    tips: &watch::Sender<Option<BlockId>>,
     pinged: &Notify,
 ) -> Result<(), RpcError> {
     let long_poll = |height| {
@@ -82,6 +87,7 @@ async fn announce(
     let (mut poll, mut headers) = (long_poll(tip.height), Vec::new());
     let (mut read_at, mut pong) = (Instant::now(), None);
     loop {
+        tips.send_if_modified(|last| last.replace(tip) != Some(tip));
         if headers.is_empty() {
             let node = base.clone();
             headers = blocking(move || node.headers([tip.hash])).await?;

@@ -1,135 +1,93 @@
-//! Answers wallets: relays their transactions, and serves lookups, filters, proofs and a fee rate.
+//! Answers wallets: relays their transactions, and serves the index, blocks and proofs.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use kestrel_chain::{BlockHash, BlockId};
-use kestrel_messages::filter::{self, Indexed};
-use kestrel_messages::limits::{
-    MAX_QUERY_BLOCKS, MAX_QUERY_ENDINGS, MAX_QUERY_OUTPUTS, REPLY_BYTES, STAND_IN_RATE,
-    WAITING_STAND_INS,
-};
-use kestrel_messages::lookup::Lookup;
+use bytes::Bytes;
+use kestrel_chain::{BlockHash, BlockId, Header};
+use kestrel_index::{Fingerprint, Name};
+use kestrel_messages::limits::{MAX_QUERY_ENDINGS, MAX_QUERY_OUTPUTS, REPLY_BYTES};
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
-use kestrel_messages::query::{self, Answer, Query};
+use kestrel_messages::query::{self, Answer, Query, header_heights};
 use kestrel_messages::{
-    Addendum, Ancestors, Annex, Digest, Ending, Excerpt, Refusal, RelayedTags, Submission,
-    highest_tips,
+    Ancestors, Ending, Indexed, Refusal, RelayedTags, Submission, Wanted, highest_tips,
 };
-use kestrel_network::SigningKey;
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
-use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Origin, Reason, Service};
-use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::cache::Cache;
 use crate::endings::Endings;
-use crate::index::{Chain, Index, OlderIndex, Tries};
+use crate::index::{Pieces, is_on};
 use crate::limits::{
-    CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_PATIENCE, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
-    PARALLEL_BOOK_CHECKS, PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS,
+    ANCESTORS_BUDGET, CACHED_BLOCKS, NAMED_BLOCKS, PARALLEL_BLOCK_READS, PARALLEL_BOOK_CHECKS,
     PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
+use crate::ration::{Kind, Ration};
 use crate::{BaseNode, RpcError};
 
-pub fn attach(
-    setup: &mut Setup,
-    base: BaseNode,
-    index: Arc<Index>,
-    older: Arc<OlderIndex>,
-    endings: Endings,
-    key: SigningKey,
-) {
+pub fn attach(setup: &mut Setup, base: BaseNode, pieces: Arc<Pieces>, endings: Endings) {
     let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
         market: setup.market(),
         relayed: Mutex::default(),
         base,
-        tries: Tries::attach(setup, index.clone(), older.clone()),
-        index,
-        older,
+        pieces,
         endings,
-        key,
-        mark: handle.network().mark,
         blocks: Cache::new(CACHED_BLOCKS),
-        filters: Cache::new(CACHED_FILTERS),
         stale_tips: Cache::new(1),
-        fee_rate: Default::default(),
-        indexing: Turns::new(PARALLEL_INDEXING),
+        reading: Turns::new(PARALLEL_BLOCK_READS),
         checking: Turns::new(PARALLEL_BOOK_CHECKS),
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
-        looking_up: Turns::new(PARALLEL_LOOKUPS),
-        standing_in: Turns::new(PARALLEL_STAND_INS),
-        stepping: Turns::new(PARALLEL_STEPS),
         handle,
     });
-    setup.spawn(Caller { desk: desk.clone(), origin: Origin::own(0) }.annex_tips());
-    // Searches have their own queue, so that no flood of them delays a swap. So have steps, on
-    // which the provider's say depends, and the books' checks, which a busy market never stops sending.
-    let [searches, submissions, steps, checks] = [(); 4].map(|()| Tasks::new(WAITING_WALLET_CALLS));
-    let stand_ins = Tasks::new(WAITING_STAND_INS);
+    // Searches have their own queue, so that no flood of them delays a swap. So have the books' checks,
+    // which a busy market never stops sending.
+    let [searches, submissions, checks] = [(); 3].map(|()| Tasks::new(WAITING_WALLET_CALLS));
     setup.spawn(async move {
+        let ration = Ration::default();
         while let Some(mail) = mailbox.recv().await {
             let Mail::Call(mut call) = mail else { continue };
-            let weight = call.body.len().div_ceil(WALLET_CALL_BYTES);
+            let (origin, weight) = (call.origin, call.body.len().div_ceil(WALLET_CALL_BYTES));
             let Some(query) = query::decode::<Query>(&std::mem::take(&mut call.body)) else {
                 continue;
             };
             let queue = match query {
                 Query::Outspends(OutspendQuery { purpose: Purpose::Book, .. }) => &checks,
                 Query::Submit(_) | Query::Outspends(_) => &submissions,
-                _ if query.is_for_stand_in() => &stand_ins,
-                Query::Step { .. } => &steps,
                 _ => &searches,
             };
-            let caller = Caller { desk: desk.clone(), origin: call.origin };
-            queue.spawn(call.origin, weight, async move {
-                let turn = match query.is_for_stand_in() {
-                    true => Some(caller.desk.standing_in.take(caller.origin).await),
-                    false => None,
-                };
-                let Some(answer) = caller.answer(query).await else { return };
+            let (rationed, caller) =
+                (Kind::of(&query, call.is_member), Caller { desk: desk.clone(), origin });
+            let answer = async move {
+                let Some(answer) = caller.answer(query).await else { return 0 };
                 let body = query::encode(&answer);
-                let share = (body.len() * PARALLEL_STAND_INS) as f64 / STAND_IN_RATE as f64;
+                let bytes = body.len();
                 call.answer(body.into());
-                if turn.is_some() {
-                    sleep(Duration::from_secs_f64(share)).await;
-                }
-            });
+                bytes
+            };
+            match rationed {
+                Some(kind) => ration.spawn(kind, origin, weight, answer),
+                None => queue.spawn(origin, weight, async move { _ = answer.await }),
+            }
         }
     });
-}
-
-struct Filter {
-    bytes: Vec<u8>,
-    hash: filter::FilterHash,
-    /// The block before its own.
-    parent: BlockHash,
 }
 
 struct Desk {
     handle: Handle,
     market: Market,
     base: BaseNode,
-    index: Arc<Index>,
-    older: Arc<OlderIndex>,
+    pieces: Arc<Pieces>,
     endings: Endings,
-    tries: Arc<Tries>,
-    key: SigningKey,
-    mark: u8,
     blocks: Cache<Arc<Indexed>>,
-    filters: Cache<Arc<Filter>>,
     /// By the full node's tip. It reads its whole block index for them, so it is asked once for each.
     stale_tips: Cache<Vec<BlockId>>,
     relayed: Mutex<RelayedTags>,
-    fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
-    indexing: Turns,
+    reading: Turns,
     checking: Turns,
     submitting: Turns,
-    looking_up: Turns,
-    standing_in: Turns,
-    stepping: Turns,
 }
 
 /// What has come of a submission's last transaction.
@@ -165,12 +123,22 @@ impl Desk {
         }
     }
 
-    /// The index that has the block at this height, and the chain that it covers.
-    fn index_for(&self, height: u32) -> (&Index, Box<dyn Chain + '_>) {
-        match height < self.handle.network().genesis.block.height {
-            true => (&self.older.index, Box::new(&*self.older)),
-            false => (&self.index, Box::new(self.handle.view().ledger)),
+    /// The block at this height. No ledger has those below the genesis, and no fork can replace them.
+    fn block_at(&self, height: u32) -> Option<BlockHash> {
+        match self.is_before_genesis(height) {
+            true => self.base.hashes([height]).ok()?.pop()?,
+            false => Some(self.handle.view().ledger.header(height).ok()??.block_hash()),
         }
+    }
+
+    fn older_headers(&self, last: u32) -> Option<Vec<Header>> {
+        self.is_before_genesis(last).then_some(())?;
+        let hashes = self.base.hashes(header_heights(last)).ok()?;
+        self.base.headers(hashes.into_iter().collect::<Option<Vec<_>>>()?).ok()
+    }
+
+    fn is_before_genesis(&self, height: u32) -> bool {
+        height < self.handle.network().genesis.block.height
     }
 }
 
@@ -196,52 +164,21 @@ impl Caller {
             Query::Submit(submission) => self.submit(submission).await,
             Query::Keep(endings) => self.keep(endings).await,
             Query::Outspends(query) => self.outspends(query).await,
-            Query::Hashes(blocks) => {
-                let oldest = blocks.first().copied();
-                let hashes: Vec<_> = self.filters(blocks).await.iter().map(|it| it.hash).collect();
-                if let Some(block) = oldest.filter(|_| hashes.is_empty())
-                    && let Some(first) = self.pruned_below(block).await
-                {
-                    return Some(Answer::Pruned { first });
-                }
-                Some(Answer::Hashes { hashes, fee_rate: self.fee_rate().await })
-            }
-            Query::Excerpt { annex, depth } => {
-                self.excerpt(annex, depth).await.map(Answer::Excerpt)
-            }
-            Query::Addendum { block, .. } => Some(Answer::Addendum(self.addendum(block).await)),
-            Query::Filters(blocks) => {
-                let mut bytes = 0;
-                let filters =
-                    self.filters(blocks).await.into_iter().map(|filter| filter.bytes.clone());
-                let fits = |filter: &Vec<u8>| {
-                    let room = bytes < REPLY_BYTES;
-                    bytes += filter.len();
-                    room
-                };
-                Some(Answer::Filters(filters.take_while(fits).collect()))
+            Query::Objects(wanted) => self.objects(wanted).await,
+            Query::Opening(request) => {
+                let pieces = self.desk.pieces.clone();
+                blocking(move || pieces.read(|it| it.opening(&request))?).await.map(Answer::Opening)
             }
             Query::Proofs { height, hash, fingerprints, from } => {
-                let own = || Some(self.desk.index_for(height).1.block_at(height)?.hash);
-                let block = self.block(hash.or_else(own)?).await?;
-                let prove = move |_: &Desk| block.prove(&fingerprints, from);
-                Some(self.in_turn(&self.desk.indexing, prove).await)
+                self.proofs(height, hash, fingerprints, from).await
             }
-            Query::Opening(commitment, lookup) => {
-                let open = move |desk: &Desk| {
-                    desk.tries.open(commitment, &lookup, &desk.handle.view().ledger)
-                };
-                self.in_turn(&self.desk.looking_up, open).await.map(Answer::Opening)
-            }
-            Query::Step { step, .. } => {
-                let step = move |desk: &Desk| desk.tries.step(step, &desk.handle.view().ledger);
-                self.in_turn(&self.desk.stepping, step).await.map(Answer::Step)
-            }
-            Query::Block(hash) => Some(Answer::Block(self.block(hash).await?.stripped().into())),
-            Query::Lookup(lookup) => self.look_up(lookup).await,
+            Query::Block(hash) => match self.block(hash).await {
+                Some(block) => Some(Answer::Block(block.stripped().into())),
+                None => self.pruned(hash).await,
+            },
             Query::Headers { last } => {
-                let read = move |desk: &Desk| desk.older.headers(&desk.base, last);
-                self.in_turn(&self.desk.indexing, read).await.map(Answer::Headers)
+                let read = move |desk: &Desk| desk.older_headers(last);
+                self.in_turn(&self.desk.reading, read).await.map(Answer::Headers)
             }
             Query::Ancestors { wanted, block } => {
                 self.ancestors(Ancestors::new(&wanted, block)).await
@@ -254,40 +191,52 @@ impl Caller {
 
     async fn ancestors(&self, mut ancestors: Ancestors) -> Option<Answer> {
         let started = Instant::now();
-        let is_on_chain =
-            |it: BlockId| self.desk.handle.view().ledger.block_at(it.height) == Some(it);
+        let is_on_chain = |it: BlockId| is_on(&self.desk.handle.view().ledger, it);
         while let Some(next) = ancestors.next_block(is_on_chain) {
             let block = self.block(next.hash).await?;
             let read = move |_: &Desk| {
                 ancestors.read(&block);
                 ancestors
             };
-            ancestors = self.in_turn(&self.desk.indexing, read).await;
+            ancestors = self.in_turn(&self.desk.reading, read).await;
             // The answer names the next block, from which the wallet asks again.
-            if started.elapsed() > INDEXING_BUDGET {
+            if started.elapsed() > ANCESTORS_BUDGET {
                 break;
             }
         }
         Some(ancestors.answer())
     }
 
-    async fn look_up(&self, lookup: Lookup) -> Option<Answer> {
-        let index = self.desk.index_for(lookup.first).0;
-        let (mut changes, deadline) = (index.changes(), Instant::now() + INDEXING_BUDGET);
-        // The index is a moment behind after each block, and after a start.
-        while lookup.first >= index.floor()
-            && !index.is_ready_for(&lookup, &self.desk.index_for(lookup.first).1)
-            && timeout_at(deadline.into(), changes.changed()).await.is_ok()
-        {}
-        if lookup.first < index.floor() {
-            return Some(Answer::Pruned { first: index.floor() });
+    async fn objects(&self, wanted: Wanted) -> Option<Answer> {
+        let named = wanted.names.iter().filter(|name| matches!(name, Name::Block(_)));
+        let mut blocks = BTreeMap::<Name, Bytes>::new();
+        for &name in named.take(NAMED_BLOCKS) {
+            if blocks.values().map(Bytes::len).sum::<usize>() < REPLY_BYTES
+                && let Name::Block(id) = name
+                && let Some(block) = self.block(id.hash).await
+            {
+                blocks.insert(name, block.stripped().into());
+            }
         }
-        let look_up = move |desk: &Desk| {
-            let (index, chain) = desk.index_for(lookup.first);
-            index.look_up(&lookup, &chain)
+        let pieces = self.desk.pieces.clone();
+        let object =
+            move |name: &Name| blocks.remove(name).or_else(|| pieces.read(|it| it.object(name))?);
+        blocking(move || wanted.answer(object)).await
+    }
+
+    async fn proofs(
+        &self,
+        height: u32,
+        hash: Option<BlockHash>,
+        fingerprints: Vec<Fingerprint>,
+        from: u32,
+    ) -> Option<Answer> {
+        let hash = match hash {
+            Some(hash) => hash,
+            None => self.in_turn(&self.desk.reading, move |desk| desk.block_at(height)).await?,
         };
-        let listing = self.in_turn(&self.desk.looking_up, look_up).await?;
-        Some(Answer::Listing { listing, fee_rate: self.fee_rate().await })
+        let Some(block) = self.block(hash).await else { return self.pruned(hash).await };
+        Some(self.in_turn(&self.desk.reading, move |_| block.prove(&fingerprints, from)).await)
     }
 
     /// A full node that is still downloading the chain lacks coins that exist, and has some that are spent.
@@ -323,7 +272,7 @@ impl Caller {
             });
             Some(valid.collect())
         };
-        let endings = self.in_turn(&self.desk.indexing, check).await?;
+        let endings = self.in_turn(&self.desk.reading, check).await?;
         self.desk.endings.keep(endings).await.map(Answer::Kept)
     }
 
@@ -339,95 +288,9 @@ impl Caller {
         self.in_turn(turns, look_up).await.ok().map(Answer::Outspends)
     }
 
-    /// The filters of as many of `blocks` as the full node has and the time allows.
-    async fn filters(&self, blocks: Vec<BlockHash>) -> Vec<Arc<Filter>> {
-        let started = Instant::now();
-        let mut blocks = blocks.into_iter();
-        self.series(|_| blocks.next().filter(|_| started.elapsed() <= INDEXING_BUDGET)).await
-    }
-
-    /// The digest for a block, and the filters that it names. It is whole however long that takes,
-    /// or None. Nodes keep a provider's first digest for a block, and nobody could serve a short one.
-    async fn digest(&self, block: BlockId) -> Option<(Digest, Vec<Arc<Filter>>)> {
-        // No search begins below the genesis.
-        let genesis = self.desk.handle.network().genesis.block.height;
-        let length = MAX_QUERY_BLOCKS.min(block.height.saturating_sub(genesis) as usize + 1);
-        let mut depths = 0..length;
-        let filters = self
-            .series(|last| depths.next().map(|_| last.map_or(block.hash, |it| it.parent)))
-            .await;
-        let missing = filters.last()?.parent;
-        let is_whole = filters.len() == length || self.pruned_below(missing).await.is_some();
-        is_whole.then(|| (Digest(filters.iter().map(|filter| filter.hash).collect()), filters))
-    }
-
-    async fn excerpt(&self, annex: Annex, depth: u8) -> Option<Excerpt> {
-        let (digest, filters) = self.digest(annex.block).await?;
-        let filter = filters.get(usize::from(depth))?.bytes.clone().into();
-        (digest.hash() == annex.digest).then_some(Excerpt { digest, filter })
-    }
-
-    /// A full node may hold a block that is not its tip: one that it is checking, or has not chosen.
-    async fn addendum(&self, block: BlockId) -> Option<Addendum> {
-        let (digest, _) = self.digest(block).await?;
-        let (network, annex) =
-            (self.desk.handle.network().id(), Annex { block, digest: digest.hash() });
-        Some(Addendum::sign(&network, annex, &self.desk.key))
-    }
-
-    /// Gives the machine an annex for each tip of the full node. It gives it again now and then,
-    /// since the full node may have failed, and a new roster brings a new machine.
-    async fn annex_tips(self) {
-        let handle = &self.desk.handle;
-        loop {
-            let block = handle.view().target;
-            let (digest, fee_rate) = tokio::join!(self.digest(block), self.fee_rate());
-            let index =
-                self.desk.tries.commitment(block.height).map(|it| (it.first, it.last, it.hash));
-            if let Some((digest, _)) = digest {
-                handle
-                    .annex(
-                        block,
-                        kestrel_protocol::Annex { digest: digest.hash(), fee_rate, index },
-                    )
-                    .await;
-            }
-            let _ = timeout(HEARTBEAT, handle.wait_for(|view| view.target != block)).await.is_ok();
-        }
-    }
-
-    /// `next` names each block, given the filter before.
-    async fn series(
-        &self,
-        mut next: impl FnMut(Option<&Arc<Filter>>) -> Option<BlockHash>,
-    ) -> Vec<Arc<Filter>> {
-        let mut filters = Vec::new();
-        while filters.len() < MAX_QUERY_BLOCKS
-            && let Some(block) = next(filters.last())
-            && let Some(filter) = self.filter(block).await
-        {
-            filters.push(filter);
-        }
-        filters
-    }
-
-    async fn filter(&self, block: BlockHash) -> Option<Arc<Filter>> {
-        if let Some(filter) = self.desk.filters.peek(block) {
-            return Some(filter);
-        }
-        let indexed = self.block(block).await?;
-        let make = async {
-            let (bytes, parent) = (indexed.filter().to_vec(), indexed.parent());
-            Some(Arc::new(Filter { hash: filter::hash(&bytes), bytes, parent }))
-        };
-        self.desk.filters.get(block, make).await
-    }
-
     async fn block(&self, hash: BlockHash) -> Option<Arc<Indexed>> {
-        let index = move |desk: &Desk| {
-            Indexed::new(&desk.base.raw_block(hash).ok()?, desk.mark).map(Arc::new)
-        };
-        self.cached(&self.desk.blocks, hash, index).await
+        let read = move |desk: &Desk| Indexed::new(&desk.base.raw_block(hash).ok()?).map(Arc::new);
+        self.cached(&self.desk.blocks, hash, read).await
     }
 
     async fn unmined(&self, txid: bitcoin::Txid) -> Option<Answer> {
@@ -438,7 +301,7 @@ impl Caller {
             };
             Some(desk.base.unmined(txid).ok()?.map(shown))
         };
-        self.in_turn(&self.desk.indexing, read).await.map(Answer::Unmined)
+        self.in_turn(&self.desk.reading, read).await.map(Answer::Unmined)
     }
 
     async fn stale_tips(&self) -> Option<Vec<BlockId>> {
@@ -458,22 +321,13 @@ impl Caller {
         }
         // The turn comes first. Otherwise the first to ask for a block could keep all who share its
         // making behind a long queue of its own.
-        let (turn, desk) = (self.desk.indexing.take(self.origin).await, self.desk.clone());
+        let (turn, desk) = (self.desk.reading.take(self.origin).await, self.desk.clone());
         cache.get(hash, async { blocking(move || (make(&desk), turn).0).await }).await
     }
 
-    async fn pruned_below(&self, block: BlockHash) -> Option<u32> {
-        self.in_turn(&self.desk.indexing, move |desk| desk.base.pruned_below(block)).await.ok()?
-    }
-
-    async fn fee_rate(&self) -> Option<u64> {
-        let mut last = self.desk.fee_rate.lock().await;
-        if last.is_none_or(|(at, _)| at.elapsed() > FEE_LIFETIME) {
-            let base = self.desk.base.clone();
-            let estimate = blocking(move || base.estimate_fee(FEE_TARGET_BLOCKS).ok().flatten());
-            let rate = timeout(FEE_PATIENCE, estimate).await;
-            *last = Some((Instant::now(), rate.unwrap_or(last.and_then(|(_, rate)| rate))));
-        }
-        last.and_then(|(_, rate)| rate)
+    /// The answer about a block that the full node does not give.
+    async fn pruned(&self, block: BlockHash) -> Option<Answer> {
+        let first = self.in_turn(&self.desk.reading, move |desk| desk.base.pruned_below(block));
+        first.await.ok()?.map(|first| Answer::Pruned { first })
     }
 }

@@ -11,9 +11,10 @@ use serde_json::{Value, json};
 
 use crate::base::ChainInfo;
 use crate::limits::{
-    CLOCK_SLACK_S, OLDEST_LITECOIN_VERSION, OLDEST_VERSION, USUAL_INCREMENTAL_FEE,
+    CLOCK_SLACK_S, OLDEST_LITECOIN_VERSION, OLDEST_VERSION, UPGRADE_SLACK_BLOCKS,
+    USUAL_INCREMENTAL_FEE,
 };
-use crate::{BaseNode, RpcError};
+use crate::{BaseNode, OfflineIndex, RpcError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,6 +58,7 @@ pub fn check(
     network: &Network,
     roster: &Roster,
     key: &PublicKey,
+    index: &OfflineIndex,
     running: bool,
 ) -> Vec<Finding> {
     let mut findings = Findings::default();
@@ -91,6 +93,7 @@ pub fn check(
         Ok(info) => {
             check_blocks(&mut findings, base, network, &info);
             check_history(&mut findings, base, network, &info);
+            check_index(&mut findings, index, &info);
             policy::check(&mut findings, base, network);
         }
         Err(cause) => findings.add("chain", Grade::Failed, cause),
@@ -241,6 +244,22 @@ fn check_history(findings: &mut Findings, base: &BaseNode, network: &Network, in
         "{lack}, and can't help to restore a wallet that is older than its blocks; set prune=0, and let it download them all"
     );
     findings.add("history", Grade::Warning, message);
+}
+
+/// All providers may have to upgrade at once, and no wallet could then be restored until one had its tables.
+fn check_index(findings: &mut Findings, index: &OfflineIndex, info: &ChainInfo) {
+    let missing = index.missing_blocks(info.pruneheight.unwrap_or(0)..=info.blocks);
+    if missing > UPGRADE_SLACK_BLOCKS && index.has_former_index() {
+        let message = format!(
+            "it is in an earlier release's format, and the new one lacks {missing} blocks; run `kestrel provider index` before you stop the old provider"
+        );
+        return findings.add("index", Grade::Failed, message);
+    }
+    let message = match missing {
+        0 => "it has every block".to_owned(),
+        _ => format!("it lacks {missing} blocks, which the provider reads by itself, newest first"),
+    };
+    findings.add("index", Grade::Ok, message);
 }
 
 #[cfg(test)]

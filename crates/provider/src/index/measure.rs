@@ -1,134 +1,113 @@
-//! Measures the index at full size. `journal/wallet-lookups.md` has the results.
+//! Measures the index at full size. `journal/provider-index.md` has the results.
 //!
-//! `KESTREL_TEST_DATA=DIR cargo test --release -p kestrel-provider --lib measure -- --ignored --nocapture`
+//! `BLOCKS=N cargo test --release -p kestrel-provider --lib measure -- --ignored --nocapture`
 
-use std::path::PathBuf;
-use std::time::Instant;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash;
-use kestrel_chain::{Params, RawBlock};
-use kestrel_messages::filter::{Indexed, count_fingerprints};
-use kestrel_messages::limits::LOOKUP_BLOCKS;
-use kestrel_messages::lookup::FINGERPRINT_BITS;
-use kestrel_messages::query;
-use kestrel_store::Folder;
-use kestrel_traffic::{History, Load, Phase, World};
+use itertools::Itertools;
+use kestrel_index::{BlockTable, Fingerprint, Lookup, Name, Piece, Root};
+use kestrel_store::{Disk, Folder};
 use twox_hash::XxHash3_64;
 
 use super::*;
 
-const WATCHED: usize = 2_500;
-const MARK: u8 = 0x4b;
+const ENTRIES_PER_BLOCK: u64 = 5_000;
+const WATCHED: u64 = 2_500;
 
-/// Real blocks, and then a run of generated mean ones.
-fn samples() -> Vec<(String, Vec<Vec<u8>>)> {
-    let folder = PathBuf::from(std::env::var_os("KESTREL_TEST_DATA").expect("real test data"));
-    let real = |name: &str| std::fs::read(folder.join(format!("blocks/{name}.bin"))).unwrap();
-    let phases = vec![Phase { blocks: 20, load: Load::new(140, 2_000) }];
-    let params = Params::simulated(63, 2016);
-    let history = History {
-        seed: 1,
-        params,
-        mark: MARK,
-        live_outputs: 20_000,
-        end_time: 1_800_000_000,
-        phases,
+/// Of which `bits` 40 are scripts alone, and 41 have as many spends.
+fn random(seed: u64, count: u64, bits: u32) -> Vec<Fingerprint> {
+    let draw = |at: u64| XxHash3_64::oneshot_with_seed(seed, &at.to_le_bytes()) >> (64 - bits);
+    (0..count).map(|at| draw(at).try_into().unwrap()).sorted_unstable().dedup().collect()
+}
+
+fn block(height: u32) -> BlockId {
+    BlockId { height, hash: BlockHash::hash(&height.to_le_bytes()) }
+}
+
+struct Random;
+
+impl Blocks for Random {
+    fn piece(&self, id: BlockId) -> Result<Piece, Trouble> {
+        let entries = random(id.height.into(), ENTRIES_PER_BLOCK, 41).into_iter().map(|it| (it, 1));
+        let table = BlockTable::new(id, entries.collect()).unwrap();
+        Ok(Piece::of_table(&table, block(id.height.wrapping_sub(1)).hash))
+    }
+}
+
+fn open(folder: &Path) -> Arc<Pieces> {
+    let pieces = Arc::new(Pieces::new(Arc::new(Folder::open(folder).unwrap())));
+    pieces.load(true, Instant::now()).unwrap();
+    pieces
+}
+
+fn build(pieces: &Arc<Pieces>, goal: Goal) -> Root {
+    let (is_done, rest) = (AtomicBool::new(false), std::time::Duration::from_millis(1));
+    let work = |worker: &mut dyn Worker| {
+        while !is_done.load(Ordering::Relaxed) {
+            if !worker.step(goal, Instant::now()).unwrap() {
+                let work = pieces.index().work(goal.floor, goal.tip).unwrap();
+                is_done.fetch_or(work.is_empty(), Ordering::Relaxed);
+                std::thread::sleep(rest);
+            }
+        }
+        worker.step(goal, Instant::now()).unwrap();
     };
-    let mut world = World::new(&history);
-    let generated = std::iter::from_fn(|| world.next_in_history()).map(|it| it.raw().to_vec());
-    let samples = ["702861", "481829"].map(|name| (name.into(), vec![real(name)]));
-    samples.into_iter().chain([("generated".into(), generated.tail(20).collect())]).collect()
+    std::thread::scope(|scope| {
+        scope.spawn(|| work(&mut Merger::new(pieces.clone(), Room::default(), || false)));
+        work(&mut Builder::new(pieces.clone(), Random, Room::default()));
+    });
+    pieces.index().root(goal.floor, goal.tip).unwrap()
 }
 
-fn random(seed: u64, count: usize) -> Vec<Fingerprint> {
-    let draw = |at: usize| XxHash3_64::oneshot_with_seed(seed, &at.to_le_bytes());
-    (0..count).map(|at| draw(at) >> (64 - FINGERPRINT_BITS)).sorted_unstable().dedup().collect()
-}
-
-#[test]
-#[ignore = "a measurement, which needs KESTREL_TEST_DATA"]
-fn what_one_block_costs() {
-    for (name, blocks) in samples() {
-        let started = Instant::now();
-        let count = |raw: &Vec<u8>| count_fingerprints(&RawBlock::read(raw).unwrap()).len();
-        let entries = blocks.iter().map(count).sum::<usize>() / blocks.len();
-        let time = started.elapsed() / blocks.len() as u32;
-        let started = Instant::now();
-        let indexed = Indexed::new(&blocks[0], MARK).unwrap();
-        let hit = indexed.hits(0, &[0..=u64::MAX]).nth(1_000).unwrap();
-        let proof = query::encode(&indexed.prove(&[hit.fingerprint], 0)).len();
-        println!(
-            "{name}: {} bytes, {entries} entries in {time:?}; filter {} bytes; one proof {proof} bytes in {:?}",
-            blocks[0].len(),
-            indexed.filter().len(),
-            started.elapsed()
-        );
+/// Searches every peak, and gives the bytes up and down.
+fn restore(pieces: &Pieces, root: Root, wallet: u64) -> (usize, usize) {
+    let (index, keys) = (pieces.index(), random(!wallet, WATCHED, 40));
+    let object = |name: &Name| index.object(name).unwrap();
+    let (mut up, mut down) = (0, 0);
+    for range in root.ranges() {
+        let table = root.table(range, &object).unwrap().unwrap();
+        if range.is_block() {
+            down += object(&table.whole().unwrap()).unwrap().len();
+            continue;
+        }
+        let request = Lookup::new(table, &keys).request().unwrap();
+        up += postcard::to_stdvec(&request).unwrap().len();
+        down += index.opening(&request).unwrap().unwrap().len();
     }
-}
-
-struct Straight(u32);
-
-impl super::Followed for Straight {
-    fn is_caught_up(&self) -> bool {
-        true
-    }
-}
-
-impl Chain for Straight {
-    fn height(&self) -> u32 {
-        self.0
-    }
-
-    fn block_at(&self, height: u32) -> Option<BlockId> {
-        (height <= self.0).then(|| BlockId { height, hash: BlockHash::hash(&height.to_le_bytes()) })
-    }
+    (up, down)
 }
 
 #[test]
-#[ignore = "a measurement, which needs 4 GB of disk"]
-fn what_a_lookup_costs() {
-    const ENTRIES_PER_BLOCK: usize = 5_000;
-    let (folder, chain) = (tempfile::tempdir().unwrap(), Straight(LOOKUP_BLOCKS + 9_999));
-    let index = Index::new(Arc::new(Folder::open(folder.path()).unwrap()), 0);
-    let started = Instant::now();
-    while let Some(block) = index.wanted(&chain) {
-        let counts = random(block.height.into(), ENTRIES_PER_BLOCK).into_iter().map(|it| (it, 1));
-        index.add(block, &counts.collect_vec());
-        index.tidy(&chain).unwrap();
-    }
-    let bytes: u64 = index.disk.list().unwrap().iter().map(|file| file.bytes).sum();
-    println!("{bytes} bytes in {} segments, built in {:?}", index.all().len(), started.elapsed());
-    let absences = [514, 3_600, 28_800].map(|blocks| (chain.0 + 1 - blocks, blocks));
-    for (first, blocks) in absences.into_iter().chain([(0, LOOKUP_BLOCKS)]) {
-        let runs = (0..9).map(|wallet| {
-            let lookup = Lookup::new(first..=first + blocks - 1, blocks, &random(!wallet, WATCHED));
-            let started = Instant::now();
-            let listing = index.look_up(&lookup, &chain).unwrap();
-            (
-                started.elapsed(),
-                query::encode(&lookup).len(),
-                query::encode(&listing).len(),
-                listing.hits.len(),
-            )
-        });
-        let (time, up, down, hits) = runs.sorted().nth(4).unwrap();
-        println!("{blocks} blocks: {up} bytes up, {down} down, {hits} hits, {time:?}");
-    }
+#[ignore = "a measurement, which needs 5 GB of disk"]
+fn what_a_build_and_a_restore_cost() {
+    let blocks = std::env::var("BLOCKS").map_or(140_000, |it| it.parse().unwrap());
+    let (folder, started) = (tempfile::tempdir().unwrap(), Instant::now());
+    let root = build(&open(folder.path()), Goal { floor: 0, tip: block(blocks - 1), pinned: None });
+    let files = Folder::open(folder.path()).unwrap().list().unwrap();
+    let bytes: u64 = files.iter().map(|file| file.bytes).sum();
+    println!(
+        "{blocks} blocks: {bytes} bytes in {} files, after {:?}",
+        files.len(),
+        started.elapsed()
+    );
 
-    let disk = index.disk.clone();
-    drop(index);
-    for wallet in 0..3 {
-        for file in disk.list().unwrap() {
-            let input = format!("if={}", folder.path().join(file.name).display());
+    for wallet in 0..6 {
+        let is_cold = wallet >= 3;
+        for file in files.iter().filter(|_| is_cold) {
+            let input = format!("if={}", folder.path().join(&file.name).display());
             let evict = ["iflag=nocache", "count=0", "status=none", &input];
             assert!(std::process::Command::new("dd").args(evict).status().unwrap().success());
         }
-        let index = Index::new(disk.clone(), 0);
-        index.load().unwrap();
-        let lookup = Lookup::new(0..=LOOKUP_BLOCKS - 1, LOOKUP_BLOCKS, &random(wallet, WATCHED));
         let started = Instant::now();
-        index.look_up(&lookup, &chain).unwrap();
-        println!("{LOOKUP_BLOCKS} blocks from a cold disk: {:?}", started.elapsed());
+        let (pieces, loaded) = (open(folder.path()), started.elapsed());
+        let (up, down) = restore(&pieces, root, wallet);
+        println!(
+            "cold {is_cold}: a start takes {loaded:?}, and a restore of {} peaks {:?}, {up} bytes up and {down} down",
+            root.ranges().len(),
+            started.elapsed() - loaded
+        );
     }
 }

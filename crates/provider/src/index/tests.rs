@@ -1,218 +1,349 @@
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash;
-use kestrel_messages::lookup::{FINGERPRINT_BITS, Hit};
-use kestrel_store::MemoryDisk;
+use itertools::Itertools;
+use kestrel_index::{BlockTable, Fingerprint, Index, Lookup, Name, Piece, Root};
+use kestrel_store::{Disk, MemoryDisk};
 use twox_hash::XxHash3_64;
 
+use super::annex::Choice;
 use super::*;
+use crate::RpcError;
+use crate::limits::{ROOT_LIFETIME, UNREADABLE_TRIES};
 
-const GENESIS: u32 = 3;
+const FLOOR: u32 = 3;
+/// Merges of 30 blocks are small, and all others large.
+const ROOM: Room = Room { small_merge: 10_000, unsaved: 1 << 20 };
 
-/// Each block is known by the number of the fork that it was mined on.
-#[derive(Clone)]
-struct Forks(Vec<u8>);
+/// A full node, which keeps the blocks of every fork that it has had.
+#[derive(Clone, Default)]
+struct FullNode(Arc<Mutex<Chains>>);
 
-impl Chain for Forks {
-    fn height(&self) -> u32 {
-        self.0.len() as u32 - 1
-    }
-
-    fn block_at(&self, height: u32) -> Option<BlockId> {
-        let name = [&[*self.0.get(height as usize)?], &height.to_le_bytes()[..]].concat();
-        Some(BlockId { height, hash: BlockHash::hash(&name) })
-    }
-}
-
-impl Followed for Forks {
-    fn is_caught_up(&self) -> bool {
-        true
-    }
+#[derive(Default)]
+struct Chains {
+    main: Vec<BlockHash>,
+    parents: BTreeMap<BlockHash, BlockHash>,
+    reads: u32,
+    pruned_below: u32,
+    unreadable: Option<u32>,
+    is_down: bool,
 }
 
 /// Some are in every block, some crowd together, and some blocks have none.
-fn contents(block: BlockId) -> Vec<(Fingerprint, u8)> {
+fn piece(block: BlockId, parent: BlockHash) -> Piece {
     let draw = |seed| XxHash3_64::oneshot_with_seed(seed, block.hash.as_ref());
-    let own =
-        (0..draw(99) % 40).map(|seed| draw(seed) >> (64 - FINGERPRINT_BITS + seed as u8 % 3 * 9));
-    let common = [0, 77 << 30, (1 << FINGERPRINT_BITS) - 1].into_iter().take(draw(98) as usize % 4);
-    own.chain(common).sorted().dedup().map(|it| (it, 1 + (it % 15) as u8)).collect()
+    let own = (0..draw(99) % 20).map(|seed| draw(seed) >> (23 + seed % 3 * 9));
+    let common = [0, 77 << 30, (1 << 41) - 1].into_iter().take(draw(98) as usize % 4);
+    let entry = |it: u64| (Fingerprint::try_from(it).unwrap(), 1 + (it % 15) as u16);
+    let entries = own.chain(common).sorted().dedup().map(entry).collect();
+    Piece::of_table(&BlockTable::new(block, entries).unwrap(), parent)
 }
 
-/// Gives the number of blocks that it read.
-fn build(index: &Index, chain: &Forks) -> io::Result<u32> {
-    let mut read = 0;
-    loop {
-        index.tidy(chain)?;
-        let Some(block) = index.wanted(chain) else { return Ok(read) };
-        index.add(block, &contents(block));
-        read += 1;
+impl FullNode {
+    fn at(tip: u32) -> Self {
+        let node = Self::default();
+        node.chains().main.push(BlockHash::all_zeros());
+        node.fork(0, tip);
+        node
+    }
+
+    fn chains(&self) -> std::sync::MutexGuard<'_, Chains> {
+        self.0.lock().unwrap()
+    }
+
+    /// Replaces the newest `depth` blocks by `blocks` others.
+    fn fork(&self, depth: u32, blocks: u32) {
+        let Chains { main, parents, .. } = &mut *self.chains();
+        main.truncate(main.len() - depth as usize);
+        for _ in 0..blocks {
+            let hash = BlockHash::hash(&parents.len().to_le_bytes());
+            parents.insert(hash, *main.last().unwrap());
+            main.push(hash);
+        }
+    }
+
+    fn block(&self, height: u32) -> BlockId {
+        BlockId { height, hash: self.chains().main[height as usize] }
+    }
+
+    fn tip(&self) -> BlockId {
+        let height = self.chains().main.len() as u32 - 1;
+        self.block(height)
+    }
+
+    fn take_reads(&self) -> u32 {
+        std::mem::take(&mut self.chains().reads)
+    }
+
+    /// What an index gives that has seen nothing but these blocks.
+    fn true_root(&self, first: u32, tip: BlockId) -> Root {
+        let mut index = Index::default();
+        while let Some(block) = index.settle(first, tip).unwrap() {
+            let mut block = block;
+            while block.height >= first {
+                let parent = self.chains().parents[&block.hash];
+                index.insert(piece(block, parent));
+                block = BlockId { height: block.height - 1, hash: parent };
+            }
+        }
+        index.root(first, tip).unwrap()
     }
 }
 
-fn open(disk: &MemoryDisk) -> Index {
-    let index = Index::new(Arc::new(disk.clone()), GENESIS);
-    index.load().unwrap();
-    index
-}
-
-/// Whatever the index answers is all that the blocks hold. Says whether it answered in full.
-#[track_caller]
-fn is_whole(index: &Index, chain: &Forks, first: u32) -> bool {
-    let blocks = || (first..=chain.height()).filter_map(|height| chain.block_at(height));
-    let asked =
-        blocks().flat_map(contents).map(|(it, _)| it).filter(|it| it % 5 == 0 && it >> 30 > 0);
-    let lookup = Lookup::new(first..=first + 9_999, 1 << 16, &asked.sorted().dedup().collect_vec());
-    let Some(listing) = index.look_up(&lookup, chain) else { return false };
-    let ranges = lookup.ranges().unwrap();
-    let hits = blocks().filter(|block| block.height <= listing.last.height).flat_map(|block| {
-        let hit = move |(fingerprint, count)| Hit { height: block.height, fingerprint, count };
-        contents(block).into_iter().map(hit)
-    });
-    let hits = hits.filter(|hit| ranges.iter().any(|range| range.contains(&hit.fingerprint)));
-    assert_eq!(listing.hits, hits.collect_vec());
-    assert_eq!(Some(listing.last), chain.block_at(listing.last.height));
-    listing.last.height == chain.height()
-}
-
-#[test]
-fn a_lookup_finds_what_the_blocks_hold_across_merges_and_a_restart_reads_few_blocks() {
-    let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
-    let index = open(&disk);
-    assert_eq!(build(&index, &chain).unwrap(), 700 - GENESIS);
-    assert!(index.all().len() < 25, "{} segments", index.all().len());
-    for first in [GENESIS, 8, 511, 512, 640, 699] {
-        assert!(is_whole(&index, &chain, first));
-    }
-    let index = open(&disk);
-    assert_eq!(build(&index, &chain).unwrap(), 60);
-    assert!(is_whole(&index, &chain, GENESIS));
-}
-
-fn tries(index: &Arc<Index>, chain: &Forks) -> Tries {
-    build(index, chain).unwrap();
-    let tries = Tries::new(index.clone(), OlderIndex::new(index.disk.clone(), GENESIS..GENESIS));
-    tries.renew(tries.wanted(chain));
-    tries
-}
-
-#[test]
-fn providers_commit_to_the_same_whatever_forks_restarts_and_damage_they_have_seen() {
-    let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 2_566]));
-    let index = Arc::new(open(&disk));
-    let forked = tries(&index, &chain);
-    chain.0.truncate(2_556);
-    chain.0.resize(2_576, 1);
-    build(&index, &chain).unwrap();
-    forked.renew(forked.wanted(&chain));
-    let commitment = tries(&Arc::new(open(&MemoryDisk::new())), &chain).commitment(2_575).unwrap();
-    assert_eq!((commitment.first, commitment.last), (GENESIS, 2_567));
-    let restarted = tries(&Arc::new(open(&disk)), &chain);
-    let saved = disk.list().unwrap().into_iter().filter(|file| file.name.ends_with(".trie"));
-    let [saved] = saved.collect_array().unwrap();
-    disk.remove(&saved.name).unwrap();
-    disk.create(&saved.name).unwrap().append(&[0; 99]).unwrap();
-    for tries in [forked, restarted, tries(&Arc::new(open(&disk)), &chain)] {
-        let lookup = Lookup::new(600..=2_559, 1, &[0, 77 << 30]);
-        let opening = tries.open(commitment, &lookup, &chain).unwrap();
-        assert_eq!(
-            opening.verify(commitment, &lookup).unwrap().listing,
-            index.look_up(&lookup, &chain).unwrap()
-        );
+impl Blocks for FullNode {
+    fn piece(&self, block: BlockId) -> Result<Piece, Trouble> {
+        let mut chains = self.chains();
+        match block.height {
+            _ if chains.is_down => return Err(RpcError::Busy.into()),
+            height if height < chains.pruned_below => return Err(Trouble::Pruned(height)),
+            height if chains.unreadable == Some(height) => {
+                return Err(Trouble::Unreadable(height, String::new()));
+            }
+            _ => chains.reads += 1,
+        }
+        Ok(piece(block, chains.parents[&block.hash]))
     }
 }
 
-#[test]
-fn a_provider_commits_to_the_blocks_before_the_genesis_once_it_has_indexed_them() {
-    let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 100]));
-    let (index, older) = (Arc::new(open(&disk)), OlderIndex::new(Arc::new(disk), 1..GENESIS));
-    let without = tries(&index, &chain).commitment(chain.height()).unwrap();
-    let tries = Tries::new(index, older.clone());
-    older.hashes().extend((1..GENESIS).map(|height| chain.block_at(height).unwrap().hash));
-    while let Some(block) = older.index.wanted(&&*older) {
-        tries.renew(tries.wanted(&chain));
-        assert_eq!(tries.commitment(chain.height()), Some(without));
-        older.index.add(block, &[(77, 1)]);
+/// A provider's tasks, which take turns.
+struct Provider {
+    node: FullNode,
+    pieces: Arc<Pieces>,
+    builder: Builder<FullNode>,
+    merger: Merger<fn() -> bool>,
+    choice: Choice,
+    pinned: Option<Root>,
+    now: Instant,
+    signed: Signed,
+    /// Every root that it has signed.
+    roots: Vec<Root>,
+}
+
+impl Provider {
+    fn start(disk: &MemoryDisk, node: &FullNode) -> Self {
+        Self::with(ROOM, disk, node)
     }
-    tries.renew(tries.wanted(&chain));
-    let (with, lookup) = (tries.commitment(chain.height()).unwrap(), Lookup::new(1..=2, 2, &[77]));
-    let proven = tries.open(with, &lookup, &chain).unwrap().verify(with, &lookup).unwrap();
-    assert_eq!(proven.listing.hits, [1, 2].map(|height| Hit { height, fingerprint: 77, count: 1 }));
-    assert!(tries.open(without, &Lookup::new(9..=99, 9, &[77]), &chain).is_some());
-    older.index.set_floor(2);
-    assert_eq!(tries.commitment(chain.height()), Some(without));
+
+    fn with(room: Room, disk: &MemoryDisk, node: &FullNode) -> Self {
+        let (pieces, now) = (Arc::new(Pieces::new(Arc::new(disk.clone()))), Instant::now());
+        pieces.load(true, now).unwrap();
+        Self {
+            node: node.clone(),
+            builder: Builder::new(pieces.clone(), node.clone(), room),
+            merger: Merger::new(pieces.clone(), room, || false),
+            pieces,
+            choice: Choice::new(FLOOR),
+            pinned: None,
+            now,
+            signed: Signed::default(),
+            roots: Vec::new(),
+        }
+    }
+
+    /// None after a failure, and otherwise whether there was anything to do. A step takes 10 ms.
+    fn step(&mut self) -> Option<bool> {
+        let goal = Goal { floor: FLOOR, tip: self.node.tip(), pinned: self.pinned };
+        self.now += Duration::from_millis(10);
+        let steps = [self.builder.step(goal, self.now), self.merger.step(goal, self.now)];
+        let stuck_at = self.builder.stuck_at().max(self.merger.stuck_at());
+        self.signed = self.choice.review(&self.pieces, goal.tip, stuck_at, self.now);
+        self.roots.extend(self.signed.root.filter(|it| self.roots.last() != Some(it)));
+        let is_busy = steps.iter().any(|it| matches!(it, Ok(true)));
+        (is_busy || steps.iter().all(Result::is_ok)).then_some(is_busy)
+    }
+
+    /// Works until it rests or fails, and says which.
+    fn run(&mut self) -> bool {
+        read_newest(&self.pieces, &self.node, self.node.tip());
+        let mut steps = (0..100_000).map(|_| self.step());
+        steps.find(|it| *it != Some(true)).expect("the work has no end").is_some()
+    }
+
+    fn keep_trying(&mut self) {
+        (0..UNREADABLE_TRIES).for_each(|_| assert!(!self.run()));
+    }
+
+    /// Lets every root but the newest lapse.
+    fn wait(&mut self) {
+        self.now += ROOT_LIFETIME;
+        assert!(self.run());
+    }
+
+    /// Whether it gives every node under `root`, and opens every table that the root offers.
+    fn opens(&self, root: Root) -> bool {
+        let object = |name: &Name| self.pieces.read(|index| index.object(name))?;
+        let (mut names, asked) = (vec![Name::Peaks(root)], [0.try_into().unwrap()]);
+        while let Some(name) = names.pop() {
+            let is_kept = match name {
+                Name::Peaks(_) | Name::Node(_) => true,
+                Name::BlockTable(link) => root.offers(link.range),
+                Name::Sketch(table) => root.offers(table.range),
+                Name::Step(_) | Name::Block(_) => false,
+            };
+            match is_kept.then(|| object(&name)) {
+                Some(Some(bytes)) => names.extend(name.links(&bytes).expect("a false object")),
+                Some(None) => return false,
+                None => {}
+            }
+            if let Name::Node(link) = name
+                && root.offers(link.range)
+            {
+                let Ok(table) = link.table(&object) else { return false };
+                let mut lookup = Lookup::with_prefix_bits(table, &asked, 0);
+                let request = lookup.request().unwrap();
+                let Some(Some(opening)) = self.pieces.read(|it| it.opening(&request)) else {
+                    return false;
+                };
+                lookup.accept(&opening).expect("a false opening");
+            }
+        }
+        true
+    }
+
+    /// It signs the true root from `first` to the tip, and opens it.
+    #[track_caller]
+    fn expect(&self, first: u32, is_pruned: bool) {
+        let root = self.node.true_root(first, self.node.tip());
+        assert_eq!(self.signed, Signed { root: Some(root), is_pruned });
+        assert!(self.opens(root));
+    }
+
+    #[track_caller]
+    fn expect_only_true_roots(&self) {
+        for &root in &self.roots {
+            assert_eq!(root, self.node.true_root(root.first, root.block));
+        }
+    }
+}
+
+fn built(disk: &MemoryDisk, node: &FullNode) -> Provider {
+    let mut provider = Provider::start(disk, node);
+    assert!(provider.run());
+    provider.expect(FLOOR, false);
+    provider
+}
+
+fn names(disk: &MemoryDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().map(|file| file.name).collect()
 }
 
 #[test]
-fn a_provider_answers_steps_for_64_blocks_and_only_about_blocks_that_it_has() {
-    use kestrel_messages::commitment::{Bisection, Part, Step};
-    let (index, mut chain) = (Arc::new(open(&MemoryDisk::new())), Forks(vec![0; 700]));
-    let tries = tries(&index, &chain);
-    let signed = tries.commitment(chain.height()).unwrap();
-    let parts = |chain: &Forks| {
-        signed.parts_in(GENESIS, &tries.step(Step::Parts { last: signed.last }, chain)?)
-    };
-    let own = parts(&chain).unwrap();
-    for blocks in [64, 8] {
-        assert_eq!(parts(&chain).as_ref(), Some(&own));
-        let other = Vec::from_iter(own.iter().map(|&part| Part { root: [0; 16], ..part }));
-        let bisection = Bisection::between([&own, &other]).unwrap();
-        assert!(bisection.is_met_by(0, &tries.step(bisection.step(), &chain).unwrap()));
-        chain.0.resize(chain.0.len() + blocks, 0);
-        build(&index, &chain).unwrap();
-        tries.renew(tries.wanted(&chain));
-    }
-    assert_eq!(parts(&chain), None);
-    index.set_floor(chain.height() - 200);
-    let kept = tries.commitment(chain.height()).unwrap();
-    assert_eq!(kept.last + 1 - kept.first, 128);
+fn a_build_reads_each_block_once_and_signs_few_roots_and_a_restart_reads_none() {
+    let (disk, node) = (MemoryDisk::new(), FullNode::at(8_000));
+    let mut provider = built(&disk, &node);
+    assert_eq!(node.take_reads(), 8_001 - FLOOR);
+    assert!((3..10).contains(&provider.roots.len()), "{:?}", provider.roots);
+    assert!(provider.roots.iter().all(|&root| provider.opens(root)));
+    provider.wait();
+    assert!(names(&disk).len() < 220, "{} files", names(&disk).len());
+    provider.expect(FLOOR, false);
+    assert_eq!((built(&disk, &node).roots.len(), node.take_reads()), (1, 0));
 }
 
 #[test]
-fn a_dead_fork_is_never_served_and_costs_a_few_times_its_depth() {
+fn each_new_block_has_its_root_before_the_builder_has_run() {
+    let node = FullNode::at(200);
+    let mut provider = built(&MemoryDisk::new(), &node);
+    for block in 0..120 {
+        let depth = [0, 0, 1, 0, 4][block % 5];
+        node.fork(depth, depth + 1);
+        read_newest(&provider.pieces, &node, node.tip());
+        provider.signed = provider.choice.review(&provider.pieces, node.tip(), None, provider.now);
+        provider.expect(FLOOR, false);
+        assert!(provider.run());
+    }
+}
+
+#[test]
+fn a_provider_opens_the_roots_that_it_has_signed_lately_even_after_a_restart() {
+    let (disk, node) = (MemoryDisk::new(), FullNode::at(3_900));
+    let mut provider = built(&disk, &node);
+    provider.wait();
+    provider.roots.clear();
+    for (depth, blocks) in [(0, 0), (0, 1), (2, 3), (40, 45), (0, 2_000), (1, 2)] {
+        node.fork(depth, blocks);
+        assert!(provider.run());
+    }
+    let (roots, files) = (provider.roots.clone(), names(&disk).len());
+    assert!(roots.iter().all(|&root| provider.opens(root)));
+    disk.lose_power(0);
+    let mut provider = built(&disk, &node);
+    assert!(roots.iter().all(|&root| provider.opens(root)));
+    provider.wait();
+    assert!(!provider.opens(roots[0]) && names(&disk).len() < files - 60);
+}
+
+#[test]
+fn a_pinned_root_can_be_opened_for_good_whenever_the_provider_learns_of_it() {
+    // An era ends just below the second, and is no peak there.
+    for (height, is_known_early) in [(2_500, true), (1_930, false)] {
+        let (disk, node) = (MemoryDisk::new(), FullNode::at(7_000));
+        let pinned = node.true_root(FLOOR, node.block(height));
+        let mut provider = Provider::start(&disk, &node);
+        provider.pinned = is_known_early.then_some(pinned);
+        provider.wait();
+        provider.wait();
+        assert_eq!(provider.opens(pinned), is_known_early);
+        assert_eq!(node.take_reads(), 7_001 - FLOOR);
+        provider.pinned = Some(pinned);
+        provider.wait();
+        provider.wait();
+        assert!(provider.opens(pinned) && node.take_reads() <= height + 30);
+        provider.expect(FLOOR, false);
+    }
+}
+
+#[test]
+fn a_dead_fork_is_never_served_and_costs_no_more_than_its_blocks() {
     for depth in [1, 2, 7, 30, 77, 200] {
-        let (index, mut chain) = (open(&MemoryDisk::new()), Forks(vec![0; 700]));
-        build(&index, &chain).unwrap();
-        chain.0.truncate(700 - depth);
-        chain.0.resize(701, 1);
-        assert!(!is_whole(&index, &chain, GENESIS));
-        assert!(build(&index, &chain).unwrap() as usize <= 5 * depth + 1, "depth {depth}");
-        assert!(is_whole(&index, &chain, GENESIS));
+        let node = FullNode::at(700);
+        let mut provider = built(&MemoryDisk::new(), &node);
+        node.fork(depth, depth + 1);
+        node.take_reads();
+        assert!(provider.run());
+        assert_eq!(node.take_reads(), depth + 1);
+        provider.expect(FLOOR, false);
+        provider.expect_only_true_roots();
     }
 }
 
 #[test]
 fn the_index_is_whole_after_forks_that_are_longer_or_shorter() {
     for seed in 0..8 {
-        let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 300]));
-        let mut index = open(&disk);
+        let (disk, node) = (MemoryDisk::new(), FullNode::at(300));
+        let mut provider = built(&disk, &node);
         for fork in 1..20 {
-            let draw = |what: u8| XxHash3_64::oneshot_with_seed(seed, &[fork, what]) as usize;
-            build(&index, &chain).unwrap();
-            assert!(is_whole(&index, &chain, GENESIS), "seed {seed}, fork {fork}");
-            chain.0.truncate(chain.0.len().saturating_sub(draw(0) % 100).max(10));
-            chain.0.resize(chain.0.len() + 1 + draw(1) % 100, fork);
-            if draw(2) % 4 == 0 {
-                index = open(&disk);
+            let draw = |what: u8| XxHash3_64::oneshot_with_seed(seed, &[fork, what]) as u32;
+            node.fork((draw(0) % 100).min(node.tip().height - 10), 1 + draw(1) % 100);
+            // The next fork may come before this one is indexed.
+            (0..draw(2) % 150).for_each(|_| _ = provider.step());
+            if draw(3) % 4 == 0 {
+                provider.expect_only_true_roots();
+                provider = Provider::start(&disk, &node);
+            }
+            if draw(4) % 2 == 0 {
+                provider.wait();
+                provider.expect(FLOOR, false);
             }
         }
+        provider.expect_only_true_roots();
     }
 }
 
 #[test]
 fn a_power_cut_at_any_write_leaves_an_index_that_is_right_and_can_be_finished() {
-    let chain = Forks(vec![0; 650]);
+    let node = FullNode::at(520);
     for writes in 0.. {
         let disk = MemoryDisk::new();
-        let index = open(&disk);
+        let mut provider = Provider::start(&disk, &node);
         disk.fail_after(writes);
-        let is_done = build(&index, &chain).is_ok();
+        let is_done = provider.run();
         disk.lose_power(writes as _);
-        let index = open(&disk);
-        is_whole(&index, &chain, 520);
-        build(&index, &chain).unwrap();
-        assert!(is_whole(&index, &chain, GENESIS), "after {writes} writes");
-        let files = disk.list().unwrap().into_iter().filter(|file| file.name != DRAFT);
-        assert_eq!(files.count(), 2, "after {writes} writes");
+        built(&disk, &node).expect_only_true_roots();
+        assert!(names(&disk).iter().all(|it| it.ends_with(".piece")), "after {writes} writes");
         if is_done {
             break;
         }
@@ -223,109 +354,181 @@ fn a_power_cut_at_any_write_leaves_an_index_that_is_right_and_can_be_finished() 
 fn a_file_that_cannot_be_opened_or_removed_is_made_again() {
     const EACCES: i32 = 13;
     for is_damaged in [false, true] {
-        let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
-        build(&open(&disk), &chain).unwrap();
+        let (disk, node) = (MemoryDisk::new(), FullNode::at(700));
+        built(&disk, &node);
         if is_damaged {
-            disk.make_unreadable(&disk.list().unwrap()[0].name).unwrap();
+            disk.make_unreadable(&names(&disk)[0]).unwrap();
             disk.fail_after(0);
         } else {
             // The first call lists the folder.
             disk.fail_calls(1..u64::MAX, EACCES);
         }
-        let index = open(&disk);
+        let mut provider = Provider::start(&disk, &node);
         disk.fail_calls(0..0, EACCES);
         disk.lose_power(0);
-        build(&index, &chain).unwrap();
-        assert!(is_whole(&index, &chain, GENESIS));
+        assert!(provider.run());
+        provider.expect(FLOOR, false);
     }
 }
 
 #[test]
-fn a_damaged_file_gives_no_answer_and_is_made_again() {
-    let damages: [fn(&mut Vec<u8>); 3] = [
+fn a_damaged_file_gives_no_answer_and_no_false_root_and_is_made_again() {
+    let damages: [fn(&mut Vec<u8>); 5] = [
         |bytes| bytes.iter_mut().step_by(500).for_each(|it| *it ^= 1),
-        |bytes| bytes.rotate_left(512),
-        |bytes| bytes.truncate(1_024),
+        |bytes| bytes[20] ^= 4,
+        |bytes| *bytes.iter_mut().nth_back(20).unwrap() ^= 1,
+        |bytes| bytes.rotate_left(64),
+        |bytes| bytes.truncate(bytes.len() / 2),
     ];
-    for damage in damages {
-        let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
-        build(&open(&disk), &chain).unwrap();
-        let file = disk.list().unwrap().into_iter().max_by_key(|file| file.bytes).unwrap();
-        let mut bytes = disk.map(&file.name).unwrap().to_vec();
-        damage(&mut bytes);
-        kestrel_store::replace_file(&disk, &file.name, &bytes).unwrap();
-        let index = open(&disk);
-        assert!(!is_whole(&index, &chain, GENESIS));
-        build(&index, &chain).unwrap();
-        assert!(is_whole(&index, &chain, GENESIS));
+    let (sound, node) = (MemoryDisk::new(), FullNode::at(460));
+    built(&sound, &node).wait();
+    // Every small piece is then merged into a larger one.
+    node.fork(0, 60);
+    for (name, damage) in names(&sound).into_iter().step_by(2).cartesian_product(damages) {
+        let disk = sound.fork();
+        disk.damage(&name, damage).unwrap();
+        let mut provider = Provider::start(&disk, &node);
+        assert!(provider.run());
+        if !provider.opens(provider.signed.root.unwrap()) {
+            assert!(provider.run());
+        }
+        provider.expect(FLOOR, false);
+        provider.expect_only_true_roots();
     }
+}
+
+#[test]
+fn a_file_under_another_name_is_not_believed() {
+    let (disk, node) = (MemoryDisk::new(), FullNode::at(700));
+    built(&disk, &node).wait();
+    for pair in names(&disk).chunks_exact(2) {
+        disk.rename(&pair[0], &pair[1]).unwrap();
+    }
+    built(&disk, &node).expect_only_true_roots();
+}
+
+#[test]
+fn the_index_of_an_earlier_release_goes_at_the_start_and_no_command_removes_it() {
+    let (disk, hash) = (MemoryDisk::new(), BlockHash::all_zeros());
+    let former = [format!("index-0-63-{hash}-9.segment"), format!("index-0-2047-{hash}.trie")];
+    let others = ["index.draft", "index-older.draft", "index-notes.txt", "provider.key"];
+    for name in former.iter().map(String::as_str).chain(others) {
+        disk.create(name).unwrap();
+    }
+    let command = Pieces::new(Arc::new(disk.clone()));
+    command.load(false, Instant::now()).unwrap();
+    assert!(command.files().has_former_index().unwrap() && names(&disk).len() == 6);
+    Provider::start(&disk, &FullNode::at(9));
+    assert_eq!(names(&disk), others[2..]);
 }
 
 #[test]
 fn blocks_that_a_pruned_full_node_regains_are_added() {
-    let (index, chain) = (open(&MemoryDisk::new()), Forks(vec![0; 300]));
-    index.set_floor(100);
-    assert_eq!(build(&index, &chain).unwrap(), 200);
-    assert!(is_whole(&index, &chain, 100) && !is_whole(&index, &chain, 99));
-    index.set_floor(0);
-    assert_eq!(build(&index, &chain).unwrap(), 100 - GENESIS);
-    assert!(is_whole(&index, &chain, GENESIS));
+    let node = FullNode::at(300);
+    node.chains().pruned_below = 100;
+    let mut provider = Provider::start(&MemoryDisk::new(), &node);
+    assert!(!provider.run());
+    provider.expect(100, true);
+    node.chains().pruned_below = 0;
+    assert!(provider.run());
+    provider.expect(FLOOR, false);
+    assert_eq!(node.take_reads(), 301 - FLOOR);
+}
+
+#[test]
+fn a_pruned_provider_does_not_call_the_blocks_of_a_fork_pruned_while_it_reads_them() {
+    let node = FullNode::at(700);
+    node.chains().pruned_below = 100;
+    let mut provider = Provider::start(&MemoryDisk::new(), &node);
+    assert!(!provider.run());
+    node.fork(400, 401);
+    let roots = provider.roots.len();
+    while provider.step().is_some() {
+        assert_eq!(provider.signed.is_pruned, provider.signed.root.unwrap().first == 100);
+    }
+    assert!(provider.roots.len() > roots + 1);
+    provider.expect(100, true);
 }
 
 #[test]
 fn a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes() {
-    let (index, chain) = (open(&MemoryDisk::new()), Forks(vec![0; 50]));
-    while let Some(block) = index.wanted(&chain).filter(|it| it.height > 20) {
-        index.add(block, &contents(block));
+    let node = FullNode::at(50);
+    node.chains().unreadable = Some(20);
+    let mut provider = Provider::start(&MemoryDisk::new(), &node);
+    assert!(!provider.run());
+    node.chains().is_down = true;
+    provider.keep_trying();
+    node.chains().is_down = false;
+    for _ in 1..UNREADABLE_TRIES {
+        assert!(!provider.signed.is_pruned && !provider.run());
     }
-    for _ in 0..UNREADABLE_TRIES {
-        assert_eq!(index.floor(), GENESIS);
-        index.failed_to_read(index.wanted(&chain).unwrap());
-    }
-    assert_eq!((index.floor(), is_whole(&index, &chain, 21)), (21, true));
-    build(&index, &chain).unwrap();
-    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+    provider.expect(21, true);
+    node.fork(0, 1);
+    assert!(!provider.run());
+    provider.expect(21, true);
+    node.chains().unreadable = None;
+    assert!(provider.run());
+    provider.expect(FLOOR, false);
+}
+
+/// All merges are small, and memory holds about 500 blocks.
+const LITTLE_ROOM: Room = Room { small_merge: usize::MAX, unsaved: 120_000 };
+
+fn unsaved_bytes(provider: &Provider) -> usize {
+    provider.pieces.unsaved().iter().map(|it| it.bytes().len()).sum()
 }
 
 #[test]
 fn on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as_pruned() {
-    let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
-    let index = open(&disk);
-    build(&index, &chain).unwrap();
-    let failures = |chain: &Forks| {
-        let read = |block| Ok::<_, io::Error>(contents(block));
-        (0..60).filter(|_| builder::add_batch(&index, || chain.clone(), read).is_err()).count()
-    };
-    disk.set_capacity(Some(disk.used_bytes()));
-    chain.0.resize(1_100, 0);
-    assert!(failures(&chain) > UNREADABLE_TRIES as usize);
-    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+    let (disk, node) = (MemoryDisk::new(), FullNode::at(700));
+    let mut provider = Provider::with(LITTLE_ROOM, &disk, &node);
+    assert!(provider.run());
+    disk.set_capacity(Some(0));
+    node.fork(0, 200);
+    provider.keep_trying();
+    provider.expect(FLOOR, false);
 
-    chain.0.resize(1_504, 0);
-    assert!(failures(&chain) > UNREADABLE_TRIES as usize);
-    let first = 1_504 - UNSAVED_BLOCKS;
-    assert_eq!((index.floor(), is_whole(&index, &chain, first)), (first, true));
-    assert!(index.all().iter().all(|it| is_saved(&it.span) || it.span.last.height >= first));
+    for _ in 0..40 {
+        node.fork(0, 20);
+        assert!(!provider.run());
+    }
+    provider.keep_trying();
+    let first = provider.signed.root.unwrap().first;
+    assert!((900..1_400).contains(&first), "{first}");
+    provider.expect(first, true);
+    assert!(unsaved_bytes(&provider) <= LITTLE_ROOM.unsaved);
 
     disk.set_capacity(None);
-    build(&index, &chain).unwrap();
-    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+    assert!(provider.run() || provider.run());
+    provider.expect(FLOOR, false);
+    assert_eq!(unsaved_bytes(&provider), 0);
 }
 
 #[test]
 fn a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned() {
-    let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 2_000]));
-    let index = open(&disk);
-    let add =
-        || builder::add_batch(&index, || chain.clone(), |it| Ok::<_, io::Error>(contents(it)));
-    while !is_whole(&index, &chain, 1_280) {
-        add().unwrap();
-    }
-    disk.set_capacity(Some(disk.used_bytes()));
-    assert!((0..600).filter(|_| add().is_err()).count() > UNREADABLE_TRIES as usize);
-    assert!(index.floor() > GENESIS && is_whole(&index, &chain, index.floor()));
+    for room in [LITTLE_ROOM, ROOM] {
+        let (disk, node) = (MemoryDisk::new(), FullNode::at(3_000));
+        let mut provider = Provider::with(room, &disk, &node);
+        (0..750).for_each(|_| _ = provider.step());
+        disk.set_capacity(Some(disk.used_bytes()));
+        provider.keep_trying();
+        provider.keep_trying();
+        let first = provider.signed.root.unwrap().first;
+        assert!((FLOOR + 1..2_300).contains(&first), "{first}");
+        provider.expect(first, true);
 
-    disk.set_capacity(None);
-    build(&index, &chain).unwrap();
-    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+        disk.set_capacity(None);
+        assert!(provider.run() || provider.run());
+        provider.expect(FLOOR, false);
+    }
+}
+
+#[test]
+fn a_stop_ends_a_large_merge_and_leaves_no_draft() {
+    let (disk, node) = (MemoryDisk::new(), FullNode::at(700));
+    let mut provider = Provider::start(&disk, &node);
+    provider.merger = Merger::new(provider.pieces.clone(), ROOM, || true);
+    assert!(!provider.run());
+    assert!(names(&disk).iter().all(|it| it.ends_with(".piece")));
+    built(&disk, &node);
 }

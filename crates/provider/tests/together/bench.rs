@@ -1,9 +1,10 @@
 //! A small network in one process.
 
 use std::collections::HashMap;
-use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bitcoin::hashes::Hash;
@@ -62,6 +63,36 @@ pub fn rpc(base: &Process) -> Rpc {
 pub fn rpc_at(address: std::net::SocketAddr) -> Rpc {
     let Credentials { user, password } = Credentials::default();
     Rpc::new(&address.to_string(), Login::Password { user, password }).unwrap()
+}
+
+/// The full node by way of a line that breaks at each call of this method unless it `passes`.
+pub fn rpc_through(
+    base: &Process,
+    method: &str,
+    passes: impl Fn(&str) -> bool + Send + Sync + 'static,
+) -> Rpc {
+    let (listener, full_node) = (TcpListener::bind("127.0.0.1:0").unwrap(), base.address());
+    let rpc = rpc_at(listener.local_addr().unwrap());
+    let method = format!("\"{method}\"");
+    let forward = move |mut near: TcpStream| -> io::Result<()> {
+        let (mut far, mut buffer) = (TcpStream::connect(full_node)?, [0; 4_096]);
+        let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
+        thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+        while let count @ 1.. = near.read(&mut buffer)? {
+            let request = String::from_utf8_lossy(&buffer[..count]);
+            if request.contains(&method) && !passes(&request) {
+                break;
+            }
+            far.write_all(&buffer[..count])?;
+        }
+        far.shutdown(Shutdown::Both)
+    };
+    thread::spawn(move || {
+        thread::scope(|scope| {
+            listener.incoming().flatten().for_each(|it| _ = scope.spawn(|| forward(it)));
+        });
+    });
+    rpc
 }
 
 impl Bench {

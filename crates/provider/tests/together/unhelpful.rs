@@ -15,9 +15,9 @@ use crate::trader::{COIN, Count, Trader, liar};
 
 #[test]
 fn a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export() {
-    let (bench, openings) = (Bench::new(3), Arc::new(AtomicUsize::new(0)));
+    let (bench, calls) = (Bench::new(3), Arc::new(AtomicUsize::new(0)));
     let _honest = [0, 1].map(|number| {
-        let tap = Box::new(Count(openings.clone(), |it| matches!(it, Query::Opening(..)).into()));
+        let tap = Box::new(Count(calls.clone(), |it| matches!(it, Query::Objects(_)).into()));
         let config = bench.config(&format!("p{number}"));
         bench.provider_with(number, config, rpc(&bench.base), Hooks { tap, ..bench.hooks() })
     });
@@ -34,9 +34,9 @@ fn a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export() {
 
     bench.mine(Order::extend(40, LOAD));
     let (before, copy) =
-        (openings.load(Ordering::SeqCst), Trader::start(&bench, "copy", &MemoryDisk::new()));
+        (calls.load(Ordering::SeqCst), Trader::start(&bench, "copy", &MemoryDisk::new()));
     copy.ok("/restore", words);
     let balance = copy.expect(|balance| balance.coin.total == Some(amount.into()));
     assert_eq!((balance.coin.unheard_providers, copy.status_of("/history.csv")), (0, 200));
-    assert!(openings.load(Ordering::SeqCst) > before);
+    assert!(calls.load(Ordering::SeqCst) > before);
 }

@@ -330,7 +330,8 @@ impl Composer<'_> {
             }),
             nonce: self.maybe(Self::nonce).flatten(),
             annex: self.maybe(|it| {
-                let (first, block) = (it.pick(&[0, block.height, u32::MAX]), it.block());
+                let block = it.block();
+                let first = it.pick(&[0, block.height, u32::MAX]);
                 let root = Root { first, block, hash: it.noise.random() };
                 let fee_rate = it.noise.random::<bool>().then_some(u64::MAX);
                 Annex::new(fee_rate, Some(root), it.style.random())

@@ -54,7 +54,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<Releas
     setup.spawn(serve(handle.clone(), disk.clone(), mailbox));
     setup.spawn(async move {
         signatures::complete(&handle, disk.clone(), trust).await;
-        if let Standing::Signed(release) = handle.release_standing() {
+        if let Standing::Signed(release, _) = handle.release_standing() {
             tokio::join!(
                 undo::keep_ready(handle.clone(), disk.clone()),
                 fetch::keep_whole(handle.clone(), disk.clone(), release),

@@ -1,6 +1,6 @@
 //! Whether the node uses the release that its network file pins, and why not.
 
-use kestrel_network::Release;
+use kestrel_network::{IndexPin, Release};
 use kestrel_store::Pin;
 
 use super::Trust;
@@ -8,7 +8,8 @@ use super::Trust;
 #[derive(Clone, Debug)]
 pub enum Standing {
     Unpinned,
-    Signed(Release),
+    /// With the root of the wallets' index that its signers have signed too.
+    Signed(Release, Option<IndexPin>),
     /// With the names of the providers whose signatures are missing.
     Unsigned(Vec<String>),
     Revoked,
@@ -19,7 +20,9 @@ impl Standing {
         let network = trust.network();
         match network.release {
             None => Standing::Unpinned,
-            Some(release) if trust.pin().is_some() => Standing::Signed(release),
+            Some(release) if trust.pin().is_some() => {
+                Standing::Signed(release, network.index_pin())
+            }
             Some(release) if trust.is_revoked(Pin(release.hash)) => Standing::Revoked,
             Some(_) => {
                 Standing::Unsigned(network.yet_to_sign().iter().map(|it| it.name.clone()).collect())
@@ -30,7 +33,7 @@ impl Standing {
     /// The pin of the release in use.
     pub fn pin(&self) -> Option<Pin> {
         match self {
-            Standing::Signed(release) => Some(Pin(release.hash)),
+            Standing::Signed(release, _) => Some(Pin(release.hash)),
             _ => None,
         }
     }
@@ -38,7 +41,7 @@ impl Standing {
     pub fn code(&self) -> &'static str {
         match self {
             Standing::Unpinned => "none",
-            Standing::Signed(_) => "signed",
+            Standing::Signed(..) => "signed",
             Standing::Unsigned(_) => "unsigned",
             Standing::Revoked => "revoked",
         }
@@ -46,7 +49,7 @@ impl Standing {
 
     pub fn warning(&self) -> Option<String> {
         let fault = match self {
-            Standing::Unpinned | Standing::Signed(_) => return None,
+            Standing::Unpinned | Standing::Signed(..) => return None,
             Standing::Unsigned(names) => format!("has not been signed by {}", names.join(", ")),
             Standing::Revoked => "has been revoked".to_owned(),
         };
