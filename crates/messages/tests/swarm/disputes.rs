@@ -88,8 +88,11 @@ fn a_liar_that_takes_a_few_seconds_for_each_step_is_unproved_before_the_last() {
     let (mut net, monitor) = watched(300);
     net.lie(2, 5);
     net.providers[2].delay = 19 * SECOND;
+    (0..2).for_each(|honest| net.providers[honest].delay = 2 * SECOND);
     assert_eq!(unproved_after(&mut net, monitor, 47), [2]);
     assert_eq!(net.nodes[monitor].findings.convicted, [[0; 32]; 0]);
+    (0..150).for_each(|_| assert_eq!(unproved_after(&mut net, monitor, 1), [2]));
+    assert_eq!(numbers(&net.nodes[monitor].findings.convicted), [2]);
 }
 
 #[test]

@@ -169,6 +169,31 @@ fn a_provider_that_only_one_relay_can_call_is_opened_through_one_honest_relay() 
     }
 }
 
+#[test]
+fn two_relays_that_had_the_header_and_the_root_from_each_other_do_not_wait_for_each_other() {
+    for askers in [&[1][..], &[2], &[1, 2]] {
+        let mut net = Net::new(blocks(5, 20), 1);
+        net.add_relay([to_provider(0)]);
+        net.add_relay([0, 2].map(to_relay));
+        net.add_relay([to_relay(1)]);
+        net.nodes[1].via = Some(2);
+        let calls = Vec::from_iter(askers.iter().map(|&it| net.begin(it, Own, new_block(&net, 0))));
+        assert!(calls.into_iter().all(|call| net.finish(call).1 <= 8 * HOP), "{askers:?}");
+    }
+}
+
+#[test]
+fn two_relays_whose_first_peer_refuses_do_not_wait_for_each_other() {
+    let mut net = Net::new(blocks(5, 20), 1);
+    let [refuser, holder] = [(); 2].map(|()| net.add_relay([to_provider(0)]));
+    net.nodes[refuser].conduct = Conduct::Refuses;
+    net.ask(holder, Own, new_block(&net, 0));
+    let began = net.now;
+    let relays = [3, 2].map(|other| net.add_relay([refuser, other, holder].map(to_relay)));
+    let calls = relays.map(|it| net.begin(it, Own, new_block(&net, 0)));
+    assert_eq!(calls.map(|call| net.finish(call).1 - began), [6 * HOP; 2]);
+}
+
 /// Ten members, and relays that each know an earlier one and seven of any age.
 fn swarm(net: &mut Net, relays: usize, random: &[usize]) {
     let mut random = random.iter().copied().cycle();
