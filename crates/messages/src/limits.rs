@@ -66,7 +66,7 @@ pub(crate) const OLD_FETCHES: Rate = Rate { burst: 96 << 20, per_second: 20_000 
 /// What a name costs those accounts, even if nothing comes of it.
 pub(crate) const LEAST_FETCH_BYTES: usize = 2_000;
 
-/// A provider's index is unproved once it has owed a root, or its opening, for this long.
+/// A monitor reports a provider that has owed a root, or its opening, for this long.
 pub const PROOF_TIME: Duration = Duration::from_secs(45);
 /// A root that is not opened counts against its signer for this long, whatever that signs afterwards.
 pub const CHARGE_TIME: Duration = Duration::from_secs(600);

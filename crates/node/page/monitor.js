@@ -9,6 +9,7 @@ const REFRESH_MS = 2000;
 const PATIENCE_MS = 5000;
 const HEADINGS = ["Provider", "State", ">Block", "Version", ">Delay", ">Uptime"];
 const OUTAGES = { unheard: "Unheard", behind: "Behind", late: "Late", replaying: "No ledger hash" };
+const INDEX_FAULTS = { unproved: "Index unproved", lacking: "Index lacks blocks" };
 
 /** @param {number} seconds */
 function span(seconds) {
@@ -17,9 +18,9 @@ function span(seconds) {
 }
 
 /** @param {MonitoredProvider} provider */
-function row({ name, standing, tip, outage, outage_s, index_unproved, version, delay_ms, uptime }) {
+function row({ name, standing, tip, outage, outage_s, index, version, delay_ms, uptime }) {
   const { tone, label } = standingOf({ standing, checking: false });
-  const sound = index_unproved ? badge("bad", "Index unproved") : badge(tone, label);
+  const sound = index ? badge("bad", INDEX_FAULTS[index]) : badge(tone, label);
   const state = outage ? badge("bad", `${OUTAGES[outage]} for ${span(outage_s ?? 0)}`) : sound;
   return h(
     "tr",

@@ -344,7 +344,7 @@ interface MonitoredProvider {
   tip: Block | null;
   outage: "unheard" | "behind" | "late" | "replaying" | null;
   outage_s: number | null;
-  index_unproved: boolean;
+  index: "unproved" | "lacking" | null;
   version: string | null;
   delay_ms: number | null;
   uptime: number | null;

@@ -214,7 +214,7 @@ fn register_providers(registry: &mut Registry, view: &View, report: &Report) {
 fn register_observations(registry: &mut Registry, report: &Report) {
     let Some(observed) = &report.observations else { return };
     type Gauges = Family<Vec<(&'static str, String)>, Gauge<f64, AtomicU64>>;
-    let [outage, unproved, version, delay, uptime] = [(); 5].map(|()| Gauges::default());
+    let [outage, index, version, delay, uptime] = [(); 5].map(|()| Gauges::default());
     for (id, (seen, listed)) in (0..).zip(observed.providers.iter().zip(&report.roster.providers)) {
         let set = |gauges: &Gauges, label, value: Option<f64>| {
             let labels = [Some(("provider", listed.name.clone())), label].into_iter().flatten();
@@ -228,14 +228,18 @@ fn register_observations(registry: &mut Registry, report: &Report) {
         if let Some(text) = &seen.version {
             set(&version, Some(("version", as_label(text))), Some(1.0));
         }
-        set(&unproved, None, Some(observed.unproved.contains(id).into()));
+        for (name, those) in
+            [("unproved", observed.indexes.unproved), ("lacking", observed.indexes.lacking)]
+        {
+            set(&index, Some(("fault", name.into())), Some(those.contains(id).into()));
+        }
         set(&delay, None, seen.delay.map(|delay| delay.as_secs_f64()));
         set(&uptime, None, seen.uptime());
     }
     let online = ConstGauge::new(i64::from(observed.is_online));
     registry.register("monitor_online", "1 while most of the roster answer", online);
     registry.register("provider_outage_seconds", "How long each symptom has lasted", outage);
-    registry.register("provider_index_unproved", "1 while its index is unproved", unproved);
+    registry.register("provider_index_fault", "1 while its index has that fault", index);
     registry.register("provider_version", "1 for the release that it says it runs", version);
     registry.register("provider_delay_seconds", "How long its last answer took", delay);
     registry.register("provider_uptime_ratio", "The share of this run with no outage", uptime);

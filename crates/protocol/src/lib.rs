@@ -48,8 +48,8 @@ pub use kestrel_poll::{Attendance, Presence, ProviderId, ProviderSet};
 pub use machine::Machine;
 pub use message::*;
 pub use monitor::{
-    Findings, MonitorId, MonitorMessage, Observation, Observations, Outage, OutageReport,
-    SignedReport, Symptom,
+    Findings, IndexFaults, MonitorId, MonitorMessage, Observation, Observations, Outage,
+    OutageReport, SignedReport, Symptom,
 };
 pub use net::address::is_public;
 pub use net::annexes::{Annexed, Frontier, HeldRoot};

@@ -38,7 +38,7 @@ fn words() -> [Word; 2] {
     let claim = Honest { tip, now: now(Duration::ZERO) }.statement(0, None).claim;
     let (block, outages) = (claim.block, vec![Outage::default()]);
     let report = OutageReport {
-        unproved: Default::default(),
+        indexes: Default::default(),
         nonce: [0; 16],
         outages,
         least_work: 1,

@@ -18,8 +18,10 @@ pub struct Findings {
     pub doubted: Vec<ProviderKey>,
     /// A block has shown that one of their roots is false.
     pub convicted: Vec<ProviderKey>,
-    /// These are convicted, or have owed a root or its opening for [`PROOF_TIME`].
+    /// These are convicted, or have owed a root's opening for [`PROOF_TIME`].
     pub unproved: Vec<ProviderKey>,
+    /// The roots of these have for as long lacked blocks that another provider's has.
+    pub lacking: Vec<ProviderKey>,
 }
 
 /// A root that has yet to be opened, or to be compared with the other providers'.
@@ -56,7 +58,7 @@ pub(super) struct Disputes {
 #[derive(Default)]
 pub(super) struct Review {
     /// What to fetch, each with the root that owes it.
-    pub lacking: BTreeSet<(Root, Name)>,
+    pub needs: BTreeSet<(Root, Name)>,
     pub findings: Option<Findings>,
     pub deadline: Option<Duration>,
 }
@@ -89,17 +91,17 @@ impl Disputes {
         cases.filter(|case| case.owes).for_each(|case| case.owed_for += passed);
         let pending = loop {
             self.follow(situation);
-            review.lacking.clear();
-            match self.compare_all(situation, source, &mut review.lacking) {
+            review.needs.clear();
+            match self.compare_all(situation, source, &mut review.needs) {
                 Ok(pending) => break pending,
                 Err(false_root) => self.convict(false_root, situation),
             }
         };
-        let mut deadlines = Vec::new();
+        let (mut deadlines, mut lacking) = (Vec::new(), Vec::new());
         let mut unproved = Vec::from_iter(self.convictions.keys().copied());
         for (key, docket) in &mut self.dockets {
             docket.cases.retain_mut(|case| {
-                case.owes = review.lacking.iter().any(|(root, _)| *root == case.root);
+                case.owes = review.needs.iter().any(|(root, _)| *root == case.root);
                 // An opponent that stalls keeps it open only for as long as both could take.
                 let time = if case.owes { CHARGE_TIME } else { 3 * PROOF_TIME };
                 let is_open =
@@ -109,16 +111,19 @@ impl Disputes {
             });
             let owing = docket.cases.iter().filter(|case| case.owes);
             let due = owing.map(|case| now + PROOF_TIME.saturating_sub(case.owed_for));
-            match due.chain(docket.lacks.map(|(since, _)| since + PROOF_TIME)).min() {
-                Some(due) if due <= now => unproved.push(*key),
-                due => deadlines.extend(due),
+            let lacks = docket.lacks.map(|(since, _)| since + PROOF_TIME);
+            for (due, overdue) in [(due.min(), &mut unproved), (lacks, &mut lacking)] {
+                match due {
+                    Some(due) if due <= now => overdue.push(*key),
+                    due => deadlines.extend(due),
+                }
             }
         }
         unproved.sort_unstable();
         let (doubted, convicted) =
             (self.doubted.clone(), self.convictions.keys().copied().collect());
         let roster = situation.providers.iter().map(|it| it.key).collect();
-        let told = (Findings { doubted, convicted, unproved }, roster);
+        let told = (Findings { doubted, convicted, unproved, lacking }, roster);
         let is_news =
             self.told.0 != told.0 || self.told.1 != told.1 && told.0 != Findings::default();
         review.findings = is_news.then(|| told.0.clone());
@@ -161,7 +166,7 @@ impl Disputes {
         &mut self,
         situation: &Situation,
         source: &impl Source,
-        lacking: &mut BTreeSet<(Root, Name)>,
+        owed: &mut BTreeSet<(Root, Name)>,
     ) -> Result<BTreeSet<Root>, Root> {
         let cases = self.dockets.values().flat_map(|docket| &docket.cases);
         let mut cases = BTreeSet::from_iter(cases.map(|case| case.root));
@@ -172,7 +177,7 @@ impl Disputes {
         self.agreed.retain(|pair| pair.iter().all(|it| cases.contains(it) || rivals.contains(it)));
         let mut is_open = |root: &Root| {
             let is_held = source(&Name::Peaks(*root)).is_some();
-            lacking.extend((!is_held).then_some((*root, Name::Peaks(*root))));
+            owed.extend((!is_held).then_some((*root, Name::Peaks(*root))));
             is_held
         };
         cases.retain(&mut is_open);
@@ -186,7 +191,7 @@ impl Disputes {
                 Comparison::Needs(needs) => {
                     pending.extend(pair);
                     for (root, names) in pair.into_iter().zip(needs) {
-                        lacking.extend(names.into_iter().map(|name| (root, name)));
+                        owed.extend(names.into_iter().map(|name| (root, name)));
                     }
                 }
             }

@@ -147,7 +147,7 @@ impl Relaying {
         let review = self
             .disputes
             .review(situation, &|name: &Name| Some(cache.borrow_mut().get(name)?.bytes));
-        for (root, name) in review.lacking {
+        for (root, name) in review.needs {
             demand(&mut demands, (name, root), Route::Signer, None, None);
         }
         actions.extend(review.findings.map(Action::Found));

@@ -23,6 +23,12 @@ fn unproved_after(net: &mut Net, node: usize, seconds: u32) -> Vec<u8> {
     numbers(&net.nodes[node].findings.unproved)
 }
 
+/// That alone leaves nobody unproved.
+fn lacking_after(net: &mut Net, node: usize, seconds: u32) -> Vec<u8> {
+    assert_eq!(unproved_after(net, node, seconds), [0; 0]);
+    numbers(&net.nodes[node].findings.lacking)
+}
+
 #[test]
 fn a_false_root_convicts_all_its_signers_for_a_thousand_blocks() {
     for height in [5, 260, 299] {
@@ -105,7 +111,7 @@ fn an_honest_provider_that_opens_late_is_cleared() {
 }
 
 #[test]
-fn a_provider_whose_root_lacks_new_or_old_blocks_is_unproved_but_not_one_that_always_trails() {
+fn a_provider_whose_root_lacks_new_or_old_blocks_is_lacking_but_not_one_that_always_trails() {
     let (mut net, monitor) = watched(100);
     for height in 40..100 {
         net.tip = height;
@@ -113,7 +119,7 @@ fn a_provider_whose_root_lacks_new_or_old_blocks_is_unproved_but_not_one_that_al
         net.sign(1, height - 5);
         net.sign(2, 40);
         assert_eq!(
-            unproved_after(&mut net, monitor, 2),
+            lacking_after(&mut net, monitor, 2),
             &[2][..usize::from(height >= 63)],
             "{height}"
         );
@@ -121,7 +127,7 @@ fn a_provider_whose_root_lacks_new_or_old_blocks_is_unproved_but_not_one_that_al
     net.sign(1, 99);
     let partial = net.providers[2].index.root(30, net.block(99)).unwrap();
     net.providers[2].roots = vec![partial];
-    assert_eq!(unproved_after(&mut net, monitor, 100), [2]);
+    assert_eq!(lacking_after(&mut net, monitor, 100), [2]);
     net.sign(2, 99);
-    assert_eq!(unproved_after(&mut net, monitor, 1), [0; 0]);
+    assert_eq!(lacking_after(&mut net, monitor, 1), [0; 0]);
 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use kestrel_network::Provider;
-use kestrel_protocol::{Observation, ProviderReport, Standing, Symptom};
+use kestrel_protocol::{IndexFaults, Observation, ProviderReport, Standing, Symptom};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -37,8 +37,10 @@ pub struct MonitoredProvider {
     pub outage: Option<Symptom>,
     /// How long that has lasted.
     pub outage_s: Option<u64>,
-    /// Its index has been missing, unopened or shown false for 45 s, so wallets no longer wait for it.
-    pub index_unproved: bool,
+    /// What has been wrong with its index for 45 s: `unproved` if a root is unopened or false, or else `lacking`
+    /// if its roots lack blocks.
+    #[schema(value_type = Option<String>, example = "unproved")]
+    pub index: Option<IndexFault>,
     /// The release that it says it runs. This is the provider's own text.
     pub version: Option<String>,
     /// How long its last answer to a nonce took.
@@ -47,6 +49,13 @@ pub struct MonitoredProvider {
     pub uptime: Option<f64>,
     /// What the maintainer runs to drop it. Null unless it has an outage or an unproved index, or is blamed.
     pub drop_command: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IndexFault {
+    Unproved,
+    Lacking,
 }
 
 pub fn routes() -> OpenApiRouter<Handle> {
@@ -66,14 +75,13 @@ async fn monitor(State(handle): State<Handle>) -> Result<Json<MonitorReply>, Api
         return Err(ApiError::new(StatusCode::NOT_FOUND, "not_a_monitor", message));
     };
     let rows = report.roster.providers.iter().zip(report.providers).zip(observed.providers);
-    let entry = |((listed, row), seen): ((_, ProviderReport), _)| {
-        entry(listed, &row, seen, observed.unproved.contains(row.provider))
-    };
     Ok(Json(MonitorReply {
         listed: report.roster.monitors.iter().any(|monitor| monitor.key == key.into()),
         online: observed.is_online,
         target: handle.view().target.into(),
-        providers: rows.map(entry).collect(),
+        providers: rows
+            .map(|((listed, row), seen)| entry(listed, &row, seen, observed.indexes))
+            .collect(),
     }))
 }
 
@@ -81,18 +89,21 @@ fn entry(
     listed: &Provider,
     row: &ProviderReport,
     seen: Observation,
-    index_unproved: bool,
+    faults: IndexFaults,
 ) -> MonitoredProvider {
     let lasted = |symptom| Some((symptom, seen.outage?.lasted(symptom)?.as_secs()));
     let (outage, outage_s) = Symptom::ALL.into_iter().find_map(lasted).unzip();
-    let is_sick = outage.is_some() || index_unproved || row.standing == Standing::Blamed;
+    let faults = [(faults.unproved, IndexFault::Unproved), (faults.lacking, IndexFault::Lacking)];
+    let index = faults.into_iter().find(|(set, _)| set.contains(row.provider)).map(|(_, it)| it);
+    let is_sick =
+        outage.is_some() || index == Some(IndexFault::Unproved) || row.standing == Standing::Blamed;
     MonitoredProvider {
         name: listed.name.clone(),
         standing: row.standing,
         tip: row.tip.map(Block::from),
         outage,
         outage_s,
-        index_unproved,
+        index,
         delay_ms: seen.delay.map(|delay| delay.as_millis() as u64),
         uptime: seen.uptime(),
         version: seen.version,

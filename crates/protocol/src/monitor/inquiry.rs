@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_index::Root;
 
-use super::MonitorId;
+use super::{IndexFaults, MonitorId};
 use crate::limits::{
     INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, ROUND_DEADLINE, UNPROVED_FOR,
 };
@@ -21,14 +21,14 @@ pub struct Findings {
     pub doubted: ProviderSet,
     /// A block has shown that one of their recent roots is false.
     pub convicted: ProviderSet,
-    /// Their roots have been missing, unopened or convicted for 45 s. Only a monitor goes by this.
-    pub unproved: ProviderSet,
+    /// Only a monitor goes by these.
+    pub faults: IndexFaults,
 }
 
 struct Report {
     monitor: MonitorId,
     asked_at: Duration,
-    unproved: ProviderSet,
+    faults: IndexFaults,
 }
 
 #[derive(Default)]
@@ -40,32 +40,31 @@ pub(crate) struct Inquiry {
     /// The newest of each monitor.
     reports: Vec<Report>,
     /// What those reports come to.
-    unproved: ProviderSet,
+    faults: IndexFaults,
     /// The root that a provider has given to a monitor, which need not be the one that it gives this node.
     supplied: Vec<(ProviderId, MonitorId, Root)>,
 }
 
 impl Inquiry {
-    pub fn on_report(&mut self, monitor: MonitorId, asked_at: Duration, unproved: ProviderSet) {
+    pub fn on_report(&mut self, monitor: MonitorId, asked_at: Duration, faults: IndexFaults) {
         self.reports.retain(|report| report.monitor != monitor);
-        self.reports.push(Report { monitor, asked_at, unproved });
+        self.reports.push(Report { monitor, asked_at, faults });
     }
 
     /// Returns whether the monitors' word has changed.
     fn review(&mut self, now: Duration, online_since: Duration, alarm: &mut Alarm) -> bool {
         self.reports.retain(|report| {
             report.asked_at >= online_since
-                && (report.unproved.is_empty()
-                    || !alarm.reached(now, report.asked_at + UNPROVED_FOR))
+                && (report.faults.is_empty() || !alarm.reached(now, report.asked_at + UNPROVED_FOR))
         });
-        let sets = self.reports.iter().map(|report| report.unproved);
-        let common = sets.reduce(|a, b| a.without(a.without(b)));
-        let unproved = common.filter(|_| self.reports.len() >= MONITORS_NEEDED).unwrap_or_default();
-        std::mem::replace(&mut self.unproved, unproved) != unproved
+        let sets = self.reports.iter().map(|report| report.faults);
+        let common = sets.reduce(IndexFaults::common);
+        let faults = common.filter(|_| self.reports.len() >= MONITORS_NEEDED).unwrap_or_default();
+        std::mem::replace(&mut self.faults, faults) != faults
     }
 
     fn awaited(&self) -> ProviderSet {
-        self.findings.doubted.without(self.unproved).without(self.findings.convicted)
+        self.findings.doubted.without(self.faults.unproved).without(self.findings.convicted)
     }
 
     /// Whether to ask now. The pauses grow with the wait, so a fleet that is stuck asks little.
@@ -73,7 +72,7 @@ impl Inquiry {
         let (least, most) = INQUIRY_PAUSES;
         let pause = |at: Duration| match self.awaited().is_empty() {
             false => Some((at.saturating_sub(self.waits_since) / 8).clamp(least, most)),
-            true => (!self.unproved.is_empty()).then_some(INQUIRY_RENEWAL),
+            true => (!self.faults.is_empty()).then_some(INQUIRY_RENEWAL),
         };
         let last = self.asked_at.max(self.reports.iter().map(|it| it.asked_at).min());
         let is_due = match last {
@@ -89,7 +88,8 @@ impl Inquiry {
 
     pub fn describe(&self, provider: ProviderId, annexed: &mut Annexed) {
         annexed.is_convicted = self.findings.convicted.contains(provider);
-        annexed.is_unproved = self.unproved.contains(provider);
+        annexed.is_unproved = self.faults.unproved.contains(provider);
+        annexed.is_lacking = self.faults.lacking.contains(provider);
         let supplied = self.supplied.iter().filter(|it| it.0 == provider);
         annexed.supplied = supplied.map(|it| it.2).collect();
     }

@@ -50,7 +50,7 @@ pub struct Observations {
     /// In the roster's order.
     pub providers: Vec<Observation>,
     /// As in its reports.
-    pub unproved: ProviderSet,
+    pub indexes: IndexFaults,
 }
 
 impl Monitor {
@@ -75,7 +75,7 @@ impl Machine {
         Some(Observations {
             is_online: observer.is_online(now),
             providers,
-            unproved: self.unproved_roots(),
+            indexes: self.index_faults(),
         })
     }
 
@@ -115,7 +115,7 @@ impl Machine {
         Some(OutageReport {
             nonce,
             outages,
-            unproved: self.unproved_roots(),
+            indexes: self.index_faults(),
             least_work,
             heaviest,
             parent: heaviest,
@@ -124,11 +124,11 @@ impl Machine {
     }
 
     /// A root that was asked for while the monitor's own line was down is no fault of its signer's.
-    fn unproved_roots(&self) -> ProviderSet {
+    fn index_faults(&self) -> IndexFaults {
         let observer = self.monitor.as_ref().map(|monitor| &monitor.observer);
         match observer.is_some_and(|it| it.has_been_online(self.out.now, SILENCE)) {
-            true => self.inquiry.findings.unproved,
-            false => ProviderSet::default(),
+            true => self.inquiry.findings.faults,
+            false => IndexFaults::default(),
         }
     }
 

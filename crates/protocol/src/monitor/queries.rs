@@ -60,7 +60,7 @@ impl Machine {
         asked_at: Duration,
         report: OutageReport,
     ) {
-        self.inquiry.on_report(monitor, asked_at, report.unproved);
+        self.inquiry.on_report(monitor, asked_at, report.indexes);
         self.check.on_report(self.out.now, monitor, asked_at, report);
         self.alarms.review.ring();
     }

@@ -81,14 +81,37 @@ impl Outage {
     }
 }
 
+/// What has been wrong with providers' indexes for 45 s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexFaults {
+    /// These have not opened a root, or have signed a false one.
+    pub unproved: ProviderSet,
+    /// Their roots lack new or old blocks. An honest provider's do while it builds its index, so this excuses
+    /// nobody from the blocks that its roots have.
+    pub lacking: ProviderSet,
+}
+
+impl IndexFaults {
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    pub(super) fn common(self, other: Self) -> Self {
+        let common = |a: ProviderSet, b| a.without(a.without(b));
+        Self {
+            unproved: common(self.unproved, other.unproved),
+            lacking: common(self.lacking, other.lacking),
+        }
+    }
+}
+
 /// A monitor's answer to a nonce. It leaves out the providers that are sound.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutageReport {
     pub nonce: Nonce,
     /// In the roster's order.
     pub outages: Vec<Outage>,
-    /// The providers whose roots have been missing, unopened or convicted for 45 s.
-    pub unproved: ProviderSet,
+    pub indexes: IndexFaults,
     /// A tip with less work is stale: most of the roster have passed it, or a header is 3 blocks ahead.
     pub least_work: u128,
     /// The monitor's heaviest header.

@@ -42,8 +42,9 @@ pub struct Annexed {
     pub supplied: Vec<Root>,
     /// A block has shown this node that one of its recent roots is false.
     pub is_convicted: bool,
-    /// Two monitors say that its roots have been missing, unopened or convicted for 45 s.
+    /// Two monitors name it among their [`IndexFaults`](crate::IndexFaults).
     pub is_unproved: bool,
+    pub is_lacking: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -95,7 +95,7 @@ impl Bench {
     fn bare_report(&self, outages: &[Outage]) -> OutageReport {
         let (outages, heaviest) = (outages.to_vec(), self.block("a0").id());
         OutageReport {
-            unproved: Default::default(),
+            indexes: Default::default(),
             nonce: [0; 16],
             outages,
             least_work: 0,
@@ -514,6 +514,11 @@ fn set(providers: &[ProviderId]) -> ProviderSet {
     providers.iter().copied().collect()
 }
 
+/// The provider after each of these is lacking.
+fn faults(unproved: &[ProviderId]) -> IndexFaults {
+    IndexFaults { unproved: set(unproved), lacking: unproved.iter().map(|it| it + 1).collect() }
+}
+
 impl Bench {
     fn doubt(&mut self, providers: &[ProviderId]) {
         let findings = Findings { doubted: set(providers), ..Findings::default() };
@@ -524,12 +529,13 @@ impl Bench {
     fn report_unproved(&mut self, monitors: Range<MonitorId>, providers: &[ProviderId]) {
         self.give_report(
             monitors,
-            OutageReport { unproved: set(providers), ..self.bare_report(&[]) },
+            OutageReport { indexes: faults(providers), ..self.bare_report(&[]) },
         );
     }
 
     fn unproved(&self) -> Vec<usize> {
         let annexes = self.machine.frontier().annexes;
+        assert!(annexes.windows(2).all(|pair| pair[0].is_unproved == pair[1].is_lacking));
         (0..annexes.len()).filter(|&it| annexes[it].is_unproved).collect()
     }
 
@@ -620,14 +626,14 @@ fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was
 #[test]
 fn a_monitor_reports_unproved_roots_only_once_its_own_line_has_worked_for_as_long() {
     let mut bench = Bench::monitoring();
-    let findings = Findings { unproved: set(&[2]), ..Findings::default() };
+    let findings = Findings { faults: faults(&[2]), ..Findings::default() };
     bench.give(Input::Command(Command::Findings(findings)));
     let reported_after = |bench: &mut Bench, seconds| {
         bench.reported_after(seconds);
         let Some(Message::Monitor(MonitorMessage::Report(signed))) = bench.sent.last() else {
             panic!("the monitor gave no report");
         };
-        signed.report.unproved == findings.unproved
+        signed.report.indexes == findings.faults
     };
     assert_eq!([20, 10].map(|it| reported_after(&mut bench, it)), [false, true]);
     (0..4).for_each(|_| bench.fail_one_turn(CloseReason::Local));

@@ -100,7 +100,10 @@ pub fn findings(found: &relay::Findings, roster: &[ProviderKey]) -> kestrel_prot
     kestrel_protocol::Findings {
         doubted: set(&found.doubted),
         convicted: set(&found.convicted),
-        unproved: set(&found.unproved),
+        faults: kestrel_protocol::IndexFaults {
+            unproved: set(&found.unproved),
+            lacking: set(&found.lacking),
+        },
     }
 }
 
