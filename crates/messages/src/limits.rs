@@ -23,7 +23,9 @@ pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
 /// The same time for a provider, and for anybody while the node itself has yet to show the root's block.
 pub(crate) const SIGNER_PATIENCE: Duration = Duration::from_millis(750);
 pub(crate) const UNSHOWN_PATIENCE: Duration = Duration::from_secs(2);
-/// Those times grow by what the bytes take on a slow line, up to the second limit.
+/// A monitor gives anybody this long. A bisection has up to 30 rounds, and an honest provider only 45 s for all.
+pub(crate) const MONITOR_PATIENCE: Duration = Duration::from_millis(100);
+/// The other times grow by what the bytes take on a slow line, up to the second limit.
 pub(crate) const LINE_RATE: Rate = Rate { burst: 0, per_second: 100_000 };
 pub(crate) const MAX_PATIENCE: Duration = Duration::from_secs(10);
 /// How often relays are asked again for an object that they lacked.

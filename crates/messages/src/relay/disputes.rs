@@ -101,7 +101,10 @@ impl Disputes {
         let mut unproved = Vec::from_iter(self.convictions.keys().copied());
         for (key, docket) in &mut self.dockets {
             docket.cases.retain_mut(|case| {
-                case.owes = review.needs.iter().any(|(root, _)| *root == case.root);
+                // Both sides name the block, and an honest one may have pruned it.
+                let is_owed = |name: &Name| !matches!(name, Name::Block(_));
+                case.owes =
+                    review.needs.iter().any(|(root, name)| *root == case.root && is_owed(name));
                 // An opponent that stalls keeps it open only for as long as both could take.
                 let time = if case.owes { CHARGE_TIME } else { 3 * PROOF_TIME };
                 let is_open =

@@ -13,8 +13,8 @@ use super::Situation;
 use super::accounts::Account;
 use crate::limits::{
     BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
-    RARE_CALLS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE,
-    UNSHOWN_PATIENCE,
+    MONITOR_PATIENCE, RARE_CALLS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES,
+    SIGNER_PATIENCE, UNSHOWN_PATIENCE,
 };
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
@@ -64,7 +64,9 @@ pub(super) struct Fetcher {
     last_request: u64,
     deadline: Option<Duration>,
     /// Keeps nodes from all choosing the same signer, or the same instant.
-    pub seed: u64,
+    seed: u64,
+    /// A monitor times the signers, so it asks one first, and no relay can hold it up for long.
+    is_monitor: bool,
 }
 
 impl Demand {
@@ -74,6 +76,10 @@ impl Demand {
 }
 
 impl Fetcher {
+    pub fn new(seed: u64, is_monitor: bool) -> Self {
+        Self { seed, is_monitor, ..Self::default() }
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
         self.deadline
     }
@@ -115,7 +121,14 @@ impl Fetcher {
         let mut batches = Vec::<(u64, usize)>::new();
         for (&(name, root), demand) in demands {
             let first_new = batches.first().map_or(u64::MAX, |it| it.0);
-            let turn = Turn { name, root, demand, situation, lacking: lacking[&root] };
+            let turn = Turn {
+                name,
+                root,
+                demand,
+                situation,
+                lacking: lacking[&root],
+                is_monitor: self.is_monitor,
+            };
             let stripe = batches.len().saturating_sub(usize::from(
                 batches.last().is_some_and(|(_, bytes)| *bytes < BATCH_BYTES),
             ));
@@ -190,7 +203,7 @@ impl Fetcher {
             peers.filter(|(to, _)| is_unasked(to) && self.may_ask(*to, turn, first_new));
         let mut signers = turn.signers(self.random(turn.root)).into_iter().filter(is_unasked);
         let (peer, signer) = (peers.next(), signers.next());
-        let has_tried_enough = fetch.asked.len() >= RELAY_TRIES;
+        let has_tried_enough = turn.is_monitor || fetch.asked.len() >= RELAY_TRIES;
         let is_provider = |(to, _): &(Recipient, u64)| matches!(to, Recipient::Provider(_));
         let due_signer = signer.filter(|_| now >= signers_at).map(|it| (it, Route::Held));
         let next = match (has_tried_enough, turn.demand.is_own) {
@@ -256,10 +269,14 @@ struct Turn<'a> {
     situation: &'a Situation,
     /// About the bytes that the node lacks under this root, which share its line.
     lacking: usize,
+    is_monitor: bool,
 }
 
 impl Turn<'_> {
     fn patience(&self, to: Recipient) -> Duration {
+        if self.is_monitor && !matches!(self.name, Name::Block(_)) {
+            return MONITOR_PATIENCE;
+        }
         let least = match to {
             // A swarm that is slow with a block is as slow with its table.
             _ if self.root.block.height > self.situation.shown => UNSHOWN_PATIENCE,
@@ -276,6 +293,7 @@ impl Turn<'_> {
         let has_only_relays = sources.iter().all(|it| matches!(it, Recipient::Relay(_)));
         let (least, most) = BULK_WAIT;
         match is_new(&self.name, *target) || !self.situation.is_common(self.root) {
+            _ if self.is_monitor => Duration::ZERO,
             _ if sources.is_empty() && *expects_relay => RELAY_DIAL_TIME,
             _ if sources.is_empty() || !has_only_relays => Duration::ZERO,
             true => SIGNER_PATIENCE,

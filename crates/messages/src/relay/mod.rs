@@ -74,9 +74,8 @@ pub struct Relaying {
 impl Relaying {
     /// A monitor judges every provider's roots all the time.
     pub fn new(seed: u64, is_monitor: bool) -> Self {
-        let mut relaying = Self { disputes: Disputes::new(is_monitor), ..Self::default() };
-        relaying.fetcher.seed = seed;
-        relaying
+        let (fetcher, disputes) = (Fetcher::new(seed, is_monitor), Disputes::new(is_monitor));
+        Self { fetcher, disputes, ..Self::default() }
     }
 
     /// Names the providers for whose roots the wallet waits now. While there are any, the node judges roots too.

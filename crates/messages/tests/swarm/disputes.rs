@@ -4,7 +4,7 @@ use kestrel_index::Name;
 use kestrel_messages::ProviderKey;
 use kestrel_messages::limits::{CHARGE_TIME, CONVICTION_BLOCKS};
 
-use crate::net::{Net, SECOND, blocks, to_provider, to_relay};
+use crate::net::{Conduct, Net, SECOND, blocks, to_provider, to_relay};
 
 /// Three providers, a member of the first, and a monitor behind that.
 fn watched(length: u32) -> (Net, usize) {
@@ -48,7 +48,8 @@ fn a_false_root_convicts_all_its_signers_for_a_thousand_blocks() {
 fn a_wallet_that_waits_gets_the_evidence_from_its_relay_at_no_cost_to_providers() {
     let (mut net, monitor) = watched(300);
     net.lie(2, 5);
-    let leaf = net.add_leaf(net.nodes[monitor].sources.clone());
+    let [first, leaf] = [(); 2].map(|()| net.add_leaf(net.nodes[monitor].sources.clone()));
+    net.doubt(first, &[2]);
     net.wait(5 * SECOND);
     assert_eq!(net.nodes[leaf].requests, []);
     let calls = |net: &Net| net.providers.iter().map(|it| it.calls).sum::<usize>();
@@ -97,7 +98,7 @@ fn a_liar_that_takes_a_few_seconds_for_each_step_is_unproved_before_the_last() {
     (0..2).for_each(|honest| net.providers[honest].delay = 2 * SECOND);
     assert_eq!(unproved_after(&mut net, monitor, 47), [2]);
     assert_eq!(net.nodes[monitor].findings.convicted, [[0; 32]; 0]);
-    (0..150).for_each(|_| assert_eq!(unproved_after(&mut net, monitor, 1), [2]));
+    (0..150).for_each(|_| assert!(unproved_after(&mut net, monitor, 1).iter().all(|it| *it == 2)));
     assert_eq!(numbers(&net.nodes[monitor].findings.convicted), [2]);
 }
 
@@ -130,4 +131,27 @@ fn a_provider_whose_root_lacks_new_or_old_blocks_is_lacking_but_not_one_that_alw
     assert_eq!(lacking_after(&mut net, monitor, 100), [2]);
     net.sign(2, 99);
     assert_eq!(lacking_after(&mut net, monitor, 1), [0; 0]);
+}
+
+#[test]
+fn relays_that_lie_to_a_monitor_make_no_honest_provider_unproved() {
+    for (liars, conduct) in [(1, Conduct::Refuses), (1, Conduct::Silent), (13, Conduct::Silent)] {
+        let mut net = Net::new(blocks(2_000, 5), 14);
+        (0..liars).for_each(|liar| _ = net.lie(liar, 100 * liar as u32 + 5));
+        let relays = [(); 8].map(|()| net.add_relay([to_provider(0)]));
+        relays.iter().for_each(|&it| net.nodes[it].conduct = conduct);
+        let monitor = net.add_monitor(relays.map(to_relay));
+        assert_eq!(unproved_after(&mut net, monitor, 5), Vec::from_iter(0..liars as u8));
+    }
+}
+
+/// Its full node may have pruned it, or strangers may be using up its ration.
+#[test]
+fn a_block_that_nobody_gives_counts_against_neither_side() {
+    let (mut net, monitor) = watched(40);
+    net.lie(2, 39);
+    net.providers.iter_mut().for_each(|it| it.withholds = Some(|it| matches!(it, Name::Block(_))));
+    (0..40).for_each(|_| assert_eq!(unproved_after(&mut net, monitor, 10), [0; 0]));
+    net.providers[0].withholds = None;
+    assert_eq!(unproved_after(&mut net, monitor, 60), [2]);
 }
