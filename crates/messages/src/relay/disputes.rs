@@ -144,7 +144,8 @@ impl Disputes {
         self.dockets.retain(|key, _| judged.iter().any(|it| it.key == *key));
         let reach = |provider: &Signer| {
             let newest = provider.roots.first().filter(|it| it.is_on_chain)?.root;
-            (provider.is_pruned || newest.first <= situation.floor).then_some(newest.block.height)
+            // A root that began lower would have peaks with which no other can be compared.
+            (provider.is_pruned || newest.first == situation.floor).then_some(newest.block.height)
         };
         let furthest = situation.providers.iter().filter_map(reach).max();
         for provider in judged {

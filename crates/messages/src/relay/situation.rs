@@ -14,7 +14,7 @@ pub struct Situation {
     pub target: u32,
     /// The height up to which the node shows that header's branch.
     pub shown: u32,
-    /// The first height that an index should cover.
+    /// The height at which a whole index begins.
     pub floor: u32,
     /// Other nodes may be waiting for this one.
     pub is_relay: bool,

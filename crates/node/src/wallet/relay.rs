@@ -68,8 +68,8 @@ pub(super) async fn serve(
     let relaying =
         Relaying::new(getrandom::u64().unwrap_or_default(), handle.config().monitor_key.is_some());
     let mut desk = Desk { relaying, callers: BTreeMap::new(), last_call: 0 };
-    let (mut requests, mut peers, network) = (JoinSet::new(), handle.peers(), handle.network());
-    let floor = network.chain.first_taproot_height().min(network.genesis.block.height).max(1);
+    let (mut requests, mut peers) = (JoinSet::new(), handle.peers());
+    let floor = handle.network().index_floor();
     loop {
         let shown = handle.view().block();
         if desk.relaying.is_busy() {

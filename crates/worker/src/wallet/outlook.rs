@@ -58,7 +58,7 @@ impl Outlook<'_> {
         }
     }
 
-    /// `floor` is the first height that an index should cover.
+    /// `floor` is the height at which a whole index begins.
     pub fn for_relaying(&self, is_relay: bool, floor: u32) -> relay::Situation {
         let source = |callee: &Callee| match *callee {
             Callee::Peer(PeerId(peer)) => Some(Recipient::Relay(peer)),
