@@ -189,7 +189,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
 | beaten-taker-pays-beside-a-fork | fixed | [beaten-taker-pays-beside-a-fork.md](bugs/beaten-taker-pays-beside-a-fork.md) | `crates/market/tests/market/live.rs::a_share_under_a_lowered_amount_conflicts_with_the_older_ones_that_could_use_it_up` |
 | bid-crosses-own-uncancelled-offer | fixed | [bid-crosses-own-uncancelled-offer.md](bugs/bid-crosses-own-uncancelled-offer.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_bid_is_compared_with_an_own_offer_whose_cancellation_providers_refuse` |
-| big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups` |
+| big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_or_restore` |
 | block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
 | book-checks-hold-up-searches | fixed | [book-checks-hold-up-searches.md](bugs/book-checks-hold-up-searches.md) | `crates/provider/tests/together/filters.rs::a_backlog_of_checks_for_books_holds_up_no_search` |

@@ -1,7 +1,7 @@
 # big-coinbase-stops-search: one valid block with a large coinbase stopped a wallet and its restores for good
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups`
+- **Test:** `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_or_restore`
 - **Found by:** models that tested the connectors and reviewed the design
 
 Every proof in a reply carried its own copy of the coinbase, and the wallet gave up after 32 replies of 1 MB. So 800 deposits beside a coinbase of 47

@@ -19,8 +19,6 @@ pub(crate) struct Seen {
     pub parent: BlockHash,
     /// The wallet's entries that it made or removed.
     pub touched: Vec<OutPoint>,
-    /// False once the wallet has learnt of keys or coins that it did not look for then.
-    pub thorough: bool,
 }
 
 pub(crate) type Held = BTreeMap<OutPoint, Entry>;
@@ -137,17 +135,6 @@ impl Entries {
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();
         }
-    }
-
-    /// Whether the replay of a block has shown all of the wallet's token transactions in it.
-    pub fn has_read(&self, block: BlockId) -> bool {
-        self.seen.get(&block).is_some_and(|seen| seen.thorough)
-    }
-
-    /// Has filters read for token transactions too in blocks that were replayed, since the wallet
-    /// has learnt of keys or coins that it did not look for then.
-    pub fn distrust_seen(&mut self) {
-        self.seen.values_mut().for_each(|seen| seen.thorough = false);
     }
 
     pub fn forget_seen_below(&mut self, height: u32) {

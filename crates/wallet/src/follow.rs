@@ -61,7 +61,7 @@ impl Wallet {
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = data.header().prev_blockhash;
-        self.entries.note_seen(block, Seen { parent, touched, thorough: true });
+        self.entries.note_seen(block, Seen { parent, touched });
         if has_news {
             self.widen(watched);
             if self.graph.blocks[&block].placed {
@@ -121,8 +121,7 @@ impl Wallet {
     /// Follows payments further past the ring, if the keys that were `watched` no longer reach.
     pub(crate) fn widen(&mut self, watched: Extent) {
         if self.keys.watched_extent() != watched {
-            self.search.forget_matches_above(0);
-            self.entries.distrust_seen();
+            self.search.forget_above(0);
             self.derive();
         }
     }
@@ -304,7 +303,6 @@ impl Wallet {
             self.record(Record::Placed { block, on_chain: false });
         }
         self.graph.reconsider_above(fork);
-        self.search.forget_matches_above(0);
         self.memo.clear();
         for txid in self.graph.revive() {
             self.unsettle(txid);

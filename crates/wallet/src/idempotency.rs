@@ -225,7 +225,11 @@ impl Wallet {
 }
 
 fn fingerprint(request: &impl Serialize) -> Fingerprint {
-    crate::filter::hash(&postcard::to_stdvec(request).expect("plain data always encodes"))
+    short_hash(&postcard::to_stdvec(request).expect("plain data always encodes"))
+}
+
+pub(crate) fn short_hash(bytes: &[u8]) -> [u8; 16] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("32 bytes")
 }
 
 pub(crate) fn is_bare(key: &str) -> bool {

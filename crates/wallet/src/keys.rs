@@ -99,10 +99,6 @@ pub struct DerivedKeys {
 pub(crate) struct Extent([u32; 5]);
 
 impl Extent {
-    pub fn total(self) -> u32 {
-        self.0.iter().sum()
-    }
-
     pub fn covers(self, key: KeyId) -> bool {
         key.index < self.0[key.branch as usize]
     }

@@ -98,12 +98,9 @@ pub use error::Error;
 pub use export::utc;
 pub use history::Selection;
 pub use issue::Issuer;
-pub use kestrel_messages::{
-    Addendum, Annex, Archive, Digest, Excerpt, ProviderKey, Tagged, commitment, filter, lookup,
-    proofs, query, relay,
-};
+pub use kestrel_messages::{Archive, Indexed, ProviderKey, Tagged, proofs, query, relay};
 use kestrel_search as search;
-pub use kestrel_search::{Ledger, Step, Subject};
+pub use kestrel_search::{Ledger, Subject};
 pub use keys::DerivedKeys;
 pub use limit_order::{Mandate, RestCost, Unplaced};
 pub use network::{Destination, Network};

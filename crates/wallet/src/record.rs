@@ -294,6 +294,8 @@ pub(crate) enum Record {
     Retractable(crate::Retraction),
     /// The declaration before this also says that the disk is never copied or rolled back.
     BareKeysAllowed,
+    /// The parts of the index that have been searched.
+    Searched(kestrel_search::SearchedChange),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -1,18 +1,17 @@
-//! The wallet's side of a search: what it watches for, and what it makes of filters and proofs.
+//! The wallet's side of a search: what it watches for, and what it makes of proofs.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bitcoin::{Script, Txid};
 use kestrel_chain::{BlockId, Header, Tx};
-use kestrel_search::{Claim, OlderFindings, Search, Subject, Unsaved, Witnesses};
+use kestrel_index::Fingerprint;
+use kestrel_search::{Claim, OlderFindings, Say, Search, Subject, Unsaved, Witnesses};
 
-use crate::filter::{self, fingerprint, script_item, spend_item};
 use crate::keys::{Extent, OutputKey};
 use crate::limits::{
     FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES,
 };
-use crate::lookup::Fingerprint;
 use crate::proofs::Proofs;
 use crate::record::Record;
 use crate::{Ledger, ProviderKey, Wallet};
@@ -21,8 +20,8 @@ impl Wallet {
     /// Searches the chain again, from `from_height` on. The history loses nothing by it.
     pub fn rescan(&mut self, from_height: u32) {
         self.search.rescan(from_height.max(self.network.genesis_height));
-        self.entries.distrust_seen();
         if from_height <= self.network.genesis_height {
+            self.search.forget_older_above(0);
             self.repeat_older(self.older.for_rescan());
         }
     }
@@ -74,12 +73,14 @@ impl Wallet {
 
     /// Adds the search's progress to the next write.
     pub(crate) fn record_search(&mut self, is_writing: bool) {
-        let Unsaved { position, work, findings, completeness } = self.search.unsaved(is_writing);
+        let Unsaved { position, work, findings, completeness, searched } =
+            self.search.unsaved(is_writing);
         let records = [
             position.map(Record::Followed),
             work.map(|work| Record::Weighed(work.to_le_bytes())),
             findings.map(Record::Reviewed),
             completeness.map(Record::Completed),
+            searched.map(Record::Searched),
         ];
         records.into_iter().flatten().for_each(|record| self.record(record));
     }
@@ -97,7 +98,7 @@ impl Wallet {
         self.graph.detachment(block, txid).is_none() && self.graph.txs[&txid].spends().any(detaches)
     }
 
-    /// Takes in what a provider sent for a [`Step::Proofs`].
+    /// Takes in some of a block's transactions.
     /// None if a proof fails or the block has left the chain.
     pub fn found(&mut self, ledger: &dyn Ledger, block: BlockId, proofs: Proofs) -> Option<()> {
         let header =
@@ -126,9 +127,6 @@ impl Wallet {
             let is_held = self.graph.holds(block, txid);
             if !is_held && !self.concerns(tx) {
                 continue;
-            }
-            if !self.graph.txs.contains_key(&txid) {
-                self.entries.distrust_seen();
             }
             self.learn(&transaction);
             let detached = self.lacks_proof(block, txid);
@@ -169,10 +167,10 @@ impl Wallet {
         if !self.graph.blocks[&block].placed {
             self.record(Record::Placed { block, on_chain: true });
         }
+        let has_more_keys = self.keys.watched_extent() != watched;
+        self.search.forget_older_above(if has_more_keys { 0 } else { block.height - 1 });
         self.repeat_older(OlderFindings::default());
-        if self.keys.watched_extent() != watched
-            || self.graph.coins.values().any(|coin| coin.height == block.height)
-        {
+        if has_more_keys || self.graph.coins.values().any(|coin| coin.height == block.height) {
             self.search.repeat_from(self.network.genesis_height);
         }
     }
@@ -188,8 +186,8 @@ impl Wallet {
         awaited: &[ProviderKey],
         overdue: u32,
     ) -> Option<u32> {
-        let present = awaited.iter().filter(|key| !blamed.contains(key)).copied().collect();
-        let witnesses = Witnesses { present, ..Witnesses::default() };
+        let present = awaited.iter().filter(|key| !blamed.contains(key));
+        let witnesses = present.map(|key| (*key, Say::All)).collect();
         self.conclude_with(providers, blamed, awaited, overdue, &witnesses)
     }
 
@@ -262,14 +260,6 @@ impl Subject for Wallet {
         Wallet::rescan(self, from_height)
     }
 
-    fn found(&mut self, ledger: &dyn Ledger, block: BlockId, proofs: Proofs) -> Option<()> {
-        Wallet::found(self, ledger, block, proofs)
-    }
-
-    fn estimated(&mut self, provider: ProviderKey, rate: Option<u64>) {
-        Wallet::estimated(self, provider, rate)
-    }
-
     fn older(&self) -> Option<(Range<u32>, &OlderFindings)> {
         let blocks = self.network.first_coin_height..self.network.genesis_height;
         (self.search.first().is_some() && !blocks.is_empty()).then_some((blocks, &self.older))
@@ -290,18 +280,6 @@ impl Subject for Wallet {
         outputs.any(|output| self.graph.coins.contains_key(&output))
     }
 
-    fn watched_older(&self) -> Vec<Fingerprint> {
-        let genesis = self.network.genesis_height;
-        let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height < genesis);
-        let spends = coins.map(|(outpoint, _)| spend_item(false, outpoint));
-        let scripts = self.searched_keys().map(|key| script_item(false, key));
-        scripts.chain(spends).map(|item| fingerprint(&item)).collect()
-    }
-
-    fn concerns(&self, tx: Tx<'_>) -> bool {
-        Wallet::concerns(self, tx)
-    }
-
     fn found_under(
         &mut self,
         ledger: &dyn Ledger,
@@ -309,10 +287,6 @@ impl Subject for Wallet {
         proofs: Proofs,
     ) -> Option<()> {
         self.take_proofs(ledger, BlockId { height, hash: header.block_hash() }, header, proofs)
-    }
-
-    fn watched_key_count(&self) -> u32 {
-        self.keys.watched_extent().total()
     }
 
     fn claim(&self, script: &Script) -> Option<Claim> {
@@ -340,30 +314,20 @@ impl Subject for Wallet {
         }
     }
 
-    fn watched(&self, block: BlockId) -> Vec<filter::Item> {
-        let read = self.entries.has_read(block);
-        let mut items = Vec::new();
-        for &marked in if read { &[false][..] } else { &[false, true] } {
-            items.reserve(self.watched_key_count() as usize);
-            self.searched_keys().for_each(|key| items.push(script_item(marked, key)));
-            items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
-        }
-        // A rival for another party's input may be in a block that was read before there was a swap.
-        for (outpoint, _) in self.graph.open.iter().flat_map(|&it| self.graph.txs[&it].needs(it)) {
-            items.extend([false, true].map(|marked| spend_item(marked, &outpoint)));
-        }
-        items
+    fn watched_scripts(&self) -> Vec<Fingerprint> {
+        let mut scripts = Vec::from_iter(self.searched_keys().map(Fingerprint::script));
+        scripts.sort_unstable();
+        scripts.dedup();
+        scripts
     }
 
-    fn watched_up_to(&self, last: u32, is_placed: bool) -> Vec<Fingerprint> {
-        let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height <= last);
+    fn watched_spends(&self, is_placed: bool) -> Vec<(u32, Fingerprint)> {
+        let coins = self.graph.coins.iter().map(|(outpoint, coin)| (coin.height, *outpoint));
         let open = self.graph.open.iter().map(|txid| (*txid, &self.graph.txs[txid]));
         let open = open.filter(|(_, known)| is_placed || known.made.is_some() || known.was_mined);
-        let needed = open.flat_map(|(txid, known)| known.needs(txid)).map(|(from, _)| from);
-        let outpoints = coins.map(|(outpoint, _)| *outpoint).chain(needed);
-        let scripts = self.searched_keys().map(|key| script_item(false, key));
-        let items = scripts.chain(outpoints.map(|outpoint| spend_item(false, &outpoint)));
-        items.map(|item| fingerprint(&item)).collect()
+        let needed = open.flat_map(|(txid, known)| known.needs(txid));
+        let needed = needed.map(|(from, _)| (self.network.genesis_height, from));
+        coins.chain(needed).map(|(from, outpoint)| (from, Fingerprint::spend(&outpoint))).collect()
     }
 
     fn fingerprints_at(&self, height: u32) -> BTreeMap<Txid, Vec<Fingerprint>> {
@@ -372,7 +336,7 @@ impl Subject for Wallet {
             let txids = self.graph.blocks[&block].txids.iter();
             for &txid in txids.filter(|&&txid| !self.lacks_proof(block, txid)) {
                 let bytes = Tx::strip(&self.graph.txs[&txid].tx);
-                known.extend(Tx::parse(&bytes).map(|tx| (txid, filter::fingerprints(tx))));
+                known.extend(Tx::parse(&bytes).map(|tx| (txid, Fingerprint::of(tx))));
             }
         }
         known

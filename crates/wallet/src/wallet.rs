@@ -324,6 +324,7 @@ impl Wallet {
             Record::Weighed(work) => self.search.load_work(bitcoin::Work::from_le_bytes(work)),
             Record::Reviewed(findings) => self.search.load_findings(findings, self.graph.txs.len()),
             Record::Completed(completeness) => self.search.load_completeness(completeness),
+            Record::Searched(change) => self.search.load_searched(change),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::SearchedOlder(findings) => self.older = findings,
             Record::Read { .. } => {}

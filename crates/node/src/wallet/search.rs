@@ -12,6 +12,7 @@ pub(super) async fn run(purse: Purse) {
     purse.created().await;
     let (mut searcher, mut calls) = (Searcher::default(), JoinSet::new());
     let (handle, mut providers) = (&purse.0.handle, purse.0.handle.provider_changes());
+    let mut doubted = Vec::new();
     loop {
         providers.mark_unchanged();
         let Some(situation) = look(&purse).await else { return };
@@ -28,6 +29,10 @@ pub(super) async fn run(purse: Purse) {
             calls = JoinSet::new();
             Default::default()
         });
+        if searcher.doubted() != doubted {
+            doubted = searcher.doubted().to_vec();
+            purse.doubt(doubted.clone());
+        }
         for request in requests {
             let purse = purse.clone();
             calls.spawn(async move { (request.id, purse.send(request).await) });
@@ -59,39 +64,42 @@ async fn look(purse: &Purse) -> Option<Situation> {
 
 /// Returns when a change among the providers is worth a turn of the search.
 ///
-/// Providers sign the same annex for a new block, one after another. The first has the search fetch the
-/// filter. The others can wait for the turn that comes when the block is shown.
+/// Providers sign the same root for a new block, one after another. The first has the search fetch the
+/// block's table. The others can wait for the turn that comes when the block is shown.
 async fn await_providers(purse: &Purse, changes: &mut watch::Receiver<()>, seen: &[Provider]) {
     let _ = changes.changed().await;
     let repeats = async {
         while let Some(now) = look(purse).await
             && now.target > purse.0.handle.view().block().height
-            && only_repeat_annexes(&now.providers, seen)
+            && only_repeat_roots(&now.providers, seen)
             && changes.changed().await.is_ok()
         {}
     };
     let _ = timeout(REPEATED_ANNEX_WAIT, repeats).await;
 }
 
-/// Whether each provider stands as it did, and has at most moved on to an annex that another had signed.
-fn only_repeat_annexes(now: &[Provider], seen: &[Provider]) -> bool {
-    let standing =
-        |it: &Provider| (it.key, it.is_blamed, it.presence, it.stuck_at, it.annex.is_some());
+/// Whether each provider stands as it did, and has at most moved on to a root that another had signed.
+fn only_repeat_roots(now: &[Provider], seen: &[Provider]) -> bool {
+    let standing = |it: &Provider| {
+        let index = (it.roots.is_empty(), it.is_unproved, it.is_convicted);
+        (it.key, it.is_blamed, it.presence, it.stuck_at, index)
+    };
+    let is_seen = |root| seen.iter().any(|earlier| earlier.roots.contains(root));
     now.iter().map(standing).eq(seen.iter().map(standing))
-        && now.iter().all(|it| seen.iter().any(|earlier| earlier.annex == it.annex))
+        && now.iter().flat_map(|it| &it.roots).all(is_seen)
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_messages::Annex;
+    use kestrel_index::Root;
 
     use super::*;
 
     #[test]
-    fn only_a_move_to_a_known_annex_can_wait() {
+    fn only_a_move_to_a_known_root_can_wait() {
         let block = crate::fixtures::network().genesis.block;
-        let signed = |digest: Option<u8>| Provider {
-            annex: digest.map(|it| Annex { block, digest: [it; _] }),
+        let signed = |hash: Option<u8>| Provider {
+            roots: hash.map(|it| Root { first: 0, block, hash: [it; _] }).into_iter().collect(),
             ..Provider::default()
         };
         for (before, after, can_wait) in [
@@ -101,7 +109,7 @@ mod tests {
             (Some(1), Provider { stuck_at: Some(5), ..signed(Some(1)) }, false),
         ] {
             let (seen, now) = ([signed(Some(2)), signed(before)], [signed(Some(2)), after]);
-            assert_eq!(only_repeat_annexes(&now, &seen), can_wait, "from {before:?}");
+            assert_eq!(only_repeat_roots(&now, &seen), can_wait, "from {before:?}");
         }
     }
 }

@@ -1,45 +1,12 @@
-//! The questions that are out, and when the searcher next needs a turn.
+//! The questions that are out, and when their asker next needs a turn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_chain::BlockId;
-
-use super::{filters, hearing, pages};
-use crate::ProviderKey;
 use crate::query::{Answer, Query, Recipient, Request};
 
-pub(super) enum Purpose {
-    Filters(filters::Call),
-    Pages(pages::Call),
-    /// Whether a pruned provider has its blocks again.
-    Probe,
-    /// A helper answers these two for the lane's provider.
-    HelpedPages(pages::Call),
-    Block(BlockId),
-    Hearing(hearing::Side),
-    /// The rest are about the blocks before the genesis.
-    Older(pages::Call),
-    OlderBlock(BlockId),
-    Headers {
-        last: u32,
-        asked_at: Duration,
-    },
-}
-
-impl Purpose {
-    /// Whether it belongs to the search with the lane's provider itself.
-    pub fn is_own(&self) -> bool {
-        matches!(self, Self::Filters(_) | Self::Pages(_) | Self::Probe)
-    }
-
-    pub fn is_stand_in(&self) -> bool {
-        matches!(self, Self::HelpedPages(_) | Self::Block(_))
-    }
-}
-
 struct Call<P> {
-    lane: ProviderKey,
+    to: Recipient,
     purpose: P,
     /// Some once the call has ended.
     answer: Option<Option<Answer>>,
@@ -50,7 +17,7 @@ pub struct Calls<P> {
     open: BTreeMap<u64, Call<P>>,
     last_id: u64,
     unsent: Vec<Request>,
-    /// The earliest time that a lane has asked for in this poll.
+    /// The earliest time that was asked for in this poll.
     wake: Option<Duration>,
 }
 
@@ -61,38 +28,11 @@ impl<P> Default for Calls<P> {
 }
 
 impl<P> Calls<P> {
-    /// Asks the lane's provider. The driver ends a call that takes too long.
-    pub fn ask(&mut self, lane: ProviderKey, query: Query, purpose: P) {
-        self.ask_instead(lane, lane, query, purpose);
-    }
-
-    /// Like [`Calls::ask`], but `helper` answers for the lane's provider.
-    pub(super) fn ask_instead(
-        &mut self,
-        lane: ProviderKey,
-        helper: ProviderKey,
-        query: Query,
-        purpose: P,
-    ) {
-        let id = self.send(Recipient::Provider(helper), query);
-        self.open.insert(id, Call { lane, purpose, answer: None });
-    }
-
-    /// Like [`Calls::ask`], but by way of the swarm.
-    pub(super) fn ask_swarm_for(&mut self, lane: ProviderKey, query: Query, purpose: P) {
-        let id = self.send(Recipient::Swarm, query);
-        self.open.insert(id, Call { lane, purpose, answer: None });
-    }
-
-    /// The request belongs to no lane, so the caller must look out for the answer.
-    pub fn ask_swarm(&mut self, query: Query) -> u64 {
-        self.send(Recipient::Swarm, query)
-    }
-
-    fn send(&mut self, to: Recipient, query: Query) -> u64 {
+    /// The driver ends a call that takes too long.
+    pub fn ask(&mut self, to: Recipient, query: Query, purpose: P) {
         self.last_id += 1;
         self.unsent.push(Request { id: self.last_id, to, query });
-        self.last_id
+        self.open.insert(self.last_id, Call { to, purpose, answer: None });
     }
 
     pub fn answer(&mut self, id: u64, answer: Option<Answer>) {
@@ -101,43 +41,33 @@ impl<P> Calls<P> {
         }
     }
 
-    pub fn begin_poll(&mut self) {
-        self.wake = None;
-    }
-
-    pub fn take_answer(&mut self, lane: &ProviderKey) -> Option<(P, Option<Answer>)> {
-        self.take_answer_to(lane, |_| true)
-    }
-
-    pub(super) fn take_answer_to(
-        &mut self,
-        lane: &ProviderKey,
-        pick: impl Fn(&P) -> bool,
-    ) -> Option<(P, Option<Answer>)> {
-        let mut ended = self.open.iter().filter(|(_, it)| it.lane == *lane && it.answer.is_some());
-        let (&id, _) = ended.find(|(_, it)| pick(&it.purpose))?;
-        self.open.remove(&id).map(|call| (call.purpose, call.answer.flatten()))
+    /// The oldest call that has ended, with None if it has failed.
+    pub fn take_answer(&mut self) -> Option<(Recipient, P, Option<Answer>)> {
+        let (&id, _) = self.open.iter().find(|(_, call)| call.answer.is_some())?;
+        self.open.remove(&id).map(|call| (call.to, call.purpose, call.answer.flatten()))
     }
 
     pub fn take_requests(&mut self) -> Vec<Request> {
-        self.unsent.retain(|it| it.to == Recipient::Swarm || self.open.contains_key(&it.id));
         std::mem::take(&mut self.unsent)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&ProviderKey, &P)> {
-        self.open.values().map(|call| (&call.lane, &call.purpose))
+    pub fn iter(&self) -> impl Iterator<Item = (Recipient, &P)> {
+        self.open.values().map(|call| (call.to, &call.purpose))
     }
 
-    /// The answers to the other calls will be ignored.
-    pub fn retain(&mut self, keep: impl Fn(&ProviderKey, &P) -> bool) {
-        self.open.retain(|_, call| keep(&call.lane, &call.purpose));
+    pub(super) fn begin_poll(&mut self) {
+        self.wake = None;
     }
 
-    pub fn wake_at(&mut self, time: Duration) {
-        self.wake = Some(self.wake.map_or(time, |wake| wake.min(time)));
+    /// Whether `time` is still to come. If so, it bounds the [deadline](Self::deadline).
+    pub(super) fn waits_until(&mut self, time: Duration, now: Duration) -> bool {
+        if now < time {
+            self.wake = Some(self.wake.map_or(time, |wake| wake.min(time)));
+        }
+        now < time
     }
 
-    pub fn deadline(&self) -> Option<Duration> {
+    pub(super) fn deadline(&self) -> Option<Duration> {
         self.wake
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Calls, Situation};
+use super::Situation;
 use crate::limits::{ANSWERING_PATIENCE, PATIENCE_TICK};
 
 /// A stopwatch that runs only while the node is online and waits for the provider. It stands while the
@@ -12,45 +12,32 @@ pub(super) struct Patience {
     total: Duration,
     /// Since the provider last answered, or the node last came online.
     silence: Duration,
-    /// Since the stopwatch last began to run.
-    stretch: Duration,
+    /// When the answer that it waits for was first wanted.
+    asked_at: Duration,
     /// When it was last read, if it is running.
     read_at: Option<Duration>,
 }
 
 impl Patience {
-    /// Counts the time since the last call, if it has run since then.
-    pub fn run<P>(&mut self, situation: &Situation, calls: &mut Calls<P>) {
+    /// Counts the time since the last call, if it has run since then. It runs while an answer is awaited, which
+    /// has been wanted since `asked_at`. Gives the time at which to call again.
+    pub fn read(&mut self, asked_at: Option<Duration>, situation: &Situation) -> Option<Duration> {
         let now = situation.now;
-        match self.read_at.replace(now) {
-            Some(at) if at < situation.online_since => {
-                (self.silence, self.stretch) = Default::default()
-            }
+        let read_at = std::mem::replace(&mut self.read_at, asked_at.map(|_| now));
+        let is_new = std::mem::replace(&mut self.asked_at, asked_at?) != self.asked_at;
+        match read_at {
+            Some(at) if at < situation.online_since => self.silence = Duration::ZERO,
             Some(at) => {
                 // A longer step is a sleep that the node has yet to report.
                 let step = now.saturating_sub(at).min(2 * PATIENCE_TICK);
                 (self.total, self.silence) = (self.total + step, self.silence + step);
-                self.stretch += step;
             }
-            None => self.stretch = Duration::ZERO,
+            None => {}
         }
-        calls.wake_at(now + PATIENCE_TICK);
-    }
-
-    pub fn stop(&mut self) {
-        self.read_at = None;
-    }
-
-    pub fn answered(&mut self) {
-        self.silence = Duration::ZERO;
-    }
-
-    pub fn total(&self) -> Duration {
-        self.total
-    }
-
-    pub fn stretch(&self) -> Duration {
-        self.read_at.map_or(Duration::ZERO, |_| self.stretch)
+        if is_new {
+            self.silence = Duration::ZERO;
+        }
+        Some(now + PATIENCE_TICK)
     }
 
     /// Whether the provider has been silent for this long, or has drawn its answers out.

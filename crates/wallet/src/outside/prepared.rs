@@ -154,7 +154,7 @@ impl Prepared {
 pub(super) type Subject = [u8; 16];
 
 pub(super) fn subject(action: &Action) -> Subject {
-    crate::filter::hash(&Vec::from(SavedAction(action.tidied())))
+    crate::idempotency::short_hash(&Vec::from(SavedAction(action.tidied())))
 }
 
 /// It is saved as BIP174's bytes, which no upgrade of a library changes.

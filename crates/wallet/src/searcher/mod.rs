@@ -54,7 +54,12 @@ impl Searcher {
 
     /// When to poll again if nothing else happens.
     pub fn deadline(&self) -> Option<Duration> {
-        self.search.deadline().into_iter().chain(self.calls.deadline()).min()
+        self.search.deadline()
+    }
+
+    /// The providers whose roots are overdue. The driver tells the node's relaying, which asks the monitors.
+    pub fn doubted(&self) -> &[ProviderKey] {
+        self.search.doubted()
     }
 
     /// Takes the search as far as it can go, and gives the requests to send.
@@ -65,15 +70,15 @@ impl Searcher {
         situation: &Situation,
     ) -> Vec<Request> {
         let Self { search, traces, calls } = self;
-        let is_listed =
-            |key: &ProviderKey| situation.providers.iter().any(|listed| listed.key == *key);
-        traces.retain(|key, _| is_listed(key));
-        calls.retain(|key, _| is_listed(key));
-        calls.begin_poll();
+        traces.retain(|key, _| situation.providers.iter().any(|listed| listed.key == *key));
         // Answers come first, since ancestors give the search more to look for.
-        for (&provider, traces) in traces.iter_mut() {
-            traces.take_answers(&mut Context::new(provider, wallet, ledger, calls));
+        while let Some((Recipient::Provider(provider), purpose, answer)) = calls.take_answer() {
+            if let Some((traces, answer)) = traces.get_mut(&provider).zip(answer) {
+                let context = &mut Context::new(provider, wallet, ledger, calls);
+                traces.take_answer(purpose, answer, context);
+            }
         }
+        traces.values_mut().for_each(|traces| traces.conclude(wallet));
         let searching = search.poll(wallet, ledger, situation);
         for provider in &situation.providers {
             let traces = traces.entry(provider.key).or_default();
@@ -82,8 +87,8 @@ impl Searcher {
                 traces.ask(context);
             }
         }
-        let witnesses = situation.witnesses();
-        wallet.fee_rates.retain(|provider, _| witnesses.contains(provider));
+        let witnesses = situation.providers.iter().filter(|provider| provider.is_witness());
+        wallet.fee_rates = witnesses.filter_map(|it| Some((it.key, it.fee_rate?))).collect();
 
         // The search's requests get the even numbers.
         let searching = searching.into_iter().map(|call| Request { id: 2 * call.id, ..call });
@@ -93,22 +98,17 @@ impl Searcher {
 }
 
 impl Traces {
-    fn take_answers(&mut self, context: &mut Context) {
-        while let Some(answered) = context.calls.take_answer(&context.provider) {
-            match answered {
-                (Purpose::Ancestors(txid, block), Some(Answer::Ancestors { shown, next })) => {
-                    self.take((txid, block), (&shown, next), context)
-                }
-                (Purpose::Coinbase(txid, reward), Some(Answer::Coinbase(proof)))
-                    if context.is_ready =>
-                {
-                    context.wallet.check_reward(context.ledger, (txid, reward), &proof)
-                }
-                (Purpose::StaleTips, Some(Answer::StaleTips(tips))) => self.take_tips(tips),
-                _ => {}
+    fn take_answer(&mut self, purpose: Purpose, answer: Answer, context: &mut Context) {
+        match (purpose, answer) {
+            (Purpose::Ancestors(txid, block), Answer::Ancestors { shown, next }) => {
+                self.take((txid, block), (&shown, next), context)
             }
+            (Purpose::Coinbase(txid, reward), Answer::Coinbase(proof)) if context.is_ready => {
+                context.wallet.check_reward(context.ledger, (txid, reward), &proof)
+            }
+            (Purpose::StaleTips, Answer::StaleTips(tips)) => self.take_tips(tips),
+            _ => {}
         }
-        self.conclude(context);
     }
 }
 
@@ -128,6 +128,6 @@ impl<'a> Context<'a> {
     }
 
     fn ask(&mut self, query: Query, purpose: Purpose) {
-        self.calls.ask(self.provider, query, purpose);
+        self.calls.ask(Recipient::Provider(self.provider), query, purpose);
     }
 }

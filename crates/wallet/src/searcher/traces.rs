@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_messages::highest_tips;
-use kestrel_messages::query::Query;
+use kestrel_messages::query::{Query, Recipient};
 
 use super::Context;
 use super::Purpose;
+use crate::Wallet;
 use crate::ancestors::Reward;
 use crate::limits::{MAX_OPEN_TRACINGS, MAX_TRACED_BYTES, MAX_TRACING_CALLS, MAX_TRACINGS};
 
@@ -53,15 +54,15 @@ struct Walk {
 }
 
 impl Traces {
-    /// It waits until the lane is at the tip, since a lookup that is under way would not look for
+    /// It waits until the provider has vouched for the tip, since a lookup that is under way would not look for
     /// the ancestors' rivals.
     pub fn ask(&mut self, context: &mut Context) {
         let tip = context.ledger.block();
         if !context.is_ready || context.cursor() < tip.height {
             return;
         }
-        let is_own = |(lane, call): &(&_, &_)| {
-            **lane == context.provider && matches!(call, Purpose::Ancestors(..))
+        let is_own = |(to, call): &(_, &_)| {
+            *to == Recipient::Provider(context.provider) && matches!(call, Purpose::Ancestors(..))
         };
         let room = MAX_OPEN_TRACINGS.saturating_sub(context.calls.iter().filter(is_own).count());
         let (wallet, ledger) = (&*context.wallet, context.ledger);
@@ -115,9 +116,9 @@ impl Traces {
     }
 
     /// Call it once all answers are taken.
-    pub fn conclude(&mut self, context: &mut Context) {
+    pub fn conclude(&mut self, wallet: &mut Wallet) {
         if std::mem::take(&mut self.has_added) {
-            context.wallet.restate_unsettled();
+            wallet.restate_unsettled();
         }
     }
 

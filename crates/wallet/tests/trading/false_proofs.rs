@@ -6,8 +6,8 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Transaction, Txid};
 use kestrel_chain::{Leaf, Prover, Run, Span, Statement, TokenBlock, Tx, Verifier};
 use kestrel_ledger::apply;
+use kestrel_wallet::Indexed;
 use kestrel_wallet::api::State;
-use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::{Action, Ledger};
 
 use crate::trader::{Trader, market};
@@ -90,7 +90,7 @@ fn catch_up(world: &World, trader: &mut Trader, block: TokenBlock) -> Shown {
         txdata: tip.transactions.clone(),
     });
     let (chain, bundle, delta) = (tip.chain.clone(), tip.bundle.clone(), tip.delta.clone());
-    let indexed = Indexed::new(&raw, MARK).unwrap();
+    let indexed = Indexed::new(&raw).unwrap();
     Shown {
         at: Rc::new(Applied {
             genesis_height: tip.genesis_height,

@@ -7,9 +7,9 @@ use bitcoin::consensus::serialize;
 use bitcoin::hashes::Hash;
 use bitcoin::{Block, BlockHash, OutPoint, Script, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockId, Bundle, Params};
+use kestrel_index::Index;
 use kestrel_wallet::api::Units;
-use kestrel_wallet::filter::Indexed;
-use kestrel_wallet::{Archive, Ledger};
+use kestrel_wallet::{Archive, Indexed, Ledger};
 
 use crate::cheat::{build, output};
 use crate::providers::{Line, Provider};
@@ -17,17 +17,9 @@ use crate::trader::Trader;
 use crate::world::{Applied, MARK, Shown, World};
 
 /// The world's chain with one more block, whose inputs no full node has checked.
-struct Extended<'a>(&'a World, &'a Applied);
+struct Extended<'a>(&'a World, &'a Applied, &'a Index);
 
 impl Archive for Extended<'_> {
-    fn genesis_height(&self) -> u32 {
-        self.0.genesis_height()
-    }
-
-    fn height(&self) -> u32 {
-        self.1.chain.height()
-    }
-
     fn blocks(&self) -> Vec<BlockId> {
         self.0.blocks()
     }
@@ -39,6 +31,19 @@ impl Archive for Extended<'_> {
     fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
         if block == self.1.chain.hash() { Some(&self.1.indexed) } else { self.0.indexed(block) }
     }
+
+    fn index(&self) -> &Index {
+        self.2
+    }
+}
+
+/// An honest provider of that chain.
+fn provider_of(world: &World, shown: &Shown) -> Provider {
+    let (top, mut index) = (shown.at.clone(), world.index.clone());
+    top.add_to(&mut index, top.entries());
+    let root = index.root(1, top.chain.id());
+    Provider::new(move |world, query| Extended(world, &top, &index).answer(query))
+        .signing(move |_| root)
 }
 
 /// A block on the tip with these transactions, whose coinbase has `payouts` outputs.
@@ -70,7 +75,7 @@ pub fn block_on(tip: &Applied, txdata: Vec<Transaction>) -> Shown {
         ledger: tip.ledger.clone(),
         bundle: Bundle::from_block(&raw, MARK).unwrap(),
         delta: Default::default(),
-        indexed: Indexed::new(&raw, MARK).unwrap(),
+        indexed: Indexed::new(&raw).unwrap(),
         transactions: block.txdata,
     };
     Shown { at: Rc::new(at), synced: true }
@@ -84,7 +89,7 @@ fn deposit(number: u32, to: &Script) -> Transaction {
 }
 
 #[test]
-fn a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups() {
+fn a_large_coinbase_beside_many_deposits_stops_no_search_or_restore() {
     for (payouts, deposits) in [(1_500, 800), (28_000, 700), (1, 9_000)] {
         let mut world = World::new();
         world.mine(20);
@@ -92,8 +97,7 @@ fn a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookup
         let to = trader.wallet.receive(false).coin_script;
         let shown = extend(&world, payouts, (0..deposits).map(|it| deposit(it, &to)).collect());
         for mut trader in [trader.restored_unsynced(&world, 0), trader] {
-            let top = shown.at.clone();
-            let provider = Provider::new(move |world, query| Extended(world, &top).answer(query));
+            let provider = provider_of(&world, &shown);
             let mut line = Line::to([provider]);
             line.run((&world, &shown), &mut trader.wallet, Duration::from_secs(10), |_| {});
             let coin = trader.wallet.balance(&shown).unwrap().coin;
@@ -111,8 +115,7 @@ fn a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole() {
     let mut batch = deposit(0, &trader.wallet.receive(false).coin_script);
     batch.output = vec![batch.output[0].clone(); 20_000];
     let shown = extend(&world, 1, vec![batch]);
-    let top = shown.at.clone();
-    let provider = Provider::new(move |world, query| Extended(world, &top).answer(query));
+    let provider = provider_of(&world, &shown);
     Line::to([provider]).run((&world, &shown), &mut trader.wallet, Duration::from_secs(5), |_| {});
     let item = trader.items().remove(0);
     assert_eq!((item.tokens, item.coin), (Some(Units(0)), Some(Units(100_000_000))));

@@ -279,7 +279,7 @@ fn a_plain_spend_is_noticed_and_its_tokens_are_recovered() {
 
 #[test]
 fn tokens_that_a_marked_spend_detached_are_recovered_though_its_block_came_by_proof() {
-    for searches_by_filter in [false, true] {
+    for reads_whole_blocks in [false, true] {
         let (mut world, mut owner, mut other) = market();
         // Only a block with an unmarked transaction needs a proof.
         let own_address = other.wallet.receive(false).coin_address;
@@ -297,7 +297,7 @@ fn tokens_that_a_marked_spend_detached_are_recovered_though_its_block_came_by_pr
         world.send(cheat.sign(&world, spend)).unwrap();
         world.mine(RUN_BLOCKS);
         owner.observe_by_proof(&world);
-        if searches_by_filter {
+        if reads_whole_blocks {
             owner.wallet.follow(&world.shown());
             owner.search(&world, HONEST, true);
         } else {
@@ -352,10 +352,7 @@ fn a_proof_from_another_block_or_with_other_bytes_is_refused() {
     altered.transactions[0].tx[10] ^= 1;
     assert_eq!(trader.wallet.found(&shown, shown.block(), proofs.clone()), None);
     assert_eq!(trader.wallet.found(&shown, paid.block(), altered), None);
-    assert_eq!(
-        (trader.items().len(), trader.wallet.read_filter(paid.block(), &[0xff; 9])),
-        (2, None)
-    );
+    assert_eq!(trader.items().len(), 2);
     assert_eq!(
         (trader.wallet.found(&shown, paid.block(), proofs), trader.items().len()),
         (Some(()), 3)

@@ -1,36 +1,28 @@
-//! Providers of every temper, which answer a wallet's searcher over a line with a delay.
+//! Providers of every temper, and a relay, which answer a wallet's searcher over a line with a delay.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bitcoin::BlockHash;
 use kestrel_chain::BlockId;
+use kestrel_index::{Index, Name, Root};
+use kestrel_messages::Wanted;
 use kestrel_poll::Presence;
-use kestrel_wallet::commitment::Commitment;
-use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{self, Recipient, Searcher, Situation};
-use kestrel_wallet::{Addendum, Annex, Archive, Digest, Ledger, Wallet};
+use kestrel_wallet::{Archive, Indexed, Ledger, Wallet};
 
-use crate::world::{Shown, World};
+use crate::world::{Entries, Shown, World};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(100);
-/// How long the table of providers waits for one that is unheard or stuck.
+/// How long the table of providers waits for one that is unheard or stuck, and monitors for a root.
 const SILENCE: Duration = Duration::from_secs(45);
+/// The roots of each provider that a node keeps.
+const KEPT_ROOTS: usize = 8;
 
 impl Archive for World {
-    fn genesis_height(&self) -> u32 {
-        self.network.genesis_height
-    }
-
-    fn older(&self) -> std::ops::Range<u32> {
-        self.network.first_coin_height..self.network.genesis_height
-    }
-
-    fn height(&self) -> u32 {
-        self.base.tip().height()
-    }
-
     fn blocks(&self) -> Vec<BlockId> {
         self.blocks.values().map(|block| block.chain.id()).collect()
     }
@@ -42,66 +34,119 @@ impl Archive for World {
     fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
         Some(&self.blocks.get(&block)?.indexed)
     }
+
+    fn index(&self) -> &Index {
+        &self.index
+    }
+}
+
+impl World {
+    /// The true root of the blocks from height `first` to the tip.
+    pub fn root(&self, first: u32) -> Option<Root> {
+        self.index.root(first.max(1), self.base.tip().id())
+    }
 }
 
 type Behaviour = Box<dyn FnMut(&World, &Query) -> Option<Answer>>;
 
 pub struct Provider {
     pub behaviour: Behaviour,
+    /// The root of its next statement.
+    pub signs: Box<dyn FnMut(&World) -> Option<Root>>,
+    /// Those that the node has had from it, newest first.
+    pub roots: Vec<Root>,
+    pub is_pruned: bool,
+    pub fee_rate: Option<u64>,
     pub delay: Duration,
+    /// If not, only the relay reaches it.
+    pub is_callable: bool,
+    /// By the wallet itself.
     pub asked: Vec<Query>,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
     pub seems_dead: bool,
-    pub annex: Option<Annex>,
-    pub commitment: Option<Commitment>,
     pub stuck_at: Option<u32>,
     /// Monitors say that it has long been stuck there.
     pub is_reported: bool,
+    /// Since when its root has been missing, false or unopened, as monitors see it.
+    pub unproved_since: Option<Duration>,
 }
 
 impl Provider {
+    /// It signs the true root.
     pub fn new(behaviour: impl FnMut(&World, &Query) -> Option<Answer> + 'static) -> Self {
         Self {
             behaviour: Box::new(behaviour),
+            signs: Box::new(|world| world.root(1)),
+            roots: Vec::new(),
+            is_pruned: false,
+            fee_rate: None,
             delay: ROUND_TRIP,
+            is_callable: true,
             asked: Vec::new(),
             heard_at: None,
             seems_dead: false,
-            annex: None,
-            commitment: None,
             stuck_at: None,
             is_reported: false,
+            unproved_since: None,
         }
+    }
+
+    pub fn signing(self, signs: impl FnMut(&World) -> Option<Root> + 'static) -> Self {
+        Self { signs: Box::new(signs), ..self }
     }
 
     pub fn honest() -> Self {
-        Self::pruned(0)
+        Self::new(World::answer)
     }
 
-    /// It has the blocks from height `first` on.
+    /// It signs no root and answers nothing.
+    pub fn mute() -> Self {
+        Self::new(|_, _| None).signing(|_| None)
+    }
+
+    /// It has had only the blocks from height `first` on.
     pub fn pruned(first: u32) -> Self {
-        Self::new(move |world, query| {
-            let oldest = match query {
-                Query::Lookup(lookup) => Some(lookup.first),
-                Query::Hashes(blocks) => blocks.first().map(|it| world.blocks[it].chain.height()),
-                _ => None,
-            };
-            let is_pruned = oldest.is_some_and(|oldest| oldest < first);
-            if is_pruned { Some(Answer::Pruned { first }) } else { world.answer(query) }
+        let provider = Self::pruned_since(first).signing(move |world| world.root(first));
+        Self { is_pruned: first > 1, ..provider }
+    }
+
+    /// It had indexed all blocks before it lost those below height `first`.
+    pub fn pruned_since(first: u32) -> Self {
+        Self::new(move |world, query| match query {
+            Query::Proofs { height, .. } if *height < first => Some(Answer::Pruned { first }),
+            Query::Objects(wanted) => wanted.answer(|name| match name {
+                Name::Block(block) if block.height < first => None,
+                Name::Block(block) => Some(world.indexed(block.hash)?.stripped().into()),
+                _ => world.index.object(name).unwrap(),
+            }),
+            _ => world.answer(query),
         })
     }
 
-    /// What it tells a relay. The searcher leaves the signature to the node's relaying.
-    fn addendum(&mut self, world: &World, block: BlockId) -> Option<Addendum> {
-        let chain = world.blocks[&block.hash].chain.iter().map(|it| it.hash());
-        let blocks = chain.take(world.digest(block.hash).0.len()).collect();
-        match (self.behaviour)(world, &Query::Hashes(blocks))? {
-            Answer::Hashes { hashes, .. } if !hashes.is_empty() => {
-                Some(Addendum { digest: Digest(hashes).hash(), signature: Default::default() })
+    /// It is honest, and has indexed only the blocks from height `first` on so far.
+    pub fn indexing(first: u32) -> Self {
+        Self::honest().signing(move |world| world.root(first))
+    }
+
+    /// It is honest, and stays at this block of the world's present chain.
+    pub fn frozen(world: &World, height: u32) -> Self {
+        let tip = world.base.tip().ancestor(height).unwrap().clone();
+        let root = world.index.root(1, tip.id());
+        let provider = Self::new(move |world, query| match query.clone() {
+            Query::Proofs { height, hash, fingerprints, from } => {
+                let own = tip.ancestor(height)?.hash();
+                let query = Query::Proofs { height, hash: Some(own), fingerprints, from };
+                world.answer(&query).filter(|_| hash.is_none_or(|hash| hash == own))
             }
-            _ => None,
-        }
+            Query::Objects(wanted) => wanted.answer(|name| match name {
+                Name::Block(block) if !tip.contains(*block) => None,
+                Name::Block(block) => Some(world.indexed(block.hash)?.stripped().into()),
+                _ => world.index.object(name).unwrap().filter(|_| *name.heights().end() <= height),
+            }),
+            _ => world.answer(query),
+        });
+        Self { stuck_at: Some(height), ..provider.signing(move |_| root) }
     }
 
     /// It alters each honest answer.
@@ -109,16 +154,62 @@ impl Provider {
         Self::new(move |world, query| world.answer(query).map(|mut it| (alter(&mut it), it).1))
     }
 
+    /// It alters the entries of each block's table, given its height, and signs and opens the index of those.
+    /// It proves only what they have, and gives no block.
+    pub fn lying(alter: impl Fn(u32, &mut Entries) + 'static) -> Self {
+        let alter = Rc::new(alter);
+        let (entries, index) = (alter.clone(), Rc::new(RefCell::new(Index::default())));
+        let own = index.clone();
+        let provider = Self::new(move |world, query| match query.clone() {
+            Query::Objects(wanted) => wanted.answer(|name| own.borrow().object(name).unwrap()),
+            Query::Opening(request) => own.borrow().opening(&request).unwrap().map(Answer::Opening),
+            Query::Proofs { height, hash, mut fingerprints, from } => {
+                let mut shown = world.blocks[&world.block_at(height)?.hash].entries();
+                entries(height, &mut shown);
+                fingerprints.retain(|it| shown.iter().any(|entry| entry.0 == *it));
+                world.answer(&Query::Proofs { height, hash, fingerprints, from })
+            }
+            _ => world.answer(query),
+        });
+        provider.signing(move |world| {
+            let mut index = index.borrow_mut();
+            let chain = world.base.tip().iter().filter(|block| block.height() > 0);
+            let new = Vec::from_iter(chain.take_while(|block| !index.has_block(block.id())));
+            for block in new.into_iter().rev().map(|block| &world.blocks[&block.hash()]) {
+                let mut entries = block.entries();
+                alter(block.chain.height(), &mut entries);
+                entries.sort_unstable();
+                entries.dedup_by_key(|entry| entry.0);
+                block.add_to(&mut index, entries);
+            }
+            index.root(1, world.base.tip().id())
+        })
+    }
+
     /// It says that no block holds anything.
     pub fn hiding() -> Self {
-        Self::altering(|answer| match answer {
-            Answer::Listing { listing, .. } => listing.hits.clear(),
-            Answer::Hashes { hashes, .. } => hashes.fill(filter::hash(&[0])),
-            Answer::Filters(filters) => filters.fill(vec![0]),
-            Answer::Block(raw) => raw.clear(),
-            Answer::Opening(opening) => opening.nodes.clear(),
-            _ => {}
-        })
+        Self::lying(|_, entries| entries.clear())
+    }
+
+    /// It goes on signing as it did, and answers nothing.
+    pub fn unopened(self) -> Self {
+        Self { behaviour: Box::new(|_, _| None), ..self }
+    }
+
+    fn answer(&mut self, world: &World, query: &Query) -> Option<Answer> {
+        let is_dropped = matches!(query, Query::Opening(request)
+            if !self.roots.iter().any(|root| root.offers(request.table.range)));
+        (self.behaviour)(world, query).filter(|_| !is_dropped)
+    }
+
+    /// What monitors check of a provider that keeps up with the chain.
+    fn is_proved(&mut self, world: &World) -> bool {
+        let Some(&root) = self.roots.first() else { return false };
+        let first = if self.is_pruned { root.first } else { world.network.first_coin_height };
+        let is_true = world.root(root.first) == Some(root) && root.first <= first;
+        is_true
+            && (world.root(1) == Some(root)
+                || self.answer(world, &Query::Objects(Wanted::peaks(root))).is_some())
     }
 }
 
@@ -126,10 +217,12 @@ impl Provider {
 #[derive(Default)]
 pub struct Line {
     pub providers: Vec<Provider>,
-    /// It answers for the swarm, and is honest unless a test sets it.
+    /// It answers for the swarm. If there is none, an honest relay asks the quickest provider that has each object.
     pub swarm: Option<Provider>,
-    /// Whether relays ask providers for addenda. If not, the wallet has to visit.
-    pub has_addenda: bool,
+    /// What the wallet has asked of the swarm.
+    pub relayed: Vec<Wanted>,
+    /// They say so if the wallet doubts a provider whose root has been unproved for 45 s.
+    pub has_monitors: bool,
     /// It is added to each provider's key, which makes another roster.
     pub first_key: u8,
     pub now: Duration,
@@ -148,13 +241,24 @@ impl Line {
         Self { providers: providers.into_iter().collect(), ..Self::default() }
     }
 
+    pub fn monitored(self) -> Self {
+        Self { has_monitors: true, ..self }
+    }
+
     /// Starts the search of another wallet, on a node that knows its providers as before.
     pub fn begin_anew(&mut self) {
         (self.searcher, self.answers) = Default::default();
     }
 
+    /// Of the calls to providers.
     pub fn count(&self, pick: impl Fn(&Query) -> bool) -> usize {
         self.providers.iter().flat_map(|it| &it.asked).filter(|query| pick(query)).count()
+    }
+
+    /// How often the wallet has asked for a whole block.
+    pub fn whole_blocks(&self) -> usize {
+        let names = self.relayed.iter().flat_map(|wanted| &wanted.names);
+        names.filter(|name| matches!(name, Name::Block(_))).count()
     }
 
     /// Lets time pass while the node shows `shown`, and calls `watch` after each poll.
@@ -166,11 +270,12 @@ impl Line {
         mut watch: impl FnMut(&mut Wallet),
     ) {
         let end = self.now + time;
+        self.take_statements(world);
         loop {
             self.poll(world, shown, wallet);
             watch(wallet);
             let answer = self.answers.keys().next().map(|(due, _)| *due);
-            let heard = self.providers.iter().map(|provider| provider.heard_at);
+            let heard = self.providers.iter().flat_map(|it| [it.heard_at, it.unproved_since]);
             let since = heard.chain(self.down_since.iter().copied()).flatten();
             let lapses = since.map(|since| since + SILENCE).filter(|at| *at > self.now);
             let next = answer.into_iter().chain(self.searcher.deadline()).chain(lapses).min();
@@ -183,7 +288,21 @@ impl Line {
         }
     }
 
-    fn poll(&mut self, world: &World, shown: &Shown, wallet: &mut Wallet) {
+    fn take_statements(&mut self, world: &World) {
+        for provider in &mut self.providers {
+            if let Some(root) = (provider.signs)(world) {
+                provider.roots.retain(|earlier| *earlier != root);
+                provider.roots.insert(0, root);
+                provider.roots.truncate(KEPT_ROOTS);
+            }
+            let is_unproved =
+                self.has_monitors && provider.stuck_at.is_none() && !provider.is_proved(world);
+            provider.unproved_since =
+                provider.unproved_since.or(Some(self.now)).filter(|_| is_unproved);
+        }
+    }
+
+    fn situation(&mut self, world: &World, shown: &Shown) -> Situation {
         let now = self.now;
         let heard_at = |provider: &Provider| provider.heard_at.filter(|at| now < *at + SILENCE);
         let is_online = shown.is_synced() || self.providers.iter().find_map(heard_at).is_some();
@@ -206,48 +325,70 @@ impl Line {
                 Some(_) => Presence::Expected,
             },
             heard_at: heard_at(it),
-            annex: it.annex,
-            fee_rate: None,
-            commitment: it.commitment,
             seems_dead: it.seems_dead,
             stuck_at: it.stuck_at,
-            signs_annex: it.annex.is_some(),
             is_replaying: false,
+            roots: it.roots.clone(),
+            fee_rate: it.fee_rate,
+            is_pruned: it.is_pruned,
+            is_unproved: it.unproved_since.is_some_and(|since| now >= since + SILENCE)
+                && self.searcher.doubted().contains(&[n + self.first_key; 32]),
+            is_convicted: false,
         };
-        let situation = Situation {
-            now: self.now,
-            attended_at: self.now,
+        Situation {
+            now,
+            attended_at: now,
             online_since: self.online_since,
             is_metered: self.is_metered,
             target: world.shown().block().height,
             providers: (1..).zip(&self.providers).map(provider).collect(),
-            next: Some((world.shown().block(), shown.block().height)),
-        };
+        }
+    }
+
+    fn poll(&mut self, world: &World, shown: &Shown, wallet: &mut Wallet) {
+        let situation = self.situation(world, shown);
         wallet.follow(shown);
         for request in self.searcher.poll(wallet, shown, &situation) {
-            if let Query::Addendum { provider: [number, ..], block } = request.query {
-                let provider = &mut self.providers[usize::from(number - self.first_key) - 1];
-                let answer =
-                    self.has_addenda.then(|| Answer::Addendum(provider.addendum(world, block)));
-                let delay = if self.has_addenda { provider.delay } else { Duration::ZERO };
-                self.answers.insert((self.now + delay, request.id), answer);
-                continue;
-            }
-            let provider = match request.to {
-                Recipient::Swarm
-                    if let Query::Step { provider: [number, ..], .. } = request.query =>
-                {
-                    &mut self.providers[usize::from(number - self.first_key) - 1]
+            let (delay, answer) = match (request.to, &request.query) {
+                (Recipient::Provider([number, ..]), query) => {
+                    let provider = &mut self.providers[usize::from(number - self.first_key) - 1];
+                    provider.asked.push(query.clone());
+                    let answer = provider.is_callable.then(|| provider.answer(world, query));
+                    (provider.delay, answer.flatten())
                 }
-                Recipient::Provider([number, ..]) => {
-                    &mut self.providers[usize::from(number - self.first_key) - 1]
-                }
-                _ => self.swarm.get_or_insert_with(Provider::honest),
+                (Recipient::Swarm, Query::Objects(wanted)) => self.relay(world, wanted),
+                _ => panic!("only whole objects are asked of relays: {request:?}"),
             };
-            let answer = (provider.behaviour)(world, &request.query);
             self.bytes += query::encode(&request.query).len() + query::encode(&answer).len();
-            self.answers.insert((self.now + provider.delay, request.id), answer);
-            provider.asked.push(request.query);
+            self.answers.insert((self.now + delay, request.id), answer);
         }
+    }
+
+    fn relay(&mut self, world: &World, wanted: &Wanted) -> (Duration, Option<Answer>) {
+        self.relayed.push(wanted.clone());
+        let query = Query::Objects(wanted.clone());
+        if let Some(swarm) = &mut self.swarm {
+            return (swarm.delay, (swarm.behaviour)(world, &query));
+        }
+        let signers = self.providers.iter().filter(|it| it.roots.contains(&wanted.root));
+        let slowest = signers.map(|it| it.delay).max().unwrap_or(ROUND_TRIP);
+        let mut providers = Vec::from_iter(&mut self.providers);
+        providers.sort_by_key(|provider| provider.delay);
+
+        let found = providers.into_iter().find_map(|provider| {
+            // Each has the true index behind it, of which it holds only what its own roots lead to.
+            let is_held = |name: &Name| match name {
+                Name::Peaks(root) => provider.roots.contains(root),
+                _ => provider.roots.iter().any(|root| Name::Peaks(*root).leads_to(name)),
+            };
+            let names = Vec::from_iter(wanted.names.iter().copied().filter(is_held));
+            let own = Wanted { names: Some(names).filter(|it| !it.is_empty())?, ..wanted.clone() };
+            let Answer::Objects(mut objects) = provider.answer(world, &Query::Objects(own))? else {
+                return None;
+            };
+            objects.retain(|(name, bytes)| name.links(bytes).is_some());
+            (!objects.is_empty()).then_some((provider.delay, Some(Answer::Objects(objects))))
+        });
+        found.unwrap_or((slowest, None))
     }
 }

@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, Listed, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Subject, Terms};
+use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
 use proptest::prelude::*;
 
+use crate::searching::is_pruned;
 use crate::trader::{Folder, HONEST, LIAR, Trader, likely_tokens, sell, send};
 use crate::truth::{Truth, has_moved, sums};
 use crate::world::World;
@@ -175,7 +176,7 @@ impl Copy<'_> {
                 copy.wallet.follow(&world.shown());
                 let (all, height) =
                     ([honest, &[LIAR][..]].concat(), draw % world.shown().block().height);
-                all.iter().for_each(|provider| _ = copy.wallet.pruned(*provider, height));
+                all.iter().for_each(|provider| _ = is_pruned(copy, *provider, height));
                 copy.wallet.conclude(&all, &[], &all, 0);
             }
             Fate::OldFolder => copy.put_back(world, &folders[draw as usize % folders.len()]),

@@ -388,7 +388,7 @@ fn a_maker_signs_only_with_its_tag_and_a_taker_signs_no_time_lock_in_its_place()
 fn restore_with_half(world: &World, lost: &Trader, provider: Provider) -> Trader {
     let mut copy = lost.restored_unsynced(world, 0);
     copy.wallet.declare_only_copy(&world.shown()).unwrap();
-    let line = Line::to([provider, Provider::new(|_, _| None)]);
+    let line = Line::to([provider, Provider::mute()]);
     assert_eq!(recall_after(world, line, &mut copy), Ok(None));
     copy
 }

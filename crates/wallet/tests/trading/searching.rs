@@ -1,7 +1,7 @@
 //! Searches that begin too late, or that a liar leads.
 
 use kestrel_wallet::api::{Balance, Kind, State, Units};
-use kestrel_wallet::{Error, Ledger, Subject};
+use kestrel_wallet::{Error, Ledger, ProviderKey, Subject};
 
 use crate::restoring::veteran;
 use crate::trader::{COIN, HONEST, LIAR, Trader, market, sell, send};
@@ -167,7 +167,7 @@ fn one_honest_provider_is_enough_when_the_others_keep_failing() {
     found.wallet.follow(&world.shown());
     let all = [HONEST, LIAR, [3; 32]];
     found.search(&world, HONEST, true);
-    all[1..].iter().for_each(|provider| found.wallet.search_failed(*provider));
+    all[1..].iter().for_each(|provider| found.wallet.progress_mut().failed(*provider));
     // They still sign blocks, so they are awaited for as long as any provider is.
     found.wallet.conclude(&all, &[], &all, u32::MAX);
     assert_eq!(found.balance(&world).coin.spendable, COIN.into());
@@ -186,13 +186,19 @@ fn a_rescan_leaves_the_history_as_it_is_meanwhile() {
     assert_eq!(found.items(), items);
 }
 
+/// Tells the wallet if the provider lacks its next block.
+pub fn is_pruned(trader: &mut Trader, provider: ProviderKey, first: u32) -> bool {
+    let progress = trader.wallet.progress_mut();
+    (progress.cursor(&provider) + 1 < first).then(|| progress.pruned(provider, first)).is_some()
+}
+
 /// Searches with providers that have the blocks from these heights on, until none gets further.
 pub fn search_pruned(world: &World, trader: &mut Trader, firsts: &[u32], silent: usize) {
     let all: Vec<_> = (1..=firsts.len() + silent).map(|number| [number as u8; 32]).collect();
     trader.wallet.follow(&world.shown());
     for _ in 0..4 {
         for (&provider, &first) in all.iter().zip(firsts) {
-            if trader.wallet.pruned(provider, first).is_none() {
+            if !is_pruned(trader, provider, first) {
                 trader.search(world, provider, true);
             }
         }
@@ -281,7 +287,7 @@ fn pruned_providers_do_not_count_as_heard_on_blocks_that_they_lack() {
     let all = [HONEST, [3; 32], LIAR];
     for _ in 0..4 {
         for provider in [HONEST, [3; 32]] {
-            if away.wallet.pruned(provider, tip).is_none() {
+            if !is_pruned(&mut away, provider, tip) {
                 away.search(&world, provider, true);
             }
         }

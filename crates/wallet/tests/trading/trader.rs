@@ -11,8 +11,7 @@ use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use kestrel_chain::{Chain, MAX_PROOF_NODES, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
 use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, RefusedPart, State, Units};
 use kestrel_wallet::{
-    Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Subject, Vault,
-    Wallet, filter,
+    Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Subject, Vault, Wallet,
 };
 
 use crate::providers::{Line, Provider};
@@ -295,31 +294,17 @@ impl Trader {
         height: u32,
     ) {
         let shown = world.shown();
-        let indexed = |block: kestrel_chain::BlockId| &world.blocks[&block.hash].indexed;
-        while self
-            .wallet
-            .unsearched(&shown, &provider)
-            .first()
-            .is_some_and(|next| next.height <= height)
+        while Subject::is_at(&self.wallet, &shown)
+            && let next = self.wallet.progress().cursor(&provider) + 1
+            && next <= height.min(world.height())
+            && !self.wallet.progress().lacks_next(&provider)
         {
-            let blocks = self.wallet.unsearched(&shown, &provider).into_iter();
-            let blocks = blocks.filter(|block| block.height <= height);
-            let claims: Vec<_> =
-                blocks.map(|block| (block, filter::hash(indexed(block).filter()))).collect();
-            let mut done = None;
-            while let Some(step) = self.wallet.search(&shown, provider, &claims, done.as_ref()) {
-                match &step {
-                    Step::Filter(block) => {
-                        self.wallet.read_filter(*block, indexed(*block).filter()).unwrap()
-                    }
-                    Step::Proofs(block, fingerprints) if tells(block.height) => {
-                        self.wallet
-                            .found(&shown, *block, indexed(*block).proofs(fingerprints, 0).0)
-                            .unwrap();
-                    }
-                    Step::Proofs(..) => {}
-                }
-                done = Some(step);
+            if tells(next) {
+                self.wallet.read_block(&shown, next, &world.shown_at(next).at.indexed).unwrap();
+            }
+            // What the block has brought may have sent the search back.
+            if self.wallet.progress().cursor(&provider) + 1 == next {
+                self.wallet.passed(provider, next);
             }
         }
     }

@@ -7,16 +7,18 @@ use std::rc::Rc;
 use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
 use kestrel_basechain::FullNode;
 use kestrel_chain::{BlockId, Bundle, Chain, Header, Params};
+use kestrel_index::{BlockTable, Fingerprint, Index, Piece};
 use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, View, apply};
 use kestrel_messages::{Refusal, RelayedTags, Verdict};
 use kestrel_traffic::{Block, History, Load, Payment, Recipe};
 use kestrel_wallet::Parcel;
-use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::proofs::Proofs;
-use kestrel_wallet::{Ledger, Network, Wallet};
+use kestrel_wallet::{Indexed, Ledger, Network, Wallet};
 
 pub const MARK: u8 = 0x4b;
 pub const RING_KEYS: u32 = 50;
+
+pub type Entries = Vec<(Fingerprint, u16)>;
 
 /// A block, and all that nodes and providers make of it.
 pub struct Applied {
@@ -32,9 +34,20 @@ pub struct Applied {
 impl Applied {
     /// Of every transaction from position `from` on that spends or has a taproot output.
     pub fn proofs(&self, from: u32) -> Proofs {
-        let all =
-            self.indexed.hits(0, &[0..=u64::MAX]).map(|hit| hit.fingerprint).collect::<Vec<_>>();
+        let all = Vec::from_iter(self.entries().into_iter().map(|(fingerprint, _)| fingerprint));
         self.indexed.proofs(&all, from).0
+    }
+
+    /// What its true table holds.
+    pub fn entries(&self) -> Entries {
+        BlockTable::of_checked(self.chain.id(), self.indexed.raw()).unwrap().entries().to_vec()
+    }
+
+    /// Adds a table of this block to an index that has its parent's.
+    pub fn add_to(&self, index: &mut Index, entries: Entries) {
+        let table = BlockTable::new(self.chain.id(), entries).unwrap();
+        index.insert(Piece::of_table(&table, self.indexed.parent()));
+        assert_eq!(index.settle(1, self.chain.id()).unwrap(), None);
     }
 }
 
@@ -135,6 +148,8 @@ pub struct World {
     pub base: FullNode,
     pub network: Network,
     pub blocks: BTreeMap<BlockHash, Rc<Applied>>,
+    /// The true tables of all of them.
+    pub index: Index,
     builder: kestrel_traffic::World,
     /// Every transaction that the mempool has taken, parents first.
     pub sent: Vec<Transaction>,
@@ -177,6 +192,7 @@ impl World {
             base: FullNode::new(&history),
             network,
             blocks: BTreeMap::new(),
+            index: Index::default(),
             builder: kestrel_traffic::World::new(&history),
             sent: Vec::new(),
             offered: Vec::new(),
@@ -205,11 +221,12 @@ impl World {
             ledger = parent.at.ledger.clone();
             ledger.commit(&delta);
         }
-        let (chain, indexed) = (block.chain.clone(), Indexed::new(&raw, MARK).unwrap());
+        let (chain, indexed) = (block.chain.clone(), Indexed::new(&raw).unwrap());
         let transactions = bitcoin::consensus::deserialize::<bitcoin::Block>(&raw).unwrap().txdata;
         let genesis_height = self.network.genesis_height;
         let applied =
             Applied { genesis_height, chain, ledger, bundle, delta, indexed, transactions };
+        applied.add_to(&mut self.index, applied.entries());
         self.blocks.insert(applied.chain.hash(), applied.into());
     }
 
@@ -217,6 +234,10 @@ impl World {
     pub fn start(&self, mut wallet: Wallet) -> Wallet {
         wallet.set_run(self.runs.replace(self.runs.get() + 1).to_le_bytes());
         wallet
+    }
+
+    pub fn height(&self) -> u32 {
+        self.base.tip().height()
     }
 
     pub fn shown(&self) -> Shown {

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Callee, Frontier, PeerId, ProviderId, ProviderReport, Standing};
-use kestrel_wallet::commitment::Commitment;
+use kestrel_protocol::{Annexed, Callee, Frontier, PeerId, ProviderId, ProviderReport, Standing};
 use kestrel_wallet::searcher::{self, Provider, Recipient};
-use kestrel_wallet::{Annex, ProviderKey, relay};
+use kestrel_wallet::{ProviderKey, relay};
 
 /// The machine's frontier at one instant, with the roster's keys in the order of its provider ids.
 pub struct Outlook<'a> {
@@ -15,11 +14,6 @@ pub struct Outlook<'a> {
 }
 
 impl Outlook<'_> {
-    fn annex(&self, provider: usize) -> Option<(Annex, kestrel_protocol::Annex)> {
-        let (block, annex) = (*self.frontier.annexes.get(provider)?)?;
-        Some((Annex { block, digest: annex.digest }, annex))
-    }
-
     pub fn for_search(
         &self,
         reports: &[ProviderReport],
@@ -27,34 +21,31 @@ impl Outlook<'_> {
         online_since: Duration,
         is_metered: bool,
     ) -> searcher::Situation {
-        let provider =
-            |(id, (&key, report)): (usize, (&ProviderKey, &ProviderReport))| {
-                let (annex, signed) = self.annex(id).unzip();
-                Provider {
-                    key,
-                    is_blamed: report.standing == Standing::Blamed,
-                    presence: report.presence,
-                    heard_at: report.heard_at,
-                    seems_dead: report.seems_dead,
-                    annex,
-                    fee_rate: signed.and_then(|it| it.fee_rate),
-                    commitment: signed
-                        .and_then(|it| it.index)
-                        .map(|(first, last, hash)| Commitment { first, last, hash }),
-                    stuck_at: report.stuck_at,
-                    signs_annex: report.signs_annex || annex.is_some(),
-                    is_replaying: report.replaying,
-                }
-            };
-        let (target, fork_height) = (self.frontier.target.id(), self.frontier.fork_height);
+        let provider = |((&key, report), annexed): ((_, &ProviderReport), &Annexed)| {
+            let roots = annexed.roots.iter().map(|held| held.root);
+            Provider {
+                key,
+                is_blamed: report.standing == Standing::Blamed,
+                presence: report.presence,
+                heard_at: report.heard_at,
+                seems_dead: report.seems_dead,
+                stuck_at: report.stuck_at,
+                is_replaying: report.replaying,
+                roots: roots.chain(annexed.supplied.iter().copied()).collect(),
+                fee_rate: annexed.fee_rate,
+                is_pruned: annexed.is_pruned,
+                is_unproved: annexed.is_unproved,
+                is_convicted: annexed.is_convicted,
+            }
+        };
+        let providers = self.roster.iter().zip(reports).zip(&self.frontier.annexes);
         searcher::Situation {
             now: self.now,
             attended_at,
             online_since,
             is_metered,
-            target: target.height,
-            providers: self.roster.iter().zip(reports).enumerate().map(provider).collect(),
-            next: Some((target, fork_height)),
+            target: self.frontier.target.height(),
+            providers: providers.map(provider).collect(),
         }
     }
 
@@ -73,7 +64,7 @@ impl Outlook<'_> {
             is_on_chain: target.contains(held.root.block),
             via: held.via.map(|PeerId(peer)| Recipient::Relay(peer)),
         };
-        let signer = |(&key, annexed): (_, &kestrel_protocol::Annexed)| relay::Signer {
+        let signer = |(&key, annexed): (_, &Annexed)| relay::Signer {
             key,
             is_pruned: annexed.is_pruned,
             roots: annexed.roots.iter().map(signed).collect(),

@@ -1,0 +1,132 @@
+//! Whom to ask what only providers answer. Every answer is checked, so any of them will do.
+//!
+//! These questions tell something of the wallet, so they all go to one provider for as long as it is quick.
+//! When it fails or is slow the next is asked as well, and a slow answer still counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Wait, doubled};
+use crate::ProviderKey;
+use crate::limits::{OPEN_ERRANDS, SEARCH_BACKOFF, SLOW_ANSWER, UNTRIED_DELAY};
+
+/// `T` names what an errand is for.
+pub(super) struct Errands<T> {
+    errands: BTreeMap<T, Errand>,
+    /// How long each provider took over its last call. A failure counts as very long.
+    delays: BTreeMap<ProviderKey, Duration>,
+    /// Orders the providers that are as quick, and differs between wallets.
+    turn: Option<usize>,
+}
+
+struct Errand {
+    since: Duration,
+    tries: BTreeMap<ProviderKey, Try>,
+    is_wanted: bool,
+}
+
+#[derive(Default)]
+struct Try {
+    asked_at: Duration,
+    /// When the provider may be asked again, unless its call is open.
+    rests_until: Option<Duration>,
+    failures: u32,
+}
+
+/// What an errand needs now.
+pub(super) enum Next {
+    Ask(ProviderKey),
+    /// Nothing until an answer comes, or this time.
+    Wait(Option<Duration>),
+}
+
+impl<T> Default for Errands<T> {
+    fn default() -> Self {
+        Self { errands: BTreeMap::new(), delays: BTreeMap::new(), turn: None }
+    }
+}
+
+impl Try {
+    fn is_awaited(&self, now: Duration) -> bool {
+        self.rests_until.is_none() && now < self.asked_at + SLOW_ANSWER
+    }
+}
+
+impl<T: Ord> Errands<T> {
+    /// Keeps an errand for this poll. `open` counts the calls that a provider has yet to answer.
+    pub fn want(
+        &mut self,
+        task: T,
+        able: &[ProviderKey],
+        open: impl Fn(&ProviderKey) -> usize,
+        now: Duration,
+    ) -> Next {
+        let new = Errand { since: now, tries: BTreeMap::new(), is_wanted: true };
+        let Errand { tries, is_wanted, .. } = self.errands.entry(task).or_insert(new);
+        *is_wanted = true;
+        if let Some(awaited) = tries.values().find(|it| it.is_awaited(now)) {
+            return Next::Wait(Some(awaited.asked_at + SLOW_ANSWER));
+        }
+        for (key, slow) in tries.iter().filter(|(_, it)| it.rests_until.is_none()) {
+            let delay = self.delays.entry(*key).or_default();
+            *delay = (now - slow.asked_at).max(*delay);
+        }
+        let turn = *self.turn.get_or_insert(now.subsec_micros() as usize);
+        let is_free = |key: &ProviderKey| {
+            tries.get(key).is_none_or(|it| it.rests_until.is_some_and(|until| until <= now))
+        };
+        let rank = |&(place, key): &(usize, &ProviderKey)| {
+            let delay = self.delays.get(key).copied().unwrap_or(UNTRIED_DELAY);
+            (tries.get(key).map_or(0, |it| it.failures), delay, (place + turn) % able.len())
+        };
+        match able.iter().enumerate().filter(|(_, key)| is_free(key)).min_by_key(rank) {
+            Some((_, key)) if open(key) >= OPEN_ERRANDS => Next::Wait(None),
+            Some((_, key)) => {
+                let attempt = tries.entry(*key).or_default();
+                (attempt.asked_at, attempt.rests_until) = (now, None);
+                Next::Ask(*key)
+            }
+            None => Next::Wait(able.iter().filter_map(|key| tries[key].rests_until).min()),
+        }
+    }
+
+    /// Whether each of these providers has failed at the errand or is overdue with it.
+    pub fn has_tried(&self, task: &T, providers: &[ProviderKey], now: Duration) -> bool {
+        let has_tried = |key| {
+            let attempt = self.errands.get(task).and_then(|errand| errand.tries.get(key));
+            attempt.is_some_and(|it| it.failures > 0 || !it.is_awaited(now))
+        };
+        providers.iter().all(has_tried)
+    }
+
+    /// How an errand stands that is wanted. It has failed once all who are `able` have.
+    pub fn wait(&self, task: &T, able: &[ProviderKey]) -> Wait {
+        let Errand { since, tries, .. } = &self.errands[task];
+        let has_failed = able.iter().all(|key| tries.get(key).is_some_and(|it| it.failures > 0));
+        Wait { since: *since, has_failed }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.errands.is_empty()
+    }
+
+    /// Notes an answer that has brought the errand on. What is left of it begins anew.
+    pub fn advanced(&mut self, task: &T, provider: ProviderKey, took: Duration) {
+        self.errands.remove(task);
+        self.delays.insert(provider, took);
+    }
+
+    pub fn failed(&mut self, task: &T, provider: ProviderKey, now: Duration) {
+        self.delays.insert(provider, SEARCH_BACKOFF.end);
+        if let Some(attempt) = self.errands.get_mut(task).and_then(|it| it.tries.get_mut(&provider))
+        {
+            attempt.rests_until = Some(now + doubled(attempt.failures).min(SEARCH_BACKOFF.end));
+            attempt.failures += 1;
+        }
+    }
+
+    /// Ends the errands that this poll has not wanted.
+    pub fn sweep(&mut self) {
+        self.errands.retain(|_, errand| std::mem::take(&mut errand.is_wanted));
+    }
+}

@@ -1,0 +1,236 @@
+//! Makes the search's calls and checks their answers, so that all which it holds is proven.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Header};
+use kestrel_index::{Fingerprint, Name, Root, Table};
+
+use super::Wait;
+use super::calls::Calls;
+use super::errands::{Errands, Next};
+use super::headers::OlderHeaders;
+use super::objects::Objects;
+use super::pool::Pool;
+use super::reading::Reading;
+use super::turn::Turn;
+use crate::ProviderKey;
+use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS};
+use crate::proofs::Proofs;
+use crate::query::{Answer, Query, Recipient, Request};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Task {
+    Opening(Table),
+    /// Of the block at this height.
+    Proofs(u32),
+    Headers,
+}
+
+pub(super) enum Purpose {
+    Objects(Root, Vec<Name>),
+    Errand(Call),
+}
+
+pub(super) struct Call {
+    task: Task,
+    query: Query,
+    asked_at: Duration,
+    /// The pages of proofs that have come before.
+    pages: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    pub calls: Calls<Purpose>,
+    pub objects: Objects,
+    pub errands: Errands<Task>,
+    pub readings: BTreeMap<Table, Reading>,
+    pub pool: Pool,
+    pub headers: OlderHeaders,
+    /// The first block that each provider has, of those that have declined a proof as pruned.
+    pub pruned_below: BTreeMap<ProviderKey, u32>,
+    /// The ledger's block when the pool was last verified.
+    verified_at: Option<BlockId>,
+    /// The height up to which blocks' tables have been asked for along with peaks.
+    tables_to: u32,
+}
+
+impl Fetcher {
+    /// Takes all answers, and gives the bytes that they have brought for each root.
+    pub fn take_answers(&mut self, turn: &Turn) -> Vec<(Root, usize)> {
+        self.calls.begin_poll();
+        let shown = turn.is_ready.then(|| turn.ledger.block());
+        if std::mem::replace(&mut self.verified_at, shown) != shown && turn.is_ready {
+            self.pool.verify(|it| self.headers.hash_at(it.height, turn.ledger) == Some(it.hash));
+        }
+        let mut costs = Vec::new();
+        while let Some((to, purpose, answer)) = self.calls.take_answer() {
+            match (purpose, to) {
+                (Purpose::Objects(root, names), _) => {
+                    let reply =
+                        if let Some(Answer::Objects(it)) = answer { it } else { Vec::new() };
+                    costs.push((root, self.objects.take(&names, reply, turn.now)));
+                }
+                (Purpose::Errand(call), Recipient::Provider(provider)) => {
+                    if let (Task::Opening(table), Some(Answer::Opening(bytes))) =
+                        (call.task, &answer)
+                    {
+                        costs.extend(self.readings.get(&table).map(|it| (it.root, bytes.len())));
+                    }
+                    self.take(provider, call, answer, turn);
+                }
+                (Purpose::Errand(_), _) => unreachable!("errands go to providers"),
+            }
+        }
+        costs
+    }
+
+    fn take(&mut self, provider: ProviderKey, call: Call, answer: Option<Answer>, turn: &Turn) {
+        let has_advanced = match (&call.query, answer) {
+            (Query::Opening(request), answer) => {
+                let reading = self.readings.get_mut(&request.table);
+                // Another provider has been quicker.
+                let Some(reading) = reading.filter(|it| it.request().as_ref() == Some(request))
+                else {
+                    return;
+                };
+                matches!(answer, Some(Answer::Opening(opening)) if reading.accept(&opening))
+            }
+            (&Query::Headers { last }, Some(Answer::Headers(page))) => {
+                self.headers.take(last, &page, turn.ledger)
+            }
+            (
+                &Query::Proofs { height, hash, ref fingerprints, from },
+                Some(Answer::Proofs { header, proofs, next }),
+            ) => {
+                let is_page = proofs.is_page(fingerprints, from, next);
+                let has_news =
+                    is_page.then(|| self.keep((height, &header), &proofs, turn)).flatten();
+                if let Some(from) =
+                    next.filter(|_| has_news.is_some() && call.pages < MAX_PROOF_PAGES)
+                {
+                    let query =
+                        Query::Proofs { height, hash, fingerprints: fingerprints.clone(), from };
+                    let purpose = Purpose::Errand(Call {
+                        query: query.clone(),
+                        pages: call.pages + 1,
+                        ..call
+                    });
+                    return self.calls.ask(Recipient::Provider(provider), query, purpose);
+                }
+                self.pruned_below.remove(&provider);
+                has_news == Some(true)
+            }
+            (&Query::Proofs { height, .. }, Some(Answer::Pruned { first })) => {
+                if (height + 1..=turn.goal()).contains(&first) {
+                    self.pruned_below.insert(provider, first);
+                }
+                false
+            }
+            _ => false,
+        };
+        match has_advanced {
+            true => self.errands.advanced(&call.task, provider, turn.now - call.asked_at),
+            false => self.errands.failed(&call.task, provider, turn.now),
+        }
+    }
+
+    /// Puts proofs into the pool, and says whether any is new. None if they are not of the chain's block.
+    pub fn keep(&mut self, block: (u32, &Header), proofs: &Proofs, turn: &Turn) -> Option<bool> {
+        let known = self.block_at(block.0, turn);
+        let is_true = known.map_or(!turn.is_ready, |it| it.hash == block.1.block_hash());
+        is_true.then(|| self.pool.add(block, known.is_some(), proofs, turn.wallet))?
+    }
+
+    /// The chain's block, if it is known.
+    pub fn block_at(&self, height: u32, turn: &Turn) -> Option<BlockId> {
+        let is_settled = turn.is_ready || height < turn.ledger.genesis_height();
+        let hash = self.headers.hash_at(height, turn.ledger).filter(|_| is_settled)?;
+        Some(BlockId { height, hash })
+    }
+
+    /// Keeps an errand going, with the providers that are `able` to do it.
+    pub fn run(
+        &mut self,
+        task: Task,
+        able: &[ProviderKey],
+        query: impl FnOnce() -> Query,
+        turn: &Turn,
+    ) -> Wait {
+        if !turn.is_wanted {
+            return Wait::on_ledger();
+        }
+        let open =
+            |key: &_| self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key)).count();
+        match self.errands.want(task, able, open, turn.now) {
+            Next::Ask(provider) => {
+                let call = Call { task, query: query(), asked_at: turn.now, pages: 0 };
+                self.calls.ask(
+                    Recipient::Provider(provider),
+                    call.query.clone(),
+                    Purpose::Errand(call),
+                );
+                self.calls.waits_until(turn.now + crate::limits::SLOW_ANSWER, turn.now);
+            }
+            Next::Wait(until) => _ = self.calls.waits_until(until.unwrap_or_default(), turn.now),
+        }
+        self.errands.wait(&task, able)
+    }
+
+    /// Asks for the transactions with these fingerprints in one block. The `signers` have the most to lose.
+    pub fn prove(
+        &mut self,
+        (height, fingerprints): (u32, &[Fingerprint]),
+        signers: &[ProviderKey],
+        turn: &Turn,
+    ) -> Wait {
+        let is_later = height >= turn.ledger.genesis_height();
+        let hash = self.block_at(height, turn).filter(|_| is_later).map(|block| block.hash);
+        let query = || Query::Proofs { height, hash, fingerprints: fingerprints.to_vec(), from: 0 };
+        match self.errands.has_tried(&Task::Proofs(height), signers, turn.now) {
+            false => self.run(Task::Proofs(height), signers, query, turn),
+            true => self.run(Task::Proofs(height), &callable(turn), query, turn),
+        }
+    }
+
+    pub fn fetch_headers(&mut self, turn: &Turn) -> Wait {
+        let last = self.headers.lowest(turn.ledger);
+        self.run(Task::Headers, &callable(turn), || Query::Headers { last }, turn)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.objects.is_busy() || self.errands.is_busy()
+    }
+
+    /// Forgets what is no longer needed, and gives the requests to send.
+    pub fn end_poll(&mut self, turn: &Turn) -> Vec<Request> {
+        let readings = self.readings.len();
+        self.readings.retain(|_, reading| std::mem::take(&mut reading.is_needed));
+        if self.readings.len() < readings || readings == 0 {
+            self.pool.retain(|height| self.readings.values().any(|it| it.has_hit_at(height)));
+        }
+        self.errands.sweep();
+        let signed = turn.providers().flat_map(|provider| provider.roots.iter().copied());
+        self.objects.sweep(&BTreeSet::from_iter(signed), turn.is_wanted);
+        let (requests, next) = self.objects.requests(turn.now);
+        self.calls.waits_until(next.unwrap_or_default(), turn.now);
+        for mut wanted in requests {
+            // A short gap takes one round trip.
+            let (front, last) = (turn.progress().front(), wanted.root.block.height);
+            if wanted.names.contains(&Name::Peaks(wanted.root))
+                && (self.tables_to.max(front) + 1..=front + SHORT_GAP_BLOCKS).contains(&last)
+            {
+                wanted = wanted.with_tables_from(self.tables_to.max(front) + 1);
+                self.tables_to = last.min(turn.goal());
+            }
+            let purpose = Purpose::Objects(wanted.root, wanted.names.clone());
+            self.calls.ask(Recipient::Swarm, Query::Objects(wanted), purpose);
+        }
+        self.calls.take_requests()
+    }
+}
+
+pub(super) fn callable(turn: &Turn) -> Vec<ProviderKey> {
+    turn.providers().filter(|it| it.may_answer() && !it.is_convicted).map(|it| it.key).collect()
+}

@@ -1,0 +1,167 @@
+//! The search of one root for some blocks, which serves all of its signers that stand at the same height.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use kestrel_index::{Link, Root};
+
+use super::cover::{Cover, Step};
+use super::fetcher::Fetcher;
+use super::reading::{Hindrance, Reader};
+use super::turn::Turn;
+use crate::ProviderKey;
+use crate::limits::{OPEN_TABLES, SHORT_GAP_BLOCKS};
+use crate::searched::{Searched, Side};
+
+pub(super) struct Job {
+    pub root: Root,
+    pub side: Side,
+    pub heights: RangeInclusive<u32>,
+    /// No block of this side below this height holds anything for the wallet.
+    pub lowest: u32,
+    pub signers: Vec<ProviderKey>,
+}
+
+/// How a wallet would rather search.
+#[derive(Default)]
+pub(super) struct Preferences {
+    /// Links whose tables no signer has opened in time. Relays have the smaller ones below them.
+    pub unopened: BTreeSet<Link>,
+    /// The wallet has followed the chain since it came online. What it lacks then, as after a deep fork, the
+    /// whole fleet lacks at once, and must not ask of providers.
+    pub is_following: bool,
+}
+
+/// How far a job has come.
+#[derive(Default)]
+pub(super) struct Outcome {
+    /// The first height that is left.
+    pub next: u32,
+    /// What keeps it there, if the root has more.
+    pub hindrance: Option<Hindrance>,
+    /// The root has another block at this height than the ledger.
+    pub parts_at: Option<u32>,
+    /// Something has changed that gives the job other steps.
+    pub is_outdated: bool,
+}
+
+impl Job {
+    /// Whether the link is of the ledger's chain, if that can be told yet.
+    pub fn is_on_chain(&self, link: Link, turn: &Turn) -> Option<bool> {
+        // Every fork has the same blocks before the genesis.
+        if self.side == Side::Older {
+            return Some(true);
+        }
+        let is_too_high = !link.range.is_block() && link.range.last() > turn.goal();
+        let verdict = turn.ledger.contains(link.last_block()).or(is_too_high.then_some(false));
+        verdict.filter(|_| turn.is_ready)
+    }
+
+    fn steps(&self, fetcher: &mut Fetcher, preferences: &Preferences, turn: &Turn) -> Vec<Step> {
+        let (progress, first, none) = (turn.progress(), *self.heights.start(), Searched::default());
+        let takes_blocks = preferences.is_following
+            && self.side == Side::Later
+            && first + SHORT_GAP_BLOCKS > progress.front();
+        let cover = Cover {
+            root: self.root,
+            side: self.side,
+            heights: self.heights.clone(),
+            // Its entries say nothing of lower blocks.
+            searched: if first >= self.lowest { &progress.links } else { &none },
+            objects: &mut fetcher.objects,
+            now: turn.now,
+            is_on_chain: &|link| self.is_on_chain(link, turn),
+            shuns: &|link| takes_blocks || preferences.unopened.contains(&link),
+        };
+        cover.steps()
+    }
+
+    /// Searches the next tables at once, and passes those that are complete, in the chain's order.
+    pub fn run(
+        &self,
+        fetcher: &mut Fetcher,
+        preferences: &mut Preferences,
+        turn: &mut Turn,
+    ) -> Outcome {
+        let mut outcome = Outcome { next: *self.heights.start(), ..Outcome::default() };
+        let may_pass = turn.is_ready || self.side == Side::Older && turn.wallet.is_at(turn.ledger);
+        let (mut is_head, mut is_next, mut room) =
+            (may_pass && self.root.first <= outcome.next, true, OPEN_TABLES);
+        for step in self.steps(fetcher, preferences, turn) {
+            let (Step::Known(link) | Step::Search(link)) = step else {
+                match step {
+                    Step::Wait(wait) => _ = outcome.hindrance.get_or_insert(wait.into()),
+                    Step::Parted(height) => outcome.parts_at = Some(height),
+                    _ => {}
+                }
+                (is_head, is_next) = (false, false);
+                continue;
+            };
+            is_head &= self.is_on_chain(link, turn) == Some(true);
+            let result = match step {
+                Step::Search(_) if room == 0 => continue,
+                Step::Search(_) => self.search(link, (is_head, is_next), fetcher, turn),
+                _ => Ok(()),
+            };
+            if is_head && result.is_ok() {
+                // What the wallet has taken in may have undone a search of these blocks, or of earlier ones.
+                let is_known = matches!(step, Step::Known(_));
+                let is_sound = match self.side {
+                    _ if is_known && !turn.progress().links.contains(self.side, link) => false,
+                    // That side has no cursors, so only a walk that finds every link searched gets through.
+                    Side::Older => is_known,
+                    Side::Later => self.pass(link, outcome.next, turn),
+                };
+                if !is_sound {
+                    return Outcome { is_outdated: true, ..outcome };
+                }
+                outcome.next = link.range.last() + 1;
+                continue;
+            }
+            (is_head, room) = (false, room - usize::from(matches!(step, Step::Search(_))));
+            match result {
+                Ok(()) => {}
+                Err(Hindrance::False) => return Outcome { hindrance: result.err(), ..outcome },
+                Err(hindrance) => {
+                    if matches!(hindrance, Hindrance::Unopened(_)) {
+                        outcome.is_outdated |= preferences.unopened.insert(link);
+                    }
+                    is_next = false;
+                    outcome.hindrance.get_or_insert(hindrance);
+                }
+            }
+        }
+        outcome
+    }
+
+    fn search(
+        &self,
+        link: Link,
+        (is_head, is_next): (bool, bool),
+        fetcher: &mut Fetcher,
+        turn: &mut Turn,
+    ) -> Result<(), Hindrance> {
+        let mut reader = Reader::new(fetcher, self, link, turn)?;
+        if !is_head {
+            return reader.advance(is_next, turn);
+        }
+        if reader.finish(turn)? {
+            turn.wallet.progress_mut().links.insert(self.side, link, &[]);
+        }
+        Ok(())
+    }
+
+    /// Moves the signers from before height `next` past a link. False if one of them has gone back.
+    fn pass(&self, link: Link, next: u32, turn: &mut Turn) -> bool {
+        let last = link.range.last();
+        if self.signers.iter().any(|key| turn.cursor(key) + 1 < next) {
+            return false;
+        }
+        for key in &self.signers {
+            if turn.cursor(key) < last {
+                turn.wallet.passed(*key, last);
+            }
+        }
+        true
+    }
+}

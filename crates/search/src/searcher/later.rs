@@ -1,0 +1,218 @@
+//! The search of the blocks since the genesis, and whom its figures and signing wait for.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_poll::Presence;
+
+use super::Searcher;
+use super::cover::{Fold, peaks};
+use super::job::Job;
+use super::turn::Turn;
+use crate::limits::{GRACE_BLOCKS_PER_SECOND, SEARCH_GRACE};
+use crate::searched::Side;
+use crate::{Provider, ProviderKey, Witnesses};
+
+fn keys(turn: &Turn, pick: impl Fn(&Provider) -> bool) -> Vec<ProviderKey> {
+    turn.providers().filter(|it| pick(it)).map(|it| it.key).collect()
+}
+
+impl Searcher {
+    pub(super) fn search_later(&mut self, turn: &mut Turn) {
+        if turn.is_ready {
+            turn.providers().for_each(|provider| self.place(provider, turn));
+        }
+        self.preferences.is_following = self.current_at >= Some(turn.situation.online_since)
+            && !turn.progress().is_looking_back()
+            && !turn.situation.is_metered;
+        // Until the ledger is there, headers may still be coming. A root may also come just before its header.
+        let last = if turn.is_ready { turn.goal() + 1 } else { u32::MAX - 1 };
+        let floor = turn.progress().floor(turn.ledger.genesis_height());
+        let jobs = self.jobs(turn.providers(), turn, |provider, root| {
+            let (next, is_pruned) =
+                (turn.cursor(&provider.key) + 1, turn.progress().lacks_next(&provider.key));
+            // The tables of a provider that is still indexing change as its root reaches lower.
+            (next <= root.block.height.min(last) && root.first <= next && !is_pruned)
+                .then_some(next)
+        });
+        let jobs = jobs.into_iter().map(|((root, first), signers)| Job {
+            root,
+            side: Side::Later,
+            heights: first..=last,
+            lowest: floor + 1,
+            signers,
+        });
+        let waits = self.run_jobs(jobs, turn, |_, _| {});
+        for provider in turn.providers() {
+            let is_done = turn.cursor(&provider.key) >= turn.goal()
+                || turn.progress().lacks_next(&provider.key);
+            let track = &mut self.signers.entry(provider.key).or_default().later;
+            self.alarms.extend(track.note(
+                is_done,
+                waits.get(&provider.key).copied(),
+                provider,
+                turn,
+            ));
+        }
+        let mut witnesses = Witnesses::new();
+        for provider in turn.providers() {
+            let signer = self.signers.entry(provider.key).or_default();
+            witnesses.extend(
+                signer.say(provider, turn, &mut self.alarms).map(|say| (provider.key, say)),
+            );
+        }
+        self.conclude(&witnesses, turn);
+        if turn.is_ready {
+            self.close_short_gaps(&witnesses, turn);
+            self.fold(floor, turn);
+        }
+        self.doubt(turn);
+    }
+
+    /// Moves a provider by what needs no table: the blocks that it lacks or has regained, and those read whole.
+    fn place(&mut self, provider: &Provider, turn: &mut Turn) {
+        let key = provider.key;
+        let first = self.signers[&key].first_block(provider, turn.now, &mut self.alarms);
+        let (tip, progress) = (turn.tip(), turn.wallet.progress_mut());
+        // A rescan would only leave the same gap, unless the provider has come as far as its end.
+        let has_lacked = |lacked| {
+            let last = progress.lost_below().map_or(lacked, |below| below - 1);
+            let root = provider.roots.first().filter(|_| first <= lacked && provider.may_answer());
+            root.is_some_and(|root| root.first <= lacked && last <= root.block.height)
+        };
+        if progress.lacked(&key).is_some_and(has_lacked) {
+            progress.regained(key);
+        }
+        if (progress.cursor(&key) + 2..=tip).contains(&first) {
+            progress.pruned(key, first);
+        }
+        let cursor = progress.cursor(&key);
+        if let Some(read) = (cursor + 1..).take_while(|it| progress.read_whole.contains(it)).last()
+        {
+            turn.wallet.passed(key, read);
+        }
+        // If the provider has closed a gap, the others search for what it has turned up.
+        let (cursor, front) = (turn.cursor(&key), turn.progress().front());
+        if cursor >= front.min(provider.stuck_at.unwrap_or(u32::MAX))
+            && let Some(height) = turn.wallet.progress_mut().revisited(&key)
+        {
+            turn.wallet.rescan(height);
+            turn.wallet.progress_mut().passed(key, cursor);
+            turn.watch_anew();
+        }
+    }
+
+    fn conclude(&mut self, witnesses: &Witnesses, turn: &mut Turn) {
+        // A payment exposes those who passed it as soon as it is proven, before its table is complete.
+        let genesis = turn.ledger.genesis_height();
+        if let Some(height) =
+            self.fetcher.pool.first_new_payment(genesis, turn.wallet).filter(|_| turn.is_ready)
+        {
+            turn.wallet.progress_mut().found_payment(height);
+        }
+        // A provider that has lapsed may still be the only one with the older blocks.
+        let is_any_pruned = turn.providers().any(|it| turn.progress().lacks_next(&it.key));
+        let lead = turn.providers().map(|it| turn.cursor(&it.key)).max().unwrap_or(0);
+        for provider in turn.providers() {
+            let is_held = is_any_pruned || turn.cursor(&provider.key) < lead;
+            if self.signers.entry(provider.key).or_default().dawdles(
+                is_held,
+                turn,
+                &mut self.alarms,
+            ) {
+                turn.wallet.progress_mut().dawdled(provider.key);
+            }
+        }
+        let awaited = keys(turn, |it| {
+            !self.signers[&it.key].later.has_failed()
+                && !it.is_exhausted(turn.wallet)
+                && !turn.progress().is_revisiting(&it.key)
+                && (it.presence != Presence::Lapsed || is_any_pruned)
+        });
+        let overdue = self.lead.filter(|(_, due)| *due <= turn.now).map_or(0, |lead| lead.0);
+        let (all, blamed) = (keys(turn, |_| true), keys(turn, |it| it.is_blamed));
+        let before = turn.progress().front();
+        let lead = turn.wallet.conclude_with(&all, &blamed, &awaited, overdue, witnesses);
+        turn.watch_anew();
+        let front = turn.progress().front();
+        let earlier = self.lead.filter(|&(height, _)| height > front && overdue == 0);
+        self.lead = lead.map(|height| {
+            let extra = Duration::from_secs(((height - front) / GRACE_BLOCKS_PER_SECOND).into());
+            earlier.unwrap_or((height, turn.now + SEARCH_GRACE + extra))
+        });
+        self.alarms.extend(self.lead.map(|(_, due)| due));
+        if turn.is_ready && front >= turn.tip() {
+            self.current_at = Some(turn.now);
+            self.last_round = if front > before { turn.now } else { self.last_round };
+        }
+        if self.signers.values().all(|it| it.older.wait.is_none() && it.later.wait.is_none()) {
+            self.preferences.unopened.clear();
+        }
+    }
+
+    fn close_short_gaps(&mut self, witnesses: &Witnesses, turn: &mut Turn) {
+        let allowed = |key| witnesses.get(key).map(|&say| turn.progress().allowed_by(key, say));
+        let (tip, mut first) = (turn.tip(), u32::MAX);
+        for provider in turn.providers() {
+            let reach = allowed(&provider.key).filter(|_| turn.is_wanted && !provider.is_unproved);
+            let reach =
+                reach.filter(|&reach| reach < tip && !turn.progress().lacks_next(&provider.key));
+            let signer = self.signers.entry(provider.key).or_default();
+            let Some((since, reach)) = signer.holding.note(reach.is_some(), turn).zip(reach) else {
+                continue;
+            };
+            let ahead = witnesses.keys().filter(|key| turn.cursor(key) > reach).count();
+            let patience = self.short_gap.patience(
+                provider,
+                &(reach + 1..=tip),
+                2 * ahead >= witnesses.len(),
+                turn,
+            );
+            self.alarms.extend(patience.map(|patience| since + patience));
+            if patience.is_some_and(|patience| turn.now >= since + patience) {
+                first = first.min(reach + 1);
+            }
+        }
+        self.has_moved |= self.short_gap.read(first..=tip, &mut self.fetcher, turn);
+    }
+
+    /// Keeps the searched links as few as the peaks of the providers that are up to date.
+    fn fold(&mut self, floor: u32, turn: &mut Turn) {
+        let is_searched = |it: &&Provider| {
+            it.roots.first().is_some_and(|root| root.block.height <= turn.cursor(&it.key))
+        };
+        let roots = BTreeSet::from_iter(turn.providers().filter(is_searched).map(|it| it.roots[0]));
+        for root in roots.into_iter().filter(|root| turn.ledger.contains(root.block) == Some(true))
+        {
+            let (objects, now, progress) =
+                (&mut self.fetcher.objects, turn.now, turn.wallet.progress_mut());
+            if objects.has(&kestrel_index::Name::Peaks(root))
+                && let Ok(peaks) = peaks(root, objects, now)
+            {
+                let (searched, read_whole) = (&mut progress.links, &progress.read_whole);
+                let mut fold = Fold { root, floor, searched, read_whole, objects, now };
+                peaks.into_iter().for_each(|peak| _ = fold.visit(peak));
+            }
+        }
+    }
+
+    fn doubt(&mut self, turn: &Turn) {
+        let lead = turn.providers().map(|it| turn.cursor(&it.key)).max().unwrap_or(0);
+        self.doubted.clear();
+        for provider in turn.providers().filter(|it| it.heard_at.is_some() && !it.is_blamed) {
+            let signer = self.signers.entry(provider.key).or_default();
+            let trails = provider.presence == Presence::Present
+                && (turn.cursor(&provider.key) < lead || signer.later.has_failed());
+            let later = signer.behind_since(provider, turn).filter(|_| trails);
+            let due = later
+                .into_iter()
+                .chain(signer.older.wait.map(|wait| wait.since).filter(|_| turn.is_ready))
+                .min()
+                .map(|since| since + SEARCH_GRACE);
+            self.alarms.extend(due);
+            if provider.is_unproved || due.is_some_and(|due| due <= turn.now) {
+                self.doubted.push(provider.key);
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The index's whole objects that the search has or wants. Relays serve them, and learn nothing of the wallet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_index::{Name, Root};
+use kestrel_messages::Wanted;
+
+use super::{Wait, doubled};
+use crate::limits::{MAX_WANTED_NAMES, SEARCH_BACKOFF};
+
+#[derive(Default)]
+pub(super) struct Objects {
+    held: BTreeMap<Name, Bytes>,
+    missing: BTreeMap<Name, Missing>,
+    /// What the current round has used or lacked, each with the roots under which it has.
+    needed: BTreeMap<Name, Vec<Root>>,
+}
+
+struct Missing {
+    since: Duration,
+    failures: u32,
+    /// None while a call is open.
+    due: Option<Duration>,
+}
+
+impl Objects {
+    pub fn begin_round(&mut self) {
+        self.needed.clear();
+    }
+
+    /// An object that lies under `root`. If it is missing, it will be asked for.
+    pub fn get(&mut self, name: Name, root: Root, now: Duration) -> Result<Bytes, Wait> {
+        self.needed.entry(name).or_default().push(root);
+        self.held.get(&name).cloned().ok_or_else(|| {
+            let new = Missing { since: now, failures: 0, due: Some(now) };
+            let Missing { since, failures, .. } = *self.missing.entry(name).or_insert(new);
+            Wait { since, has_failed: failures > 0 }
+        })
+    }
+
+    pub fn has(&self, name: &Name) -> bool {
+        self.held.contains_key(name)
+    }
+
+    /// Takes the reply to a call for `names`, and gives the bytes that were new.
+    pub fn take(&mut self, names: &[Name], reply: Vec<(Name, Bytes)>, now: Duration) -> usize {
+        let mut bytes = 0;
+        for (name, object) in reply {
+            if !self.has(&name) && name.links(&object).is_some() {
+                bytes += object.len();
+                self.held.insert(name, object);
+            }
+        }
+        // A reply holds only so much, so one that has any of them is no failure.
+        let has_failed = !names.iter().any(|name| self.has(name));
+        for name in names {
+            let Some(missing) = self.missing.get_mut(name) else { continue };
+            let pause = doubled(missing.failures).min(SEARCH_BACKOFF.end);
+            missing.due = Some(if has_failed { now + pause } else { now });
+            missing.failures += u32::from(has_failed);
+        }
+        bytes
+    }
+
+    /// Forgets all that the last round did not need, apart from the peaks of roots that are still `signed`.
+    /// Unless the search `is_wanted`, nothing more is asked for.
+    pub fn sweep(&mut self, signed: &BTreeSet<Root>, is_wanted: bool) {
+        let is_signed = |name: &Name| matches!(name, Name::Peaks(root) if signed.contains(root));
+        self.held.retain(|name, _| self.needed.contains_key(name) || is_signed(name));
+        self.missing.retain(|name, missing| {
+            !self.held.contains_key(name)
+                && (is_wanted && self.needed.contains_key(name) || missing.due.is_none())
+        });
+    }
+
+    /// The calls that are due, and when the next one is.
+    pub fn requests(&mut self, now: Duration) -> (Vec<Wanted>, Option<Duration>) {
+        let mut by_root = BTreeMap::<_, Vec<_>>::new();
+        for (name, missing) in &mut self.missing {
+            if missing.due.take_if(|due| *due <= now).is_some() {
+                // The way to one root's signer may be barred, so each gets its turn.
+                let roots = &self.needed[name];
+                let root = roots[missing.failures as usize % roots.len()];
+                by_root.entry(root).or_default().push(*name);
+            }
+        }
+        let mut requests = Vec::new();
+        for (root, mut names) in by_root {
+            names.sort_by_key(|name| *name.heights().start());
+            requests
+                .extend(names.chunks(MAX_WANTED_NAMES).map(|it| Wanted::new(root, it.to_vec())));
+        }
+        (requests, self.missing.values().filter_map(|missing| missing.due).min())
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.missing.is_empty()
+    }
+}

@@ -1,0 +1,272 @@
+//! The search of one table.
+//!
+//! It is complete once the table has been asked about all that the wallet watches, and each hit is explained by
+//! as many distinct transactions as it counts. Most of that needs no ledger, so it is done during the catch-up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_index::{
+    BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Request, Root, Sketch, Table,
+};
+use kestrel_messages::Indexed;
+
+use super::Wait;
+use super::cover::is_recent;
+use super::fetcher::{Fetcher, Task, callable};
+use super::job::Job;
+use super::turn::Turn;
+use crate::ProviderKey;
+use crate::limits::{OPEN_BLOCKS, SHORT_GAP_BLOCKS};
+use crate::query::Query;
+
+pub(super) struct Reading {
+    /// The root for which it was begun.
+    pub root: Root,
+    /// In this poll.
+    pub is_needed: bool,
+    signers: BTreeSet<ProviderKey>,
+    /// Sorted. They are all answered unless a lookup is under way.
+    asked: Vec<Fingerprint>,
+    lookup: Option<Lookup>,
+    hits: BTreeMap<u32, BTreeMap<Fingerprint, u16>>,
+    /// The heights whose hits were not explained when they were last looked at.
+    open: BTreeSet<u32>,
+}
+
+/// Why the search of a table is not complete.
+#[derive(Clone, Copy)]
+pub(super) enum Hindrance {
+    Wait(Wait),
+    /// None of its signers has opened it in time.
+    Unopened(Wait),
+    /// Nobody has given the proofs or the block for a hit at this height.
+    Unproved(Wait, u32),
+    /// A block has fewer transactions than the table counts.
+    False,
+}
+
+impl From<Wait> for Hindrance {
+    fn from(wait: Wait) -> Self {
+        Self::Wait(wait)
+    }
+}
+
+impl Reading {
+    fn new(root: Root) -> Self {
+        let (signers, asked, lookup, hits, open) = Default::default();
+        Self { root, is_needed: true, signers, asked, lookup, hits, open }
+    }
+
+    pub fn request(&self) -> Option<Request> {
+        self.lookup.as_ref()?.request()
+    }
+
+    /// Says whether `opening` answers the request.
+    pub fn accept(&mut self, opening: &[u8]) -> bool {
+        let Some(hits) = self.lookup.as_mut().and_then(|it| it.accept(opening)) else {
+            return false;
+        };
+        self.lookup.take_if(|lookup| lookup.is_done());
+        self.add(hits);
+        true
+    }
+
+    fn add(&mut self, hits: Vec<Hit>) {
+        for hit in hits {
+            self.hits.entry(hit.height).or_default().insert(hit.fingerprint, hit.count);
+            self.open.insert(hit.height);
+        }
+    }
+
+    fn unasked(&self, mut watched: Vec<Fingerprint>) -> Vec<Fingerprint> {
+        let mut asked = self.asked.iter().peekable();
+        watched.retain(|it| {
+            while asked.next_if(|asked| *asked < it).is_some() {}
+            asked.peek() != Some(&it)
+        });
+        watched
+    }
+
+    fn note_asked(&mut self, fingerprints: Vec<Fingerprint>) {
+        self.asked.extend(fingerprints);
+        self.asked.sort();
+    }
+
+    pub fn has_hit_at(&self, height: u32) -> bool {
+        self.hits.contains_key(&height)
+    }
+}
+
+/// One table, as one job needs it.
+pub(super) struct Reader<'a> {
+    fetcher: &'a mut Fetcher,
+    job: &'a Job,
+    link: Link,
+    table: Table,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(
+        fetcher: &'a mut Fetcher,
+        job: &'a Job,
+        link: Link,
+        turn: &Turn,
+    ) -> Result<Self, Wait> {
+        let table = match link.table(&|_: &Name| None) {
+            Ok(table) => table,
+            Err(_) => {
+                let node = fetcher.objects.get(link.name(), job.root, turn.now)?;
+                Node::decode(link, &node).expect("objects are checked").table
+            }
+        };
+        let reading = fetcher.readings.entry(table).or_insert_with(|| Reading::new(job.root));
+        reading.is_needed = true;
+        reading.signers.extend(&job.signers);
+        Ok(Self { fetcher, job, link, table })
+    }
+
+    fn reading(&mut self) -> &mut Reading {
+        self.fetcher.readings.get_mut(&self.table).expect("it was made with the reader")
+    }
+
+    fn signers(&mut self, turn: &Turn) -> Vec<ProviderKey> {
+        let mut signers = callable(turn);
+        signers.retain(|key| self.reading().signers.contains(key));
+        signers
+    }
+
+    fn unasked(&mut self, turn: &Turn) -> Vec<Fingerprint> {
+        let last = self.link.range.last().min(*self.job.heights.end());
+        let watched = turn.watched(last, self.fetcher.pool.spends(last));
+        self.reading().unasked(watched)
+    }
+
+    /// Asks for whatever is lacking. What earlier tables turn up must be looked for too, so a table is
+    /// asked again only once it `is_next`.
+    pub fn advance(&mut self, is_next: bool, turn: &Turn) -> Result<(), Hindrance> {
+        // A restore's larger tables show a provider every key, so a sketch would hide nothing.
+        let has_sketch = is_recent(*self.job.heights.start(), self.job.root);
+        let whole = self.table.whole().filter(|_| has_sketch || self.link.range.is_block());
+        let whole = whole.map(|name| self.fetcher.objects.get(name, self.job.root, turn.now));
+        self.prove(turn)?;
+        if self.reading().lookup.is_none() {
+            if !is_next && !self.reading().asked.is_empty() {
+                return Err(Wait::on_ledger().into());
+            }
+            let (whole, unasked) = (whole.transpose()?, self.unasked(turn));
+            if unasked.is_empty() {
+                return Ok(());
+            }
+            let (link, table, reading) = (self.link, self.table, self.reading());
+            let sought = match whole {
+                Some(bytes) if link.range.is_block() => {
+                    let table = BlockTable::decode(link, &bytes).expect("objects are checked");
+                    reading.add(table.hits(&unasked));
+                    Vec::new()
+                }
+                Some(bytes) => {
+                    Sketch::decode(table, &bytes).expect("objects are checked").matches(&unasked)
+                }
+                None => unasked.clone(),
+            };
+            reading.lookup = (!sought.is_empty()).then(|| Lookup::new(table, &sought));
+            reading.note_asked(unasked);
+        }
+        let Some(request) = self.reading().request() else { return self.prove(turn) };
+        let (task, signers) = (Task::Opening(self.table), self.signers(turn));
+        let wait = self.fetcher.run(task, &signers, || Query::Opening(request), turn);
+        match self.fetcher.errands.has_tried(&task, &signers, turn.now) {
+            true => Err(Hindrance::Unopened(wait)),
+            false => Err(wait.into()),
+        }
+    }
+
+    /// The fingerprints for which the table counts more transactions in a block than are known.
+    fn unexplained(&mut self, height: u32, turn: &Turn) -> Vec<Fingerprint> {
+        let known = self.fetcher.pool.counts(height, turn.wallet);
+        let hits = self.reading().hits[&height].iter();
+        let unexplained =
+            hits.filter(|(it, count)| known.get(it).copied().unwrap_or(0) < usize::from(**count));
+        unexplained.map(|(fingerprint, _)| *fingerprint).collect()
+    }
+
+    /// Seeks proofs of the job's open hits, the oldest first.
+    fn prove(&mut self, turn: &Turn) -> Result<(), Hindrance> {
+        let (mut outcome, mut heights, mut sought) = (Ok(()), self.job.heights.clone(), 0);
+        while sought < OPEN_BLOCKS
+            && !heights.is_empty()
+            && let Some(&height) = self.reading().open.range(heights.clone()).next()
+        {
+            heights = height + 1..=*heights.end();
+            match self.explain(height, turn) {
+                Ok(()) => _ = self.reading().open.remove(&height),
+                Err(Hindrance::False) => return Err(Hindrance::False),
+                hindered => (outcome, sought) = (outcome.and(hindered), sought + 1),
+            }
+        }
+        outcome
+    }
+
+    /// No time-out excuses a hit. If no provider proves it, the block itself does, or shows it to be false.
+    fn explain(&mut self, height: u32, turn: &Turn) -> Result<(), Hindrance> {
+        let fingerprints = self.unexplained(height, turn);
+        if fingerprints.is_empty() {
+            return Ok(());
+        }
+        let block = self.fetcher.block_at(height, turn);
+        if block.is_none() && height < turn.ledger.genesis_height() {
+            return Err(self.fetcher.fetch_headers(turn).into());
+        }
+        // The replay of a few blocks soon shows most of the wallet's transactions, and tells nobody of them.
+        let is_far = turn.goal() >= self.job.heights.start() + SHORT_GAP_BLOCKS;
+        if block.is_none()
+            && !(is_far && !turn.is_ready && self.fetcher.pool.has_room_for_unverified())
+        {
+            return Err(Wait::on_ledger().into());
+        }
+        let signers = self.signers(turn);
+        let wait = self.fetcher.prove((height, &fingerprints), &signers, turn);
+        let is_last_resort = self.job.is_on_chain(self.link, turn) == Some(true)
+            && self.fetcher.errands.has_tried(&Task::Proofs(height), &callable(turn), turn.now);
+        let Some(block) = block.filter(|_| is_last_resort) else { return Err(wait.into()) };
+        let raw = match self.fetcher.objects.get(Name::Block(block), self.job.root, turn.now) {
+            Ok(raw) => raw,
+            Err(Wait { has_failed: true, .. }) => return Err(Hindrance::Unproved(wait, height)),
+            Err(_) => return Err(Wait { has_failed: false, ..wait }.into()),
+        };
+        let whole = Indexed::fetched(&raw, block.hash).expect("objects are checked");
+        self.fetcher.keep((height, whole.header()), &whole.all_proofs(&fingerprints), turn);
+        if self.unexplained(height, turn).is_empty() { Ok(()) } else { Err(Hindrance::False) }
+    }
+
+    /// Gives the wallet the job's transactions from this table, oldest first, and looks again for whatever they
+    /// make it watch. Once that is done, it says whether the table's other blocks are explained too.
+    pub fn finish(&mut self, turn: &mut Turn) -> Result<bool, Hindrance> {
+        self.advance(true, turn)?;
+        loop {
+            // What explained a hit may since have proved to be invented, or have left the chain.
+            let reading = self.reading();
+            reading.open.extend(reading.hits.keys());
+            self.advance(true, turn)?;
+            let heights = self.job.heights.clone();
+            for height in Vec::from_iter(self.reading().hits.range(heights).map(|hit| *hit.0)) {
+                if let Some((header, proofs)) = self.fetcher.pool.news(height, turn.wallet) {
+                    turn.take_in((height, &header), proofs).ok_or(Wait::on_ledger())?;
+                }
+            }
+            if self.unasked(turn).is_empty() {
+                let earlier = self.job.lowest..*self.job.heights.start();
+                let open = self.reading().open.clone().into_iter();
+                return Ok(open
+                    .filter(|it| earlier.contains(it))
+                    .all(|it| self.is_known(it, turn)));
+            }
+        }
+    }
+
+    /// Whether the wallet itself has all that the table counts in a block.
+    fn is_known(&mut self, height: u32, turn: &Turn) -> bool {
+        self.fetcher.pool.news(height, turn.wallet).is_none()
+            && self.unexplained(height, turn).is_empty()
+    }
+}

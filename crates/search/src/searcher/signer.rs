@@ -1,0 +1,196 @@
+//! What the search itself has learnt of one provider, and how long it has waited for it.
+
+use std::time::Duration;
+
+use kestrel_poll::Presence;
+
+use super::patience::Patience;
+use super::turn::Turn;
+use super::{Wait, doubled};
+use crate::limits::{
+    CONVICTION_BLOCKS, DEAD_PROVIDER_GRACE, IDLE_SEARCH, LAGGARD_PATIENCE, ROOT_ALLOWANCE,
+    SEARCH_GRACE, SILENT_PATIENCE,
+};
+use crate::{Provider, Say};
+
+/// Since when something has been so, in the node's present time online.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Since(Option<Duration>);
+
+impl Since {
+    pub fn note(&mut self, is_so: bool, turn: &Turn) -> Option<Duration> {
+        let earlier = self.0.filter(|&since| since >= turn.situation.online_since);
+        self.0 = is_so.then(|| earlier.unwrap_or(turn.now));
+        self.0
+    }
+}
+
+/// How the search of a provider's roots stands on one side of the genesis.
+#[derive(Default)]
+pub(super) struct Track {
+    /// What the next blocks wait for, if any are left.
+    pub wait: Option<Wait>,
+    /// It has had no root for the next block.
+    rootless: Since,
+    /// It runs while the figures wait for a provider that is stuck.
+    pub patience: Patience,
+}
+
+#[derive(Default)]
+pub(super) struct Signer {
+    pub older: Track,
+    pub later: Track,
+    /// Its newest root has another block at this height than the ledger.
+    pub parts_at: Option<u32>,
+    /// It has been short of the ledger's block.
+    behind: Since,
+    /// It has kept that block from being whole.
+    pub holding: Since,
+    /// It runs while signing waits for the provider.
+    pace: Patience,
+    /// One of its tables is false, so its roots are ignored up to this height.
+    convicted_until: Option<u32>,
+    /// It has pruned a block with a hit that nobody proves. It counts as lacking those below the height until
+    /// the time, and has been asked again so often.
+    lacks_below: (u32, Duration, u32),
+    /// When all that was fetched for its roots will be within their allowance.
+    paid_at: Duration,
+}
+
+impl Track {
+    /// `best` is the most hopeful wait among the provider's roots that have the next block, if any has.
+    pub fn note(
+        &mut self,
+        is_done: bool,
+        best: Option<Wait>,
+        provider: &Provider,
+        turn: &Turn,
+    ) -> Option<Duration> {
+        let grace = if provider.seems_dead { DEAD_PROVIDER_GRACE } else { SEARCH_GRACE };
+        let rootless = self.rootless.note(!is_done && best.is_none(), turn);
+        let lack = rootless.map(|since| Wait { since, has_failed: turn.now >= since + grace });
+        self.wait = best.or(lack).filter(|_| !is_done);
+        rootless.map(|since| since + grace)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.wait.is_some_and(|wait| wait.has_failed)
+    }
+
+    /// Keeps the time of a provider that `is_awaited`, and says whether it has any left.
+    pub fn has_time(&mut self, is_awaited: bool, turn: &Turn, alarms: &mut Vec<Duration>) -> bool {
+        let is_running = is_awaited
+            && turn.is_ready
+            && turn.is_wanted
+            && !self.patience.has_run_out(LAGGARD_PATIENCE);
+        let since = self.wait.filter(|_| is_running).map(|wait| wait.since);
+        alarms.extend(self.patience.read(since, turn.situation));
+        is_awaited && !self.patience.has_run_out(LAGGARD_PATIENCE)
+    }
+}
+
+impl Signer {
+    /// Adds what the search has learnt to what the node knows.
+    pub fn amend(&self, provider: &mut Provider, height: u32) {
+        provider.is_convicted |= self.convicted_until.is_some_and(|until| height < until);
+        if provider.is_convicted {
+            provider.is_blamed = true;
+            provider.roots.clear();
+        }
+    }
+
+    pub fn convict(&mut self, height: u32) {
+        self.convicted_until = Some(height + CONVICTION_BLOCKS);
+    }
+
+    pub fn charge(&mut self, bytes: usize, now: Duration) {
+        self.paid_at = self.paid_at.max(now) + Duration::from_secs(bytes as u64) / ROOT_ALLOWANCE.1;
+    }
+
+    /// Nothing is fetched for its roots until then.
+    pub fn rests_until(&self) -> Duration {
+        self.paid_at
+            .saturating_sub(Duration::from_secs((ROOT_ALLOWANCE.0 / ROOT_ALLOWANCE.1).into()))
+    }
+
+    pub fn note_pruned(&mut self, first: u32, now: Duration) {
+        let (_, until, times) = self.lacks_below;
+        if until <= now {
+            self.lacks_below = (first, now + (doubled(times) * 8).min(IDLE_SEARCH), times + 1);
+        }
+    }
+
+    /// The first block for which it is awaited, if it lacks earlier ones.
+    pub fn first_block(
+        &self,
+        provider: &Provider,
+        now: Duration,
+        alarms: &mut Vec<Duration>,
+    ) -> u32 {
+        let root = provider.roots.first().filter(|_| provider.is_pruned || provider.is_unproved);
+        let (first, until, _) = self.lacks_below;
+        alarms.push(until);
+        root.map_or(0, |root| root.first).max(if now < until { first } else { 0 })
+    }
+
+    /// Since when it has been short of the ledger's block, while the wallet has wanted that.
+    pub fn behind_since(&mut self, provider: &Provider, turn: &Turn) -> Option<Duration> {
+        let is_short = turn.is_wanted && turn.cursor(&provider.key) < turn.tip();
+        self.behind.note(is_short && (turn.is_ready || self.behind.0.is_some()), turn)
+    }
+
+    /// For which blocks the figures wait for it, if for any.
+    pub fn say(
+        &mut self,
+        provider: &Provider,
+        turn: &Turn,
+        alarms: &mut Vec<Duration>,
+    ) -> Option<Say> {
+        let (progress, key) = (turn.progress(), &provider.key);
+        let last =
+            provider.stuck_at.map(|at| self.parts_at.map_or(at, |parted| at.min(parted - 1)));
+        let last = last.filter(|&last| progress.cursor(key) < last);
+        if last.is_none() {
+            self.later.patience = Patience::default();
+        }
+        // With a gap there is no total to guard, so nothing waits for a provider that may close it.
+        let is_void =
+            provider.is_blamed || progress.is_revisiting(key) && progress.lost_below().is_some();
+        // A restore may begin long after a provider has got stuck, so that one's time runs from when it is needed.
+        let has_blocks = last.is_some_and(|last| progress.whole() < last)
+            && provider.heard_at.is_some()
+            && !provider.roots.is_empty()
+            && !(is_void
+                || provider.is_replaying
+                || provider.is_unproved
+                || progress.lacks_next(key));
+        let has_time = self.later.has_time(has_blocks, turn, alarms);
+        let grace = self.behind_since(provider, turn).map(|since| since + SEARCH_GRACE);
+        match provider.presence {
+            _ if is_void => None,
+            // It keeps a moment for each new block, for as long as its roots open.
+            Presence::Present | Presence::Expected if provider.is_unproved => {
+                alarms.extend(grace);
+                grace.is_none_or(|end| turn.now < end).then_some(Say::New)
+            }
+            Presence::Present => Some(Say::All),
+            Presence::Expected => Some(Say::New),
+            Presence::Stuck if !provider.roots.is_empty() && !provider.is_unproved => {
+                last.map(Say::NewUpTo)
+            }
+            Presence::Stuck | Presence::Lapsed => last.filter(|_| has_time).map(Say::NewUpTo),
+        }
+    }
+
+    /// Keeps the time for which signing `is_held` by the provider, and says whether that has run out.
+    pub fn dawdles(&mut self, is_held: bool, turn: &Turn, alarms: &mut Vec<Duration>) -> bool {
+        if self.later.wait.is_none() {
+            self.pace = Patience::default();
+        }
+        let is_running =
+            is_held && turn.is_ready && turn.is_wanted && !self.pace.has_run_out(SILENT_PATIENCE);
+        let since = self.later.wait.filter(|_| is_running).map(|wait| wait.since);
+        alarms.extend(self.pace.read(since, turn.situation));
+        self.pace.has_run_out(SILENT_PATIENCE)
+    }
+}

@@ -1,0 +1,52 @@
+//! Which blocks are whole. Every base-coin total rests on this one rule.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::ProviderKey;
+
+/// The providers without whose word no block is whole. Any of them may be the only honest one.
+pub type Witnesses = BTreeMap<ProviderKey, Say>;
+
+/// For which blocks the figures wait for a provider.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Say {
+    /// The node hears it. If it has returned, it must make up the blocks that were whole without it.
+    All,
+    /// It may be back at any moment, and holds up only blocks that are not whole yet.
+    New,
+    /// The same, for a provider that has no blocks above this height.
+    NewUpTo(u32),
+}
+
+/// The highest block that a witness lets be whole, if it has `vouched` up to some height, and the blocks up to
+/// `before` were whole. A block that the wallet has `read` itself needs nobody's word.
+pub(crate) fn allowed(say: Say, vouched: u32, before: u32, read: &BTreeSet<u32>) -> u32 {
+    let from = if say == Say::All { vouched } else { vouched.max(before) };
+    let reach = (from + 1..).take_while(|it| read.contains(it)).last().unwrap_or(from);
+    match say {
+        Say::NewUpTo(last) if reach >= last => u32::MAX,
+        _ => reach,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_holds_back_the_blocks_on_which_it_has_a_say() {
+        let read = BTreeSet::from([21, 22, 24]);
+        for (say, vouched, expected) in [
+            (Say::All, 10, 10),
+            (Say::All, 20, 22),
+            (Say::All, 23, 24),
+            (Say::New, 10, 22),
+            (Say::New, 30, 30),
+            (Say::NewUpTo(25), 10, 22),
+            (Say::NewUpTo(22), 10, u32::MAX),
+            (Say::NewUpTo(25), 25, u32::MAX),
+        ] {
+            assert_eq!(allowed(say, vouched, 20, &read), expected, "{say:?} at {vouched}");
+        }
+    }
+}
