@@ -27,16 +27,13 @@ pub enum Comparison {
 
 /// Compares two roots as far as the objects at hand allow. Call it again as more of them come.
 ///
-/// The outcome does not depend on the order in which they do. It takes at most 30 rounds of needs.
+/// It takes at most 30 rounds of needs.
 pub fn compare(a: Root, b: Root, source: &impl Source) -> Comparison {
     let mut pair = Pair { roots: [a, b], source, needs: Default::default(), shared: None };
     let Some(conflict) = (a != b).then(|| pair.conflict()).flatten() else {
         return if pair.is_waiting() { Comparison::Needs(pair.needs) } else { Comparison::Agreed };
     };
-    // An earlier range may yet turn out to differ, and would be bisected in place of this one.
-    if !pair.is_waiting()
-        && let Some(claims) = pair.narrow(conflict)
-    {
+    if let Some(claims) = pair.narrow(conflict) {
         for ((root, claim), needs) in pair.roots.into_iter().zip(claims).zip(&mut pair.needs) {
             match claim.is_false(root, source) {
                 Ok(true) => return Comparison::False(root),
@@ -79,7 +76,7 @@ impl<S: Source> Pair<'_, S> {
         Some([a?, b?])
     }
 
-    /// The newest conflict.
+    /// The newest conflict that the objects at hand show.
     fn conflict(&mut self) -> Option<Conflict> {
         let (roots, source, ranges) = (self.roots, self.source, self.roots.map(Root::ranges));
         let peaks =

@@ -109,9 +109,12 @@ proptest! {
 
     #[test]
     fn a_malformed_index_leaves_its_author_convicted_or_owing_and_never_the_honest_side(seed: u64) {
+        use Corruption::{Bytes, Digest, Shape, Stray, Tail};
         let rng = &mut SmallRng::seed_from_u64(seed);
-        for corruption in [Corruption::Shape, Corruption::Digest, Corruption::Bytes] {
-            let (_, is_offered, end) = forged_dispute(corruption, rng);
+        for corruption in [Shape, Stray, Tail, Digest, Bytes] {
+            let (forged, is_offered, end) = forged_dispute(corruption, rng);
+            let never_decodes = matches!(corruption, Stray | Tail);
+            assert!(!(is_offered && never_decodes) || end == End::Unopened(forged), "{corruption:?}");
             assert!(!is_offered || end != End::Agreed, "{corruption:?}");
         }
     }
@@ -128,31 +131,51 @@ proptest! {
     }
 }
 
-#[test]
-fn a_payment_that_is_hidden_in_every_table_above_it_convicts() {
-    let (index, honest) = CHAIN.provider(0, BLOCKS - 1);
-    for hidden in [CHAIN.hits[1_000], CHAIN.hits[CHAIN.hits.len() - 1_000]] {
-        let (table, header) =
-            BlockTable::of_block(hidden.height, &CHAIN.blocks[hidden.height as usize].1).unwrap();
-        let entries = table.entries().iter().copied().filter(|it| it.0 != hidden.fingerprint);
-        let mut liar = CHAIN.index.clone();
-        let ids = CHAIN
-            .index
-            .pieces()
-            .map(Piece::id)
-            .filter(|id| id.range.heights().contains(&hidden.height));
-        ids.for_each(|id| _ = liar.remove(id));
-        liar.insert(Piece::of_table(
-            &BlockTable::new(table.block(), entries.collect()).unwrap(),
-            header.prev_blockhash,
-        ));
-        while let Some(block) = liar.settle(0, CHAIN.tip()).unwrap() {
-            liar.insert(CHAIN.piece(block.height));
-        }
-        let forged = liar.root(0, CHAIN.tip()).unwrap();
-        let end = run([(honest, &host(&index, &CHAIN)), (forged, &host(&liar, &CHAIN))], None);
-        assert_eq!(end, End::Convicted(forged));
+/// The chain's index, made with these tables in place of their blocks' own.
+fn index_with(tables: &[BlockTable]) -> (Index, Root) {
+    let mut index = CHAIN.index.clone();
+    for table in tables {
+        let next = table.block().height + 1;
+        let ids =
+            CHAIN.index.pieces().map(Piece::id).filter(|id| id.range.meets(&(next - 1..=next)));
+        ids.for_each(|id| _ = index.remove(id));
     }
+    let own = |height| tables.iter().find(|it| it.block().height == height);
+    while let Some(BlockId { height, .. }) = index.settle(0, CHAIN.tip()).unwrap() {
+        let (table, header) =
+            BlockTable::of_block(height, &CHAIN.blocks[height as usize].1).unwrap();
+        let parent =
+            own(height.wrapping_sub(1)).map_or(header.prev_blockhash, |it| it.block().hash);
+        index.insert(Piece::of_table(own(height).unwrap_or(&table), parent));
+    }
+    let root = index.root(0, CHAIN.tip()).unwrap();
+    (index, root)
+}
+
+#[test]
+fn payments_that_are_hidden_in_every_table_above_them_convict() {
+    let (index, honest) = CHAIN.provider(0, BLOCKS - 1);
+    let rng = &mut SmallRng::seed_from_u64(0);
+    for heights in [500..501, 19_400..19_401, 15_000..19_000] {
+        let empty = |height| BlockTable::new(CHAIN.id(height), Vec::new()).unwrap();
+        let paid = |from| CHAIN.hits.iter().find(|hit| hit.height >= from).unwrap().height;
+        let (liar, forged) = index_with(&Vec::from_iter(heights.step_by(200).map(paid).map(empty)));
+        {
+            let end =
+                run([(honest, &host(&index, &CHAIN)), (forged, &host(&liar, &CHAIN))], Some(rng));
+            assert_eq!(end, End::Convicted(forged));
+        }
+    }
+}
+
+#[test]
+fn the_true_table_of_a_rival_block_in_an_old_peak_convicts() {
+    let (index, honest) = CHAIN.provider(0, BLOCKS - 1);
+    let fork = CHAIN.fork(4_999, 1, &mut SmallRng::seed_from_u64(1));
+    let (rival, _) = BlockTable::of_block(5_000, &fork.blocks[5_000].1).unwrap();
+    let (liar, forged) = index_with(&[rival]);
+    let end = run([(honest, &host(&index, &CHAIN)), (forged, &host(&liar, &fork))], None);
+    assert_eq!(end, End::Convicted(forged));
 }
 
 #[test]

@@ -16,6 +16,10 @@ pub enum Corruption {
     Block,
     /// The trie has the true entries, and a fork where a leaf belongs.
     Shape,
+    /// The trie has an entry of a block after its range.
+    Stray,
+    /// The node's last child ends with another block than the node does.
+    Tail,
     /// A digest has the wrong count, or is of nothing.
     Digest,
     /// The node, the sketch or the block's table has the hash of altered bytes.
@@ -81,6 +85,9 @@ impl Forger<'_> {
         } else if corruption == Corruption::Bytes && self.rng.random() {
             let bytes = formats::alter(&node.encode().1, self.rng);
             return Some(self.keep(Kind::Node, link, bytes));
+        } else if corruption == Corruption::Tail {
+            node.children.last_mut()?.last = BlockHash::from_byte_array(self.rng.random());
+            return Some(self.keep(Kind::Node, link, node.encode().1));
         } else {
             self.table(&mut node.table, corruption)?;
         }
@@ -140,17 +147,20 @@ impl Forger<'_> {
 
     fn table(&mut self, table: &mut Table, corruption: Corruption) -> Option<()> {
         let trie = Trie::of(*table);
-        let entries =
+        let mut entries =
             if corruption == Corruption::Entries { self.edit(trie) } else { entries_of(trie) };
+        if corruption == Corruption::Stray {
+            entries.push(Entry { key: trie.top().keys().end - 1, count: 1 });
+        }
         let odds =
             if corruption == Corruption::Shape { 4.0 / (entries.len() + 40) as f64 } else { 0.0 };
         let is_fork = &mut |count| count > LEAF_ENTRIES || self.rng.random_bool(odds);
         let mut top = naive_trie(trie.top(), &entries, is_fork);
         match corruption {
-            Corruption::Entries | Corruption::Shape => {}
+            Corruption::Entries | Corruption::Shape | Corruption::Stray => {}
             Corruption::Digest => self.close(trie, trie.top(), &mut top),
             Corruption::Cell | Corruption::Bytes => return self.sketch(table, corruption),
-            Corruption::Block => return None,
+            Corruption::Block | Corruption::Tail => return None,
         }
         table.trie = self.steps(trie, trie.top(), &top, true);
         Some(())

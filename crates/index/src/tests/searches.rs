@@ -76,15 +76,16 @@ fn strangers_that_crowd_a_wallets_prefix_cost_it_one_more_request() {
 }
 
 #[test]
-fn the_hits_of_keys_that_every_block_pays_come_in_pages_with_exact_counts() {
-    let keys = Vec::from_iter((0..150).map(|it| Fingerprint(it << 32)));
-    let count = |height: u32, key: Fingerprint| if key.0 == 0 { 17_000 - height as u16 } else { 1 };
-    let (index, table) =
-        made_up(1_920, |height| keys.iter().map(|&key| (key, count(height, key))).collect());
-    let (hits, requests) = search(&index, table, &keys);
-    let of_block = |height| {
-        keys.iter().map(move |&it| Hit { height, fingerprint: it, count: count(height, it) })
+fn the_hits_of_busy_keys_come_in_pages_with_exact_counts_and_each_once() {
+    let keys = Vec::from_iter((0..300).map(|it| Fingerprint(it << 31)));
+    let of_block = |height: u32| {
+        let count = move |key: Fingerprint| if key.0 == 0 { 17_000 - height as u16 } else { 1 };
+        let paid = keys.iter().filter(move |_| !(1..1_024).contains(&height));
+        paid.map(move |&key| Hit { height, fingerprint: key, count: count(key) })
     };
+    let (index, table) =
+        made_up(1_920, |it| of_block(it).map(|hit| (hit.fingerprint, hit.count)).collect());
+    let (hits, requests) = search(&index, table, &keys);
     assert!(hits.into_iter().eq((0..1_920).flat_map(of_block)));
     assert_eq!(requests, 4);
 }
