@@ -149,7 +149,7 @@ impl Builder {
             let busy =
                 (!is_spend && number % 10 == 0).then(|| 1e6f64.powf(self.rng.random()) as u64);
             let hash =
-                busy.map_or(self.rng.random(), |rank| SmallRng::seed_from_u64(rank).random());
+                busy.map_or(self.rng.random(), |rank| SmallRng::seed_from_u64(!rank).random());
             all.push(fingerprint(hash, is_spend));
         }
         all.sort_unstable();
@@ -204,7 +204,7 @@ fn node(link: Link, bytes: &[u8]) -> Result<Node> {
 fn absence(tables: &[TableCost], blocks: u32, rng: &mut SmallRng) -> Option<SearchCost> {
     let mut mean = SearchCost::default();
     for tip in (0..TIPS).map(|_| rng.random_range(1_000_000..2_000_000)) {
-        let (first, from) = ((tip - 1_000_000) / SIZES[4] * SIZES[4], tip + 1 - blocks);
+        let (first, from) = ((tip - 1_000_000) / SIZES[5] * SIZES[5], tip + 1 - blocks);
         let root = Root { first, block: block(tip), hash: [0; 32] };
         // A wallet that is under two eras behind names only the keys that a sketch matches.
         let is_split = |range: Range| {

@@ -160,11 +160,8 @@ fn payments_that_are_hidden_in_every_table_above_them_convict() {
         let empty = |height| BlockTable::new(CHAIN.id(height), Vec::new()).unwrap();
         let paid = |from| CHAIN.hits.iter().find(|hit| hit.height >= from).unwrap().height;
         let (liar, forged) = index_with(&Vec::from_iter(heights.step_by(200).map(paid).map(empty)));
-        {
-            let end =
-                run([(honest, &host(&index, &CHAIN)), (forged, &host(&liar, &CHAIN))], Some(rng));
-            assert_eq!(end, End::Convicted(forged));
-        }
+        let end = run([(honest, &host(&index, &CHAIN)), (forged, &host(&liar, &CHAIN))], Some(rng));
+        assert_eq!(end, End::Convicted(forged));
     }
 }
 
