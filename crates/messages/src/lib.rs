@@ -10,6 +10,7 @@ mod objects;
 pub mod outspend;
 pub mod proofs;
 pub mod query;
+pub mod ration;
 pub mod relay;
 mod submission;
 mod submitter;

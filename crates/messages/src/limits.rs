@@ -97,10 +97,13 @@ pub(crate) const SUBMIT_PAUSES: [Duration; 3] =
 /// How long a refusal by the first providers to answer waits for the others.
 pub(crate) const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 
-/// The bytes a second that a provider sends in openings and whole blocks: a third of its line.
-pub const STAND_IN_RATE: u64 = 4_000_000;
-/// Calls for those that may wait their turn, which is about 6 s of work.
-pub const WAITING_STAND_INS: usize = 64;
+/// The bytes a second that a provider gives to the index's objects and to whole blocks: a third of the line.
+pub const INDEX_RATE: u64 = 4_000_000;
+/// A lane may run ahead of its rate by this much.
+pub const RATION_BURST: Duration = Duration::from_secs(1);
+/// Calls that wait in a lane of small answers, and in one of large ones. Either is several seconds of work.
+pub(crate) const WAITING_LIGHT: usize = 256;
+pub(crate) const WAITING_BULK: usize = 64;
 /// The wallet's own transactions that one submission may name as those that it replaces.
 pub const MAX_NAMED_RIVALS: usize = 64;
 /// The tags of relayed transactions that a provider remembers. At full load they last about six blocks.

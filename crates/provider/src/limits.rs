@@ -50,13 +50,6 @@ pub const NAMED_BLOCKS: usize = 16;
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
 
-/// The bytes a second that go to the index's objects and to whole blocks: a third of the line.
-pub const INDEX_RATE: u64 = 4_000_000;
-/// A lane may run ahead of its rate by this much.
-pub const RATION_BURST: Duration = Duration::from_secs(1);
-/// Calls that wait in a lane of small answers, and in one of large ones. Either is several seconds of work.
-pub const WAITING_LIGHT: usize = 256;
-pub const WAITING_BULK: usize = 64;
 /// Calls of one lane that are worked on at once. Each may wait for the disk.
 pub const PARALLEL_LOOKUPS: usize = 2;
 

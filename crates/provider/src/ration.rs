@@ -5,56 +5,13 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use kestrel_index::Name;
-use kestrel_messages::limits::NEW_BLOCKS;
-use kestrel_messages::query::Query;
+use kestrel_messages::limits::{INDEX_RATE, RATION_BURST};
+use kestrel_messages::ration::Kind;
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_protocol::Origin;
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::{INDEX_RATE, PARALLEL_LOOKUPS, RATION_BURST, WAITING_BULK, WAITING_LIGHT};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// Members' calls for the newest tables, which the whole fleet is waiting for, and for steps.
-    Urgent,
-    /// All other calls of members.
-    Members,
-    /// Visitors' calls for peaks, nodes and steps. A provider keeps its say by answering those.
-    Steps,
-    /// Visitors' calls for whole blocks.
-    Blocks,
-    /// All other calls of visitors. They get what the three above leave.
-    Visitors,
-}
-
-impl Kind {
-    /// None for a query that is not rationed.
-    pub fn of(query: &Query, is_member: bool) -> Option<Self> {
-        let (has_block, tables) = match query {
-            Query::Block(_) => (true, None),
-            Query::Opening(_) => (false, None),
-            Query::Objects(wanted) => {
-                let count = |is: fn(&&Name) -> bool| wanted.names.iter().filter(is).count();
-                let newest = wanted.tables_from.map(|from| from..=wanted.root.block.height);
-                let tables = count(|it| matches!(it, Name::BlockTable(_)))
-                    .saturating_add(newest.map_or(0, |it| it.size_hint().0));
-                let has_sketch = count(|it| matches!(it, Name::Sketch(_))) > 0;
-                (count(|it| matches!(it, Name::Block(_))) > 0, (!has_sketch).then_some(tables))
-            }
-            _ => return None,
-        };
-        let has_tables_up_to = |most| !has_block && tables.is_some_and(|tables| tables <= most);
-        Some(match is_member {
-            true if has_tables_up_to(NEW_BLOCKS as usize) => Self::Urgent,
-            true => Self::Members,
-            // A bisection may end with one block's table.
-            false if has_tables_up_to(1) => Self::Steps,
-            false if has_block => Self::Blocks,
-            false => Self::Visitors,
-        })
-    }
-}
+use crate::limits::PARALLEL_LOOKUPS;
 
 /// So many bytes a second. An answer is paid for once its size is known, and the next waits for that.
 struct Budget {
@@ -97,19 +54,14 @@ pub struct Ration([Lane; 5]);
 impl Default for Ration {
     fn default() -> Self {
         let whole = Budget::new(INDEX_RATE);
-        let lane = |waiting, budgets| Lane {
-            queue: Tasks::new(waiting),
-            turns: Turns::new(PARALLEL_LOOKUPS),
-            budgets,
-        };
-        let part = |share| vec![Budget::new(INDEX_RATE / share), whole.clone()];
-        Self([
-            lane(WAITING_LIGHT, vec![Budget::new(INDEX_RATE)]),
-            lane(WAITING_BULK, part(2)),
-            lane(WAITING_LIGHT, part(8)),
-            lane(WAITING_BULK, part(8)),
-            lane(WAITING_BULK, vec![whole.clone()]),
-        ])
+        Self(Kind::ALL.map(|kind| {
+            let own = kind.own_rate().map(Budget::new);
+            Lane {
+                queue: Tasks::new(kind.waiting()),
+                turns: Turns::new(PARALLEL_LOOKUPS),
+                budgets: own.into_iter().chain(kind.pays_whole().then(|| whole.clone())).collect(),
+            }
+        }))
     }
 }
 

@@ -10,6 +10,7 @@ use kestrel_index::{Fingerprint, Name};
 use kestrel_messages::limits::{MAX_QUERY_ENDINGS, MAX_QUERY_OUTPUTS, REPLY_BYTES};
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_messages::query::{self, Answer, Query, header_heights};
+use kestrel_messages::ration::Kind;
 use kestrel_messages::{
     Ancestors, Ending, Indexed, Refusal, RelayedTags, Submission, Wanted, highest_tips,
 };
@@ -24,7 +25,7 @@ use crate::limits::{
     ANCESTORS_BUDGET, CACHED_BLOCKS, NAMED_BLOCKS, PARALLEL_BLOCK_READS, PARALLEL_BOOK_CHECKS,
     PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
-use crate::ration::{Kind, Ration};
+use crate::ration::Ration;
 use crate::{BaseNode, RpcError};
 
 pub fn attach(setup: &mut Setup, base: BaseNode, pieces: Arc<Pieces>, endings: Endings) {

@@ -12,17 +12,16 @@ use bitcoin::{
     Amount, Block, OutPoint, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, Txid, WScriptHash,
 };
 use kestrel_chain::{BlockId, Bundle, Header};
+use kestrel_index::BlockTable;
 use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, Payload, Tokens, View, apply, find_nonce};
 use kestrel_traffic::MARK;
-use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::{
-    Action, Ledger, Network, Order, Origin, Seed, Signer, Step, Subject, Vault, Wallet,
+    Action, Ledger, Network, Order, Origin, Seed, Signer, Subject, Vault, Wallet,
 };
 use serde::Serialize;
 
 /// As many as a wallet hands out fresh addresses for.
 const SWAPS_PER_BLOCK: u32 = 20;
-const EMPTY_FILTER: &[u8] = &[0];
 const LOT: u64 = 100;
 const CARRIER: u64 = 330;
 
@@ -155,13 +154,7 @@ impl Trader {
         self.wallet.follow(&self.chain);
         // All of the wallet's transactions are marked, so a search has nothing to add.
         let provider = [0; 32];
-        let blocks = self.wallet.unsearched(&self.chain, &provider).into_iter();
-        let claims: Vec<_> = blocks.map(|block| (block, filter::hash(EMPTY_FILTER))).collect();
-        while let Some(Step::Filter(block)) =
-            self.wallet.search(&self.chain, provider, &claims, None)
-        {
-            self.wallet.read_filter(block, EMPTY_FILTER);
-        }
+        self.wallet.passed(provider, self.chain.block().height);
         self.wallet.conclude(&[provider], &[], &[provider], 0);
         self.save();
     }
@@ -219,10 +212,13 @@ pub fn wallet(swaps: u32, rounds: usize) -> Result<WalletReport> {
 
         let block = t.block(SWAPS_PER_BLOCK / 2)?;
         times.of("follow a block", || t.follow(&block));
-        let indexed = Indexed::new(&block.0, MARK).expect("a whole block");
-        let read =
-            times.of("match a filter", || t.wallet.read_filter(t.chain.block(), indexed.filter()));
-        ensure!(read.is_some(), "a malformed filter");
+        let (table, _) =
+            BlockTable::of_block(t.chain.block().height, &block.0).expect("a whole block");
+        let hits = times.of("match a block's table", || {
+            let spends = t.wallet.watched_spends(true).into_iter().map(|(_, spend)| spend);
+            table.hits(&Vec::from_iter(t.wallet.watched_scripts().into_iter().chain(spends)))
+        });
+        ensure!(!hits.is_empty(), "a block's table lacks the wallet's swaps");
         let empty = t.block(0)?;
         t.follow(&empty);
         t.chain.headers.pop();

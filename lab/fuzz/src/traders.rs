@@ -95,6 +95,8 @@ pub struct Traders {
     /// What each wallet has saved.
     pub maker_file: Vec<Vec<u8>>,
     taker_file: Vec<Vec<u8>>,
+    /// The maker's, from before it saw any block.
+    empty_file: Vec<Vec<u8>>,
 }
 
 pub static TRADERS: LazyLock<Traders> = LazyLock::new(Traders::new);
@@ -145,20 +147,29 @@ impl Traders {
             wallet.follow(&shown);
             wallet
         });
+        let empty_file = saved(&mut wallets[0]);
         shown.mine(funding(&shown.ledger, &mut wallets), &mut wallets);
 
         let sell = Action::Sell { tokens: 300u64.into(), price: 90_000u64.into(), seconds: None };
         let Ok(Outcome::Placed(item)) = wallets[0].place(&shown, TIME, &sell.into()) else {
             panic!("no offer")
         };
-        let mut maker_file = saved(&mut wallets[0]);
+        let mut maker_file = [empty_file.clone(), saved(&mut wallets[0])].concat();
         let split = wallets[0].poll_send().unwrap().transactions.remove(0);
         let indexed = shown.mine(split, &mut wallets);
         let offer =
             wallets[0].activity(item.id).unwrap().offer.unwrap().text.unwrap().parse().unwrap();
         let quote = wallets[0].quote(&shown, TIME, &Posting::new(TERMS, Tokens(1), 600)).unwrap();
         maker_file.extend(saved(&mut wallets[0]));
-        Self { shown, indexed, offer, quote, maker_file, taker_file: saved(&mut wallets[1]) }
+        Self {
+            shown,
+            indexed,
+            offer,
+            quote,
+            maker_file,
+            empty_file,
+            taker_file: saved(&mut wallets[1]),
+        }
     }
 
     pub fn open(&self, file: &[Vec<u8>]) -> Option<Wallet> {
@@ -170,6 +181,10 @@ impl Traders {
 
     pub fn maker(&self) -> Wallet {
         self.open(&self.maker_file).unwrap()
+    }
+
+    pub fn restored_maker(&self) -> Wallet {
+        self.open(&self.empty_file).unwrap()
     }
 
     pub fn taker(&self) -> Wallet {

@@ -1,26 +1,23 @@
 //! What wallets and markets take from providers, peers, counterparties and files.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bitcoin::consensus::deserialize;
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockHash, BlockId};
+use kestrel_index::{BlockTable, Index, Piece};
 use kestrel_ledger::Tokens;
 use kestrel_market::message::{Call, Note, Reply, Request, Ticket, decode, encode};
 use kestrel_market::{Book, Gossip, Listing, Maker, Sheet, Stall, Step};
 use kestrel_messages::Ending;
 use kestrel_protocol::{Now, PeerId};
-use kestrel_wallet::commitment::{Commitment, Opening, Trie};
-use kestrel_wallet::filter;
-use kestrel_wallet::lookup::{FINGERPRINT_BITS, Listing as Hits, Lookup};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{Provider, Searcher, Situation};
-use kestrel_wallet::{Action, Annex, Digest, Excerpt, Ledger, Share, Wallet};
+use kestrel_wallet::{Action, Archive, Indexed, Ledger, Share, Subject, Wallet};
 
 use crate::Target;
 use crate::fixture::FIXTURE;
-use crate::traders::{Shown, TERMS, TIME, TRADERS, network};
+use crate::traders::{TERMS, TIME, TRADERS, network};
 
 const NOW: Now = Now { elapsed: Duration::ZERO, unix: Duration::from_secs(TIME) };
 const PEER: PeerId = PeerId(1);
@@ -88,87 +85,88 @@ pub const ENDING: Target = Target {
     },
 };
 
-/// A wallet's query to a provider, or a provider's answers to a wallet that searches the whole chain
-/// or its last block.
+/// A provider of the traders' chain, whose last block alone has any entries.
+struct Host(Index);
+
+static HOST: LazyLock<Host> = LazyLock::new(|| {
+    let (mut index, tip) = (Index::default(), TRADERS.shown.block());
+    while let Some(block) = index.settle(1, tip).unwrap() {
+        let table = match block == tip {
+            true => BlockTable::of_checked(block, TRADERS.indexed.raw()),
+            false => BlockTable::new(block, Vec::new()),
+        };
+        let parent = TRADERS.shown.header(block.height).unwrap().prev_blockhash;
+        index.insert(Piece::of_table(&table.unwrap(), parent));
+    }
+    Host(index)
+});
+
+impl Archive for Host {
+    fn block_at(&self, height: u32) -> Option<BlockId> {
+        Some(BlockId { height, hash: TRADERS.shown.hash_at(height)? })
+    }
+
+    fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
+        (block == TRADERS.shown.block().hash).then(|| &TRADERS.indexed)
+    }
+
+    fn blocks(&self) -> Vec<BlockId> {
+        Vec::new()
+    }
+
+    fn index(&self) -> &Index {
+        &self.0
+    }
+}
+
+/// A search from height `from` by a new wallet with the maker's words, with these answers.
+fn search(from: u32, mut answer: impl FnMut(&Query) -> Option<Answer>) -> Wallet {
+    let (mut wallet, mut searcher) = (TRADERS.restored_maker(), Searcher::default());
+    let tip = TRADERS.shown.block();
+    wallet.rescan(from);
+    for now in (0..8).map(Duration::from_secs) {
+        let roots = HOST.0.root(1, tip).into_iter().collect();
+        let situation = Situation {
+            now,
+            attended_at: now,
+            online_since: Duration::ZERO,
+            is_metered: false,
+            target: tip.height,
+            providers: vec![Provider { heard_at: Some(now), roots, ..Provider::default() }],
+        };
+        for request in searcher.poll(&mut wallet, &TRADERS.shown, &situation) {
+            searcher.answer(request.id, answer(&request.query));
+        }
+    }
+    wallet
+}
+
+/// A wallet's query to a provider, or the answers to a wallet that searches the whole chain or its last block.
 pub const WALLET_QUERY: Target = Target {
     name: "wallet_query",
     run: |data| {
         match query::decode(data) {
-            Some(Query::Proofs { fingerprints, from, .. }) => {
-                _ = TRADERS.indexed.proofs(&fingerprints, from)
-            }
             Some(Query::Submit(submission)) => _ = submission.decode(),
-            Some(Query::Lookup(lookup)) => {
-                let ranges = lookup.ranges().unwrap_or_default();
-                let hits = TRADERS.indexed.hits(lookup.first, &ranges).collect();
-                lookup.listing(hits, lookup.last, |_| None);
-            }
-            _ => {}
-        }
-        Trie::from_bytes(7, BlockId { height: 7, ..TRADERS.shown.block() }, data);
-        if let Some((commitment, lookup, opening)) = query::decode::<(_, _, Opening)>(data) {
-            opening.verify(commitment, &lookup);
+            Some(query) => _ = HOST.answer(&query),
+            None => {}
         }
         let Some((from, answers)) = query::decode::<(u32, Vec<Answer>)>(data) else { return };
-        let (mut wallet, mut searcher) = (TRADERS.taker(), Searcher::default());
-        wallet.rescan(from);
-        // The provider has signed whatever digest comes first, as a liar may.
-        let annex = answers.iter().find_map(|answer| match answer {
-            Answer::Excerpt(it) => {
-                Some(Annex { block: TRADERS.shown.block(), digest: it.digest.hash() })
-            }
-            _ => None,
-        });
         let mut answers = answers.into_iter();
-        for seconds in 0..8 {
-            let now = Duration::from_secs(seconds);
-            let providers =
-                vec![Provider { key: [0; 32], heard_at: Some(now), annex, ..Provider::default() }];
-            // The chain is too short for a lookup, unless the node seems to be catching up.
-            let ledger = Shown { is_synced: from > 0 || seconds > 2, ..TRADERS.shown.clone() };
-            let situation = Situation {
-                now,
-                attended_at: now,
-                online_since: Duration::ZERO,
-                is_metered: false,
-                target: 17,
-                providers,
-                next: None,
-            };
-            for request in searcher.poll(&mut wallet, &ledger, &situation) {
-                searcher.answer(request.id, answers.next());
-            }
-        }
-        use_wallet(&mut wallet);
+        use_wallet(&mut search(from, |_| answers.next()));
     },
     seeds: || {
-        let (block, indexed) = (TRADERS.shown.block(), &TRADERS.indexed);
-        let hits: Vec<_> = indexed.hits(block.height, &[0..=1 << FINGERPRINT_BITS]).collect();
-        let fingerprints: Vec<_> = hits.iter().map(|hit| hit.fingerprint).collect();
-        let (proofs, fee_rate) = (indexed.prove(&fingerprints, 0), Some(2_000));
-        let by_filter = vec![
-            Answer::Hashes { hashes: vec![filter::hash(indexed.filter())], fee_rate },
-            Answer::Filters(vec![indexed.filter().to_vec()]),
-            proofs.clone(),
-        ];
-        let (digest, filter) =
-            (Digest(vec![filter::hash(indexed.filter())]), indexed.filter().to_vec().into());
-        let by_annex = vec![Answer::Excerpt(Excerpt { digest, filter }), proofs.clone()];
-        let by_lookup =
-            vec![Answer::Listing { listing: Hits { last: block, hits }, fee_rate }, proofs];
-        let source = |range: RangeInclusive<_>| Some(indexed.hits(7, &[range]).collect());
-        let trie = |_| Trie::build(7, BlockId { height: 7, ..block }, source).map(Arc::new);
-        let (commitment, lookup) =
-            (Commitment::at(7..7, 11, trie).unwrap(), Lookup::new(7..=7, 1, &fingerprints));
-        let opening = commitment.open(7, &lookup, trie, |_| Some(source)).unwrap();
-        vec![
-            query::encode(&(commitment, lookup, opening)),
-            query::encode(&Query::Lookup(Lookup::new(1..=99, 99, &fingerprints))),
-            query::encode(&Query::Proofs { height: 1, hash: None, fingerprints, from: 0 }),
-            query::encode(&(block.height, by_filter)),
-            query::encode(&(block.height, by_annex)),
-            query::encode(&(0u32, by_lookup)),
-        ]
+        let (mut seeds, tip) = (Vec::new(), TRADERS.shown.block().height);
+        for from in [0, tip] {
+            let mut answers = Vec::new();
+            let wallet = search(from, |query| {
+                seeds.push(query::encode(query));
+                HOST.answer(query).inspect(|answer| answers.push(answer.clone()))
+            });
+            assert!(answers.iter().any(|answer| matches!(answer, Answer::Proofs { .. })));
+            assert_eq!(wallet.progress().front(), tip);
+            seeds.push(query::encode(&(from, answers)));
+        }
+        seeds
     },
 };
 

@@ -9,7 +9,7 @@ use kestrel_ledger::LedgerHash;
 use kestrel_liars::Replayed;
 use kestrel_scenario::Figures;
 use kestrel_store::LedgerView;
-use kestrel_wallet::filter::Indexed;
+use kestrel_wallet::Indexed;
 
 use crate::engine::Nanos;
 use crate::runs::SharedRun;
@@ -29,7 +29,7 @@ pub struct Mined {
     pub wire: Bytes,
     /// Bytes on the wire of this bundle and of all before it.
     pub wire_total: u64,
-    /// The base block. One that is not whole lacks its unmarked transactions, and has no filter.
+    /// The base block. One that is not whole lacks its unmarked transactions.
     pub raw: Bytes,
     pub is_whole: bool,
     pub ledger: LedgerHash,
@@ -58,9 +58,9 @@ pub struct Cut {
 }
 
 impl Mined {
-    /// The block's filter and proofs, for wallets.
-    pub fn indexed(&self, mark: u8) -> &Indexed {
-        self.indexed.get_or_init(|| Indexed::new(&self.raw, mark).expect("it was bundled before"))
+    /// The block's proofs, for wallets.
+    pub fn indexed(&self) -> &Indexed {
+        self.indexed.get_or_init(|| Indexed::new(&self.raw).expect("it was bundled before"))
     }
 
     /// Made on first use, since history is never sliced.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kestrel_chain::MAX_PROOF_BYTES;
+use kestrel_messages::ration::Kind;
 use kestrel_protocol::{Job, Message};
 
 use crate::engine::Nanos;
@@ -38,8 +39,10 @@ const REWIND_NS: Nanos = 2_000_000;
 /// A provider's call to its full node, and for each byte of a block, hex decoding and bundling.
 const RPC_NS: Nanos = 500_000;
 const RPC_BYTE_NS: Nanos = 8;
-/// Making a block's filter, for each byte of the block.
-const FILTER_BYTE_NS: Nanos = 11;
+/// Making a block's table, for each byte of the block.
+const TABLE_BYTE_NS: Nanos = 11;
+/// Making an opening, for each of its bytes.
+const OPENING_BYTE_NS: Nanos = 80;
 
 /// Threads that run checks and reads, beside the machine's thread and the ledger's.
 const CHECK_THREADS: usize = 2;
@@ -61,9 +64,18 @@ pub fn proving_cost(front_bytes: usize, proofs: Proofs) -> Nanos {
     proof_cost(PROVING_NS, proofs) * proofs_in(front_bytes)
 }
 
-/// Fetching a block from the full node and making its filter.
-pub fn filter_cost(block_bytes: usize) -> Nanos {
-    rpc_cost(block_bytes) + FILTER_BYTE_NS * block_bytes as Nanos
+/// Fetching a block from the full node and making its table.
+pub fn table_cost(block_bytes: usize) -> Nanos {
+    rpc_cost(block_bytes) + TABLE_BYTE_NS * block_bytes as Nanos
+}
+
+/// An answer from the index. A visitor's is taken to be an opening, and a large one of a member's a block.
+pub fn index_answer_cost(kind: Kind, bytes: usize) -> Nanos {
+    match kind {
+        Kind::Urgent | Kind::Steps => 0,
+        Kind::Members | Kind::Blocks => rpc_cost(bytes),
+        Kind::Visitors => OPENING_BYTE_NS * bytes as Nanos,
+    }
 }
 
 /// When each thread of one process is next free.

@@ -1,6 +1,6 @@
 //! A trader at a node: the product's wallet and wallet file, and a client that swaps.
 //!
-//! Transactions go to the providers through the swarm. Filters and proofs come straight from the
+//! Transactions go to the providers through the swarm. Its search reads blocks straight from the
 //! chain, as if from one honest provider that answers at once.
 
 use std::collections::VecDeque;
@@ -12,12 +12,11 @@ use kestrel_traders::{Lot, SPARE_COINS, Statement};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Kind, Outcome};
 use kestrel_wallet::{
-    Action, Error, Ledger, Network, Offer, Origin, Parcel, ProviderKey, Seed, Signer, Step,
-    Subject, Vault, Wallet, filter,
+    Action, Error, Ledger, Network, Offer, Origin, Parcel, ProviderKey, Seed, Signer, Subject,
+    Vault, Wallet,
 };
 use kestrel_worker::wallet::{Shown, WalletFile};
 
-use crate::catalogue::Catalogue;
 use crate::computer::{Context, Note};
 use crate::market::{Bot, Carriers};
 use crate::oracle::hash_of;
@@ -240,40 +239,32 @@ fn look(node: u32, wallet: &mut Wallet, ledger: &dyn Ledger) -> impl Iterator<It
     balance.into_iter().chain(history.map(|history| Seen::WalletHistory { node, history }))
 }
 
-/// A block that `may_pay` rules out gets an empty filter, which is quicker to read than its own.
+/// It passes over the blocks that `may_pay` rules out.
 pub fn search(
     wallet: &mut Wallet,
     ledger: &dyn Ledger,
     world: &World,
     may_pay: impl Fn(BlockId) -> bool,
 ) -> Option<()> {
-    let catalogue: &Catalogue = &world.commons.catalogue;
-    let indexed = |block| Some(catalogue.get(block)?.indexed(world.commons.mark));
-    let filter =
-        |block| if may_pay(block) { Some(indexed(block)?.filter()) } else { Some(&[0][..]) };
-    while ledger.is_synced() && wallet.is_unsearched(ledger, &SEARCHED_WITH) {
-        let claim = |block| Some((block, filter::hash(filter(block)?)));
-        let claims: Vec<_> =
-            wallet.unsearched(ledger, &SEARCHED_WITH).into_iter().map_while(claim).collect();
-        claims.first()?;
-        let mut done = None;
-        while let Some(step) = wallet.search(ledger, SEARCHED_WITH, &claims, done.as_ref()) {
-            match &step {
-                Step::Filter(block) => wallet.read_filter(*block, filter(*block)?)?,
-                Step::Proofs(block, fingerprints) => {
-                    let mut from = Some(0);
-                    while let Some(position) = from {
-                        let proofs;
-                        (proofs, from) = indexed(*block)?.proofs(fingerprints, position);
-                        wallet.found(ledger, *block, proofs)?;
-                    }
-                }
+    loop {
+        let height = wallet.progress().cursor(&SEARCHED_WITH) + 1;
+        let is_next = ledger.is_synced() && wallet.is_at(ledger);
+        let block = ledger.hash_at(height).filter(|_| is_next).map(|hash| BlockId { height, hash });
+        if let Some(block) = block {
+            if may_pay(block) {
+                wallet.read_block(ledger, height, world.commons.catalogue.get(block)?.indexed())?;
             }
-            done = Some(step);
+            // A payment can widen the keys, which sends the search back.
+            if wallet.progress().cursor(&SEARCHED_WITH) + 1 == height {
+                wallet.passed(SEARCHED_WITH, height);
+            }
+            continue;
         }
         wallet.conclude(&[SEARCHED_WITH], &[], &[SEARCHED_WITH], 0);
+        if wallet.progress().cursor(&SEARCHED_WITH) + 1 >= height {
+            return Some(());
+        }
     }
-    wallet.conclude(&[SEARCHED_WITH], &[], &[SEARCHED_WITH], 0).map(drop)
 }
 
 fn history(node: u32, wallet: &Wallet) -> Option<Note> {

@@ -4,6 +4,7 @@ mod client;
 mod disputes;
 mod market;
 mod outputs;
+mod ration;
 mod responder;
 mod wallet;
 
@@ -28,7 +29,7 @@ use crate::phases::Marks;
 use crate::sockets::{Packet, Sockets};
 use crate::storage::{Jobs, Storage};
 use crate::trader::{Errand, Trader};
-use crate::wallets::{OpenWallet, WalletFile};
+use crate::wallets::{OpenWallet, RelayService, WalletFile};
 use crate::world::{EPOCH, MS, SECOND};
 
 /// How long a snapshot or compaction takes on its own thread.
@@ -88,6 +89,8 @@ pub struct Process {
     pub jobs: Jobs,
     pub cpu: Cpu,
     pub wallet: Option<Box<OpenWallet>>,
+    /// It runs beside that wallet, and on a monitor.
+    relay: Option<Box<RelayService>>,
     pub market: Option<Box<Marketplace>>,
     /// The client of a `purchase` step, with its wallet once the node is ready.
     shopper: Option<Box<(Shopper, Option<kestrel_worker::wallet::WalletFile>)>>,
@@ -105,8 +108,7 @@ pub struct Process {
     /// Counts a provider's requests for proofs. Each withdraws the one before.
     proving: u32,
     dispute_cost: disputes::DisputeCost,
-    /// When each answer that it is giving for another provider has had its share of the line.
-    stand_ins: Vec<Nanos>,
+    ration: Option<Box<ration::Ration>>,
     status: Option<Status>,
     /// What the last reply said: its state, and its block if that was confirmed.
     replied: Option<(State, Option<BlockId>)>,
@@ -136,6 +138,7 @@ impl Process {
             jobs,
             cpu: Cpu::default(),
             wallet: None,
+            relay: None,
             market: None,
             shopper: None,
             has_view: false,
@@ -148,7 +151,7 @@ impl Process {
             rpc_fault: None,
             proving: 0,
             dispute_cost: Default::default(),
-            stand_ins: Vec::new(),
+            ration: None,
             status: None,
             replied: None,
             marks: Marks::default(),
@@ -250,7 +253,7 @@ impl Process {
     /// Carries on after a pause. Clients ask anew.
     pub fn wake(&mut self, noticed: Option<Input>, host: &mut Hardware, context: &mut Context) {
         self.replied = None;
-        self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
+        self.stir_wallet();
         self.market.iter_mut().for_each(|market| market.stir());
         if let Some(input) = noticed {
             self.marks = Marks::default();
@@ -333,6 +336,7 @@ impl Process {
     /// Carries out all that the machine asks, and replies to the node's client.
     pub fn settle(&mut self, host: &mut Hardware, context: &mut Context) {
         let now = host.now(self.started, context.now);
+        self.open_relay(host, context);
         while let Some(output) = match &mut self.liar {
             Some(liar) => liar.poll(&mut self.machine, now),
             None => self.machine.poll(),

@@ -1,7 +1,8 @@
 //! Carries out what the machine asks, and plays a provider's full node.
 
 use kestrel_chain::BlockId;
-use kestrel_messages::limits::{STAND_IN_RATE, WAITING_STAND_INS};
+use kestrel_index::Root;
+use kestrel_messages::ration::Kind;
 use kestrel_protocol::limits::SOURCE_POLL;
 use kestrel_protocol::{
     Annex, CloseReason, Command, Event, Input, Job, Message, MonitorMessage, Output, RollbackCause,
@@ -13,15 +14,12 @@ use rand::Rng;
 
 use super::{Hardware, Process, Work, trace};
 use crate::computer::{Context, Note};
-use crate::cpu::{filter_cost, proving_cost, rpc_cost};
+use crate::cpu::{index_answer_cost, proving_cost, rpc_cost, table_cost};
 use crate::engine::Nanos;
 use crate::full_node;
 use crate::market::FullNodeCall;
-use crate::wallets::Answers;
 use crate::world::{MS, SECOND};
 
-/// For a provider to make an opening, or to read a whole block.
-const STAND_IN_TAKES: Nanos = 40 * MS;
 /// How long a provider takes to get a doubted block from its signers and hear its full node's word.
 const DOUBT_TIME: Nanos = 400 * MS;
 /// What a provider sends of a block within this time counts as copies of a new one.
@@ -108,7 +106,7 @@ impl Process {
                     trace("  ", &self.standings(), context);
                 }
                 self.jobs.show(status);
-                self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
+                self.stir_wallet();
                 if self.status.is_none_or(|old| {
                     (old.reason, old.block, old.target)
                         != (status.reason, status.block, status.target)
@@ -129,12 +127,7 @@ impl Process {
                     None => Some(event),
                 };
                 let Some(event) = event else { return };
-                let event = match self.wallet.as_mut().zip(world.wallets.as_ref()) {
-                    Some((wallet, common)) => {
-                        wallet.on_event(event, host.now(self.started, context.now).elapsed, common)
-                    }
-                    None => Some(event),
-                };
+                let event = self.offer_to_wallet(event, host.now(self.started, context.now), world);
                 event.into_iter().for_each(|event| self.on_event(event, host, context));
             }
         }
@@ -179,19 +172,17 @@ impl Process {
                 let body = Some(query::encode(&Answer::Accepted).into());
                 (context.now + rpc_cost(0), Command::Answer { peer, call, body })
             }
-            Event::Asked { peer, call, service: Service::Wallet, body, .. }
+            Event::Asked { peer, call, service: Service::Wallet, is_member, body, .. }
                 if let Some((tip, wallets)) =
-                    host.full_node.as_ref().zip(context.world.wallets.as_ref())
-                    && let Host::Provider(provider) = host.who =>
+                    host.full_node.as_ref().zip(context.world.wallets.as_ref()) =>
             {
-                let key = &context.world.keys[provider as usize];
-                let is_rationed = query.as_ref().is_some_and(Query::is_for_stand_in);
+                let kind = query.as_ref().and_then(|query| Kind::of(query, is_member));
                 let mut body =
-                    query.and_then(|it| wallets.answers.get((it, body), tip, key, context.world));
+                    query.and_then(|it| wallets.answers.get((it, body), tip, context.world));
                 let mut at = context.now + rpc_cost(0);
-                if is_rationed && let Some(bytes) = body.as_ref().map(|it| it.len()) {
-                    match self.stand_in_turn(bytes, context.now) {
-                        Some(turn) => at = turn + STAND_IN_TAKES * host.slowdown,
+                if let Some((kind, bytes)) = kind.zip(body.as_ref().map(|it| it.len())) {
+                    match self.ration.get_or_insert_default().turn(kind, bytes, context.now) {
+                        Some(turn) => at = turn + index_answer_cost(kind, bytes) * host.slowdown,
                         None => body = None,
                     }
                 }
@@ -231,16 +222,6 @@ impl Process {
         {
             *self.sent.entry(*block).or_default() += bytes.len();
         }
-    }
-
-    /// When a provider begins on an answer for another provider. None if too many are waiting.
-    fn stand_in_turn(&mut self, bytes: usize, now: Nanos) -> Option<Nanos> {
-        self.stand_ins.retain(|&end| end > now);
-        let start = self.stand_ins.last().copied().unwrap_or(now);
-        (self.stand_ins.len() < WAITING_STAND_INS).then(|| {
-            self.stand_ins.push(start + bytes as u64 * SECOND / STAND_IN_RATE);
-            start
-        })
     }
 
     /// Tells a provider's machine where its full node stands.
@@ -283,17 +264,18 @@ impl Process {
     }
 }
 
-/// A provider makes the filter of each new tip, and gives its machine the annex. Where no node has a
-/// wallet in use, nobody reads the digest, so the model spares itself the filter.
+/// A provider makes the table of each new tip, and gives its machine the annex. Where no node has a
+/// wallet in use, nobody opens the root, so the model spares itself the index.
 fn annex_tip(block: BlockId, host: &mut Hardware, context: &mut Context) {
     let world = context.world;
     let Some(mined) = host.full_node.as_ref().and(world.commons.catalogue.get(block)) else {
         return;
     };
-    let annex = match world.wallets {
-        Some(_) => Answers::annex(&mined.chain, world),
-        None => Annex { digest: [0; 16], fee_rate: None, index: Some((0, block.height, [0; 16])) },
+    let root = match &world.wallets {
+        Some(wallets) => wallets.answers.root(block, world),
+        None => Some(Root { first: world.coin.genesis_height, block, hash: [0; 32] }),
     };
-    let at = context.now + filter_cost(mined.raw.len()) * host.slowdown;
+    let annex = Annex::new(None, root, false);
+    let at = context.now + table_cost(mined.raw.len()) * host.slowdown;
     host.sockets.later(at, Work::Input(Input::Command(Command::Annex { block, annex })), context);
 }

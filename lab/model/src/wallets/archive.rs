@@ -1,126 +1,138 @@
 //! What an honest provider answers to wallets.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
-use kestrel_chain::{BlockHash, BlockId, Chain};
-use kestrel_protocol::Annex;
-use kestrel_wallet::commitment::Trie;
-use kestrel_wallet::filter::Indexed;
+use kestrel_chain::{BlockHash, BlockId, Chain, Leaf, OutPoint};
+use kestrel_index::{BlockTable, Fingerprint, Index, Piece, Root, SIZES};
 use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::{Addendum, Archive, Excerpt};
+use kestrel_wallet::{Archive, Indexed};
 
+use crate::catalogue::Mined;
 use crate::world::World;
 
-/// The entries that a generated mean block adds to an index.
-const MEAN_BLOCK_HITS: u64 = 2_350;
+const SOUND: &str = "memory is never damaged";
 
 /// The fleet has one wallet, so few questions and answers differ, and each is kept once.
 #[derive(Default)]
 pub struct Answers {
     /// By the provider's tip and the question.
     known: Mutex<BTreeMap<(BlockId, Bytes), Known>>,
-    tries: Mutex<Tries>,
-    filters: Mutex<BTreeSet<Bytes>>,
-    /// Excerpts as relays send them.
-    bodies: Mutex<BTreeSet<Bytes>>,
+    /// All providers share it. It has every root that one of them has signed, on any fork.
+    index: Mutex<Arc<Index>>,
+    /// Objects, and the replies that carry them.
+    copies: Mutex<Copies>,
 }
-
-/// By their first heights and last blocks.
-type Tries = BTreeMap<(u32, BlockId), Option<Arc<Trie>>>;
 
 /// Worked out once, by whichever thread first needs it.
 type Known = Arc<OnceLock<Option<Bytes>>>;
 
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 impl Answers {
     /// Answers a query that came as `body`. `tip` is that of the provider's full node.
-    pub fn get(
-        &self,
-        (query, body): (Query, Bytes),
-        tip: &Chain,
-        key: &SigningKey,
-        world: &World,
-    ) -> Option<Bytes> {
-        if let Query::Addendum { block, .. } = query {
-            let digest = Blocks { tip, world }.digest(block.hash);
-            let sign = || {
-                Addendum::sign(
-                    &world.rules.network,
-                    kestrel_wallet::Annex { block, digest: digest.hash() },
-                    key,
-                )
-            };
-            return Some(self.encode(&Answer::Addendum((!digest.0.is_empty()).then(sign))));
+    pub fn get(&self, (query, body): (Query, Bytes), tip: &Chain, world: &World) -> Option<Bytes> {
+        let blocks = Blocks { tip, world, index: lock(&self.index).clone() };
+        if let Query::Objects(mut wanted) = query {
+            // The shared index has the blocks of providers that are further on.
+            wanted.names.retain(|name| *name.heights().end() <= tip.height());
+            wanted.tables_from.take_if(|_| wanted.root.block.height > tip.height());
+            return Some(self.encode(&blocks.answer(&Query::Objects(wanted))?));
         }
-        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
-        let answer = known.entry((tip.id(), body)).or_default().clone();
-        drop(known);
-        let work_out = || Some(query::encode(&Blocks { tip, world }.answer(&query)?).into());
-        answer.get_or_init(work_out).clone()
+        if matches!(&query, Query::Opening(it) if it.table.range.last() > tip.height()) {
+            return None;
+        }
+        let answer = lock(&self.known).entry((tip.id(), body)).or_default().clone();
+        answer.get_or_init(|| Some(query::encode(&blocks.answer(&query)?).into())).clone()
     }
 
-    /// What a provider signs for wallets while its full node is at `tip`.
-    pub fn annex(tip: &Chain, world: &World) -> Annex {
-        let blocks = Blocks { tip, world };
-        let index = blocks.commitment().map(|it| (it.first, it.last, it.hash));
-        Annex { digest: blocks.digest(tip.hash()).hash(), fee_rate: None, index }
+    /// What a provider signs while its full node is at `tip`.
+    pub fn root(&self, tip: BlockId, world: &World) -> Option<Root> {
+        let (mut index, floor) = (lock(&self.index), world.coin.genesis_height);
+        let is_first = index.pieces().next().is_none();
+        while !index.work(floor, tip).expect(SOUND).is_empty() {
+            let index = Arc::make_mut(&mut index);
+            let Some(block) = index.settle(floor, tip).expect(SOUND) else { break };
+            // Nothing has been signed yet, so no call can need what is dropped here.
+            if is_first && (block.height + 1).is_multiple_of(SIZES[3]) {
+                let unneeded = index.root(floor, tip).map(|root| index.unneeded(root, &[]));
+                unneeded.into_iter().flatten().for_each(|id| _ = index.remove(id));
+            }
+            let mined = world.commons.catalogue.get(block)?;
+            index.insert(Piece::of_table(&table_of(mined), mined.chain.header().prev_blockhash));
+        }
+        index.root(floor, tip)
     }
 
     pub fn encode(&self, answer: &Answer) -> Bytes {
-        intern(&self.bodies, query::encode(answer).into())
+        lock(&self.copies).intern(query::encode(answer).into())
     }
 
     pub fn decode(&self, body: &[u8]) -> Option<Answer> {
         let mut answer = query::decode(body)?;
-        if let Answer::Excerpt(Excerpt { filter, .. }) = &mut answer {
-            *filter = intern(&self.filters, std::mem::take(filter));
+        if let Answer::Objects(objects) = &mut answer {
+            let mut copies = lock(&self.copies);
+            objects.iter_mut().for_each(|(_, bytes)| *bytes = copies.intern(std::mem::take(bytes)));
         }
         Some(answer)
     }
 }
 
-/// The one copy of these bytes that all hosts share.
-fn intern(copies: &Mutex<BTreeSet<Bytes>>, bytes: Bytes) -> Bytes {
-    let mut copies = copies.lock().unwrap_or_else(PoisonError::into_inner);
-    copies.get(&bytes).cloned().unwrap_or_else(|| {
-        copies.insert(bytes.clone());
+/// An old block that lacks its unmarked transactions has a made-up spend for each of its inputs and
+/// outputs. Its table then has about the true size, and no hit for a wallet without coins.
+fn table_of(mined: &Mined) -> BlockTable {
+    if mined.is_whole {
+        return BlockTable::of_block(mined.id.height, &mined.raw).expect("it was bundled before").0;
+    }
+    let items = mined.bundle.leaves().flat_map(|leaf| {
+        let count =
+            if let Leaf::Full(tx) = leaf { tx.inputs().len() + tx.outputs().len() } else { 1 };
+        (0..count as u32)
+            .map(move |vout| (Fingerprint::spend(&OutPoint::new(leaf.txid(), vout)), 1))
+    });
+    BlockTable::new(mined.id, BTreeSet::from_iter(items).into_iter().collect())
+        .expect("a block holds them")
+}
+
+#[derive(Default)]
+struct Copies {
+    all: BTreeSet<Bytes>,
+    /// How many were left when those that no host holds were last dropped.
+    held: usize,
+}
+
+impl Copies {
+    /// The one copy of these bytes that all hosts share.
+    fn intern(&mut self, bytes: Bytes) -> Bytes {
+        if let Some(copy) = self.all.get(&bytes) {
+            return copy.clone();
+        }
+        if self.all.len() > 2 * self.held + 1_000 {
+            self.all.retain(|copy| !copy.is_unique());
+            self.held = self.all.len();
+        }
+        self.all.insert(bytes.clone());
         bytes
-    })
+    }
 }
 
 struct Blocks<'a> {
     tip: &'a Chain,
     world: &'a World,
+    index: Arc<Index>,
 }
 
 impl Archive for Blocks<'_> {
-    fn genesis_height(&self) -> u32 {
-        self.world.coin.genesis_height
-    }
-
-    fn filler_hits(&self) -> u64 {
-        MEAN_BLOCK_HITS
-    }
-
-    fn keep_trie(
-        &self,
-        first: u32,
-        last: BlockId,
-        build: &dyn Fn() -> Option<Arc<Trie>>,
-    ) -> Option<Arc<Trie>> {
-        let tries = &self.world.wallets.as_ref()?.answers.tries;
-        let mut tries = tries.lock().unwrap_or_else(PoisonError::into_inner);
-        tries.entry((first, last)).or_insert_with(build).clone()
-    }
-
-    fn height(&self) -> u32 {
-        self.tip.height()
+    fn index(&self) -> &Index {
+        &self.index
     }
 
     fn blocks(&self) -> Vec<BlockId> {
-        let mined = (0..=self.height()).flat_map(|height| self.world.commons.catalogue.at(height));
+        let mined =
+            (0..=self.tip.height()).flat_map(|height| self.world.commons.catalogue.at(height));
         mined.map(|block| block.id).collect()
     }
 
@@ -128,16 +140,9 @@ impl Archive for Blocks<'_> {
         Some(self.tip.ancestor(height)?.id())
     }
 
-    /// Nobody pays the fleet's wallet in the old blocks that lack their unmarked transactions.
-    fn may_have_hits(&self, height: u32) -> bool {
-        let block = self.block_at(height).and_then(|it| self.world.commons.catalogue.get(it));
-        height > self.genesis_height() && block.is_none_or(|block| block.is_whole)
-    }
-
     /// A full node has no block that is higher than its tip.
     fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
         let mined = self.world.commons.catalogue.find(block)?;
-        (mined.id.height <= self.height() && mined.is_whole)
-            .then(|| mined.indexed(self.world.commons.mark))
+        (mined.id.height <= self.tip.height() && mined.is_whole).then(|| mined.indexed())
     }
 }

@@ -6,6 +6,7 @@
 
 mod archive;
 mod open;
+mod relay;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -16,6 +17,7 @@ use kestrel_wallet::{Ledger, Network, Origin, Wallet};
 
 pub use self::archive::Answers;
 pub use self::open::OpenWallet;
+pub use self::relay::RelayService;
 use crate::trader;
 use crate::world::World;
 
