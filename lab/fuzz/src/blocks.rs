@@ -6,8 +6,8 @@ use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use kestrel_chain::{
-    Bundle, Chain, Checkpoint, Header, Leaf, Outline, Params, Pool, RawBlock, Reader, Slice, Tx,
-    is_marked, merkle_root,
+    Bundle, Chain, Checkpoint, Header, Leaf, Outline, Params, Pool, Reader, Slice, Tx, is_marked,
+    merkle_root,
 };
 use kestrel_index::BlockTable;
 use kestrel_ledger::{Payload, SpendProof, apply};

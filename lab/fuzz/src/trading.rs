@@ -192,11 +192,8 @@ fn gossip(note: Note) -> Gossip {
 
 fn listings() -> Vec<Listing> {
     let (offer, height) = (&TRADERS.offer, TRADERS.shown.block().height);
-    let spends = TRADERS
-        .indexed
-        .hits(0, &[0..=1 << FINGERPRINT_BITS])
-        .map(|hit| hit.fingerprint)
-        .collect::<Vec<_>>();
+    let table = BlockTable::of_checked(TRADERS.shown.block(), TRADERS.indexed.raw()).unwrap();
+    let spends = Vec::from_iter(table.entries().iter().map(|(fingerprint, _)| *fingerprint));
     let (proofs, _) = TRADERS.indexed.proofs(&spends, 1);
     let proofs: Vec<_> = proofs.transactions.iter().flat_map(|it| proofs.single(0, it)).collect();
     vec![

@@ -259,7 +259,7 @@ impl Crowd {
 struct Visit {
     channel: Box<dyn Channel>,
     inbox: Inbox,
-    calls: u32,
+    calls: u64,
     rng: SmallRng,
 }
 
