@@ -17,6 +17,7 @@ mod roots;
 mod roster;
 #[cfg(unix)]
 mod runs;
+mod swarm;
 mod tables;
 mod trader;
 mod unhelpful;

@@ -19,11 +19,11 @@ use crate::bench::{Bench, LOAD, eventually, rpc, rpc_through};
 use crate::trader::{COIN, Count, Trader, liar_with};
 
 /// A provider with one place, which a relay keeps. Leaves then have only that relay to ask.
-fn one_place(bench: &Bench, name: &str) -> Config {
+pub fn one_place(bench: &Bench, name: &str) -> Config {
     Config { max_inbound: Some(1), ..bench.config(name) }
 }
 
-fn await_relay(leaf: &Trader) {
+pub fn await_relay(leaf: &Trader) {
     let is_relay = |peer: &Peer| matches!(peer.dialled, Some(Target::Relay(_)));
     let has_relay = || leaf.node.handle().peers().borrow().values().any(is_relay);
     eventually(|| has_relay().then_some(()).ok_or("no relay".into()));
