@@ -1,7 +1,7 @@
 # fork-sends-every-wallet-to-a-dissenter: after a fork, base-coin totals wait while the whole fleet visits one stuck provider
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/annexes.rs::a_fork_sends_no_running_wallet_to_a_dissenter_whose_addendum_the_swarm_has`
+- **Test:** `crates/wallet/tests/trading/annexes.rs::a_fork_sends_no_running_wallet_to_a_dissenter_that_has_indexed_the_others_block`
 - **Found by:** a model that played `storm-reorg` with 50,000 modelled nodes
 
 After six blocks were replaced, the p99 of base-coin totals was 3.8 s among 8,000 nodes, where 0.5.0 took 1.7 s. Among 50,000 it was 48 s. No total was wrong, and no release had the bug.

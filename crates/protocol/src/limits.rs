@@ -252,7 +252,7 @@ pub const ANNEX_TAKES: Duration = ms(150);
 /// The roots of each provider that a node keeps. A relay fetches only what lies under one of those.
 pub const KEPT_ROOTS: usize = 8;
 /// The least and the most time between two questions to the monitors, while a wallet waits for a root.
-pub(crate) const INQUIRY_PAUSES: (Duration, Duration) = (secs(3), secs(120));
+pub(crate) const INQUIRY_PAUSES: (Duration, Duration) = (secs(12), secs(120));
 /// A node that relies on their word against a root asks again after the first time, and forgets it after the second.
 pub const INQUIRY_RENEWAL: Duration = secs(240);
 pub const UNPROVED_FOR: Duration = secs(600);

@@ -9,7 +9,7 @@ use kestrel_index::Root;
 
 use super::{IndexFaults, MonitorId};
 use crate::limits::{
-    INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, ROUND_DEADLINE, UNPROVED_FOR,
+    INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, SILENCE, UNPROVED_FOR,
 };
 use crate::timing::Alarm;
 use crate::{Annexed, Event, Machine, ProviderId, ProviderSet, Statement};
@@ -71,7 +71,7 @@ impl Inquiry {
     fn ask(&mut self, now: Duration, alarm: &mut Alarm) -> bool {
         let (least, most) = INQUIRY_PAUSES;
         let pause = |at: Duration| match self.awaited().is_empty() {
-            false => Some((at.saturating_sub(self.waits_since) / 8).clamp(least, most)),
+            false => Some((at.saturating_sub(self.waits_since) / 4).clamp(least, most)),
             true => (!self.faults.is_empty()).then_some(INQUIRY_RENEWAL),
         };
         let last = self.asked_at.max(self.reports.iter().map(|it| it.asked_at).min());
@@ -117,8 +117,8 @@ impl Machine {
             return;
         }
         self.call_monitors();
-        // The monitors have found no fault, so they may have been given a better root.
-        if !self.inquiry.awaited().is_empty() && now >= self.inquiry.waits_since + ROUND_DEADLINE {
+        // The monitors have had time to find a fault, so they may have been given a better root.
+        if !self.inquiry.awaited().is_empty() && now >= self.inquiry.waits_since + SILENCE {
             self.ask_monitors_for_roots();
         }
     }

@@ -597,7 +597,7 @@ fn a_wallet_that_waits_for_a_root_asks_the_monitors_ever_less_often_and_stops_wi
         bench.reports_asked_of_first_monitor() - before
     };
     let asked = [asked_in(58, &[0]), asked_in(940, &[0]), asked_in(599, &[0]), asked_in(599, &[])];
-    assert_eq!(asked, [15, 24, 5, 0]);
+    assert_eq!(asked, [5, 14, 5, 0]);
 }
 
 #[test]
@@ -614,7 +614,7 @@ fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was
 
     let mut bench = Bench::arriving(0..0, hang);
     bench.doubt(&[0, 1]);
-    bench.wait(12);
+    bench.wait(48);
     let asked = Message::Monitor(MonitorMessage::GetStatements(set(&[0, 1])));
     let &(peer, _) = bench.sent_to_monitors.iter().rfind(|(_, it)| *it == asked).unwrap();
     let message = Message::Monitor(MonitorMessage::Statements(all));

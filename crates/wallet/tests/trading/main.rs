@@ -2,7 +2,7 @@
 
 mod addresses;
 mod ancestors;
-// mod annexes;
+mod annexes;
 mod batches;
 mod cancelling;
 mod chains;
