@@ -1,6 +1,6 @@
 # very-deep-fork-swamps-providers: after a fork of over 64 blocks, a full fleet waits five minutes for its base-coin totals
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up`
 - **Found by:** a model that tested the fix of [a shallower fork](heartbeats-keep-wallets-redialling.md)
 
@@ -12,5 +12,5 @@ Each provider was offered about four times its line meanwhile. The fleet recover
 A wallet also falls back on lookups as soon as one of its calls for a filter fails. That happened among 300 modelled homes after a fork of only 20, and their totals took up to 201 s.
 The model's scaled lines carry the members' unscaled copies too, which probably delayed those filters.
 
-**Why it stays.** [The door's charge for lost questions](../gate.md#lost-questions) shortens the wait, and is all that was tried. A longer reach for the swarm's filters only moves the edge, and a relay keeps about 32 of them.
-Spreading the lookups over two minutes has not been built. It might halve the wait.
+**Fix.** A wallet that has followed the chain takes each missing block's table from its relays, for up to two eras, and [relays fetch each once](../fetch-through.md) for all their callers. No lookup goes to a provider.
+The test forks 90 and 300 blocks deep. No real fleet has been run through such a fork since.

@@ -8,9 +8,7 @@ use std::time::Duration;
 use kestrel_index::Root;
 
 use super::{IndexFaults, MonitorId};
-use crate::limits::{
-    INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, SILENCE, UNPROVED_FOR,
-};
+use crate::limits::{INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, SILENCE, UNPROVED_FOR};
 use crate::timing::Alarm;
 use crate::{Annexed, Event, Machine, ProviderId, ProviderSet, Statement};
 

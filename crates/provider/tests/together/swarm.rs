@@ -40,7 +40,8 @@ impl Tap for CannotCall {
 #[test]
 fn two_liars_hide_nothing_from_a_wallet_that_reaches_the_honest_provider_only_through_a_relay() {
     let bench = Bench::new(3);
-    let _liars = [0, 1].map(|it| liar_with(&bench, it, &[Lie::Truncate], one_place(&bench, &format!("p{it}"))));
+    let _liars = [0, 1]
+        .map(|it| liar_with(&bench, it, &[Lie::Truncate], one_place(&bench, &format!("p{it}"))));
     let _honest = bench.provider_with(2, one_place(&bench, "p2"), rpc(&bench.base), bench.hooks());
     let relay = bench.relay("relay");
     bench.expect_current(&relay);
@@ -69,10 +70,15 @@ fn monitors_convict_a_false_root_and_end_a_restores_wait_for_one_that_nobody_ope
         .map(|(number, lies)| liar_with(&bench, number, lies, bench.config(&format!("p{number}"))));
     let began = Instant::now();
     let monitors = [10, 11].map(|number| {
-        let config = Config { monitor_key: Some(key(number)), ..bench.config(&format!("m{number}")) };
+        let config =
+            Config { monitor_key: Some(key(number)), ..bench.config(&format!("m{number}")) };
         let monitor = bench.relay_from(config, bench.hooks());
         let addresses = vec![monitor.listen_address().unwrap().into()];
-        bench.network.roster.monitors.push(kestrel_network::Monitor { addresses, ..listed(number) });
+        bench
+            .network
+            .roster
+            .monitors
+            .push(kestrel_network::Monitor { addresses, ..listed(number) });
         monitor
     });
     let trader = Trader::start(&bench, "trader", &MemoryDisk::new());

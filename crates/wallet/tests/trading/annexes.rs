@@ -178,7 +178,8 @@ fn a_fork_sends_no_running_wallet_to_a_dissenter_that_has_indexed_the_others_blo
 fn liars_hide_no_deposit_in_the_blocks_of_a_stuck_provider_that_has_no_root_for_the_tip() {
     for delay in [ROUND_TRIP, 2 * SEARCH_GRACE] {
         let (world, mut trader, mut line, paid_at) = fork_beside_a_dissenter();
-        line.providers[0] = Provider { delay, ..Provider::frozen(&world, world.shown().block().height - 1) };
+        line.providers[0] =
+            Provider { delay, ..Provider::frozen(&world, world.shown().block().height - 1) };
         let_two_lie(&mut line, paid_at);
         run_heard(&mut line, &world, &mut trader, 20);
         let counted = trader.balance(&world).coin.block.height;
@@ -219,7 +220,8 @@ fn a_slow_providers_root_ends_the_wait_for_it() {
     world.mine(1);
     // Otherwise the wallet would read the block itself.
     line.is_metered = true;
-    line.providers[0] = Provider { delay: 2 * SEARCH_GRACE, ..Provider::honest().signing(|_| None) };
+    line.providers[0] =
+        Provider { delay: 2 * SEARCH_GRACE, ..Provider::honest().signing(|_| None) };
     run_heard(&mut line, &world, &mut trader, 1);
     assert!(!is_whole(&world, &mut trader));
     line.providers[0].signs = Provider::honest().signs;
@@ -251,7 +253,10 @@ fn a_provider_that_has_not_kept_up_for_45_seconds_is_not_awaited_until_it_signs_
     line.is_metered = true;
     world.mine(1);
     run(&mut line, &world, &mut trader, ROUND_TRIP);
-    assert_eq!((trader.wallet.scanned(), is_whole(&world, &mut trader)), (world.shown().block().height, false));
+    assert_eq!(
+        (trader.wallet.scanned(), is_whole(&world, &mut trader)),
+        (world.shown().block().height, false)
+    );
     run(&mut line, &world, &mut trader, Duration::from_secs(45));
     assert!(is_whole(&world, &mut trader));
     line.relayed.clear();
@@ -259,7 +264,7 @@ fn a_provider_that_has_not_kept_up_for_45_seconds_is_not_awaited_until_it_signs_
     let calls = line.count(|_| true) + line.relayed.len();
     assert_eq!((trader.balance(&world).coin.unheard_providers, calls), (1, 0));
 
-    line.providers[0] = Provider::honest().unopened();
+    line.providers[0] = Provider { heard_at: Some(line.now), ..Provider::honest().unopened() };
     run(&mut line, &world, &mut trader, ROUND_TRIP);
     assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
 }
