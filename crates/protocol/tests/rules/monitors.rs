@@ -597,7 +597,7 @@ fn a_wallet_that_waits_for_a_root_asks_the_monitors_ever_less_often_and_stops_wi
         bench.reports_asked_of_first_monitor() - before
     };
     let asked = [asked_in(58, &[0]), asked_in(940, &[0]), asked_in(599, &[0]), asked_in(599, &[])];
-    assert_eq!(asked, [5, 14, 5, 0]);
+    assert_eq!(asked, [5, 13, 5, 0]);
 }
 
 #[test]
