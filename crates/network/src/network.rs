@@ -72,12 +72,12 @@ impl Network {
         blake3::derive_key("kestrel network id 1", &identity)
     }
 
-    /// The first block that a provider indexes. It is at a large table's edge below taproot's start, since a
+    /// The first block that a provider indexes. It is at a largest table's edge below taproot's start, since a
     /// root that began elsewhere would have many small peaks, and each restore would search them all.
     pub fn index_floor(&self) -> u32 {
         let first = self.chain.first_taproot_height().min(self.genesis.block.height);
         // No chain's very first block can be spent.
-        (first / kestrel_index::SIZES[4] * kestrel_index::SIZES[4]).max(1)
+        (first - first % kestrel_index::SIZES[5]).max(1)
     }
 
     /// The protocol's view of this network, under its own roster or a later one.

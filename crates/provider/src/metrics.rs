@@ -8,7 +8,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
 use crate::RpcError;
-use crate::index::{Signed, floor};
+use crate::index::Signed;
 
 /// Each starts at 0, since Prometheus sees no rise in a series that begins at 1.
 const CAUSES: [&str; 7] =
@@ -48,7 +48,7 @@ impl RpcMetrics {
 
 pub fn attach(setup: &mut Setup, rpc: RpcMetrics, signed: watch::Receiver<Signed>) {
     let handle = setup.handle();
-    let (floor, genesis) = (floor(handle.network()), handle.network().genesis.block.height);
+    let (floor, genesis) = (handle.network().index_floor(), handle.network().genesis.block.height);
     setup.metrics(move |registry, view| {
         rpc.register(registry);
         register_index(registry, *signed.borrow(), [floor, genesis, view.target.height]);

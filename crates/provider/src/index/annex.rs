@@ -64,7 +64,7 @@ async fn announce(
     mut fee_rate: watch::Receiver<Option<u64>>,
     news: watch::Sender<Signed>,
 ) {
-    let (mut changes, mut choice) = (pieces.changes(), Choice::new(super::floor(handle.network())));
+    let (mut changes, mut choice) = (pieces.changes(), Choice::new(handle.network().index_floor()));
     let (mut given, mut repeat_at) = (None, Instant::now());
     loop {
         changes.mark_unchanged();

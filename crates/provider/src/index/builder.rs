@@ -96,23 +96,34 @@ impl<B: Blocks> Builder<B> {
         Self { pieces, blocks, room, failures: None, shed: None }
     }
 
-    fn read(&mut self, block: BlockId) -> Result<(), Trouble> {
-        let piece = match self.shed.filter(|&shed| block.height <= shed) {
-            Some(_) => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
-            None => self.blocks.piece(block),
+    fn work_on(&mut self, work: &Work) -> Result<(), Trouble> {
+        let block = match work {
+            Work::Block(block) => *block,
+            Work::Merge(children) => Piece::merged_id(children).last_block(),
         };
-        let tries = self.failures.filter(|(failed, _)| *failed == block).map_or(0, |it| it.1);
-        self.failures = match piece {
-            Ok(_) => self.failures.filter(|(failed, _)| failed.height < block.height),
+        let done = match work {
+            // It would only be dropped again.
+            _ if Some(block.height) <= self.shed => {
+                Err(io::Error::from(io::ErrorKind::StorageFull).into())
+            }
+            Work::Block(_) => self.blocks.piece(block).map(|piece| self.pieces.insert(piece)),
+            Work::Merge(children) => {
+                self.pieces.merge_in_memory(children);
+                Ok(())
+            }
+        };
+        let again = |failures: Option<(_, u32)>| failures.map_or(1, |it| it.1.saturating_add(1));
+        self.failures = match done {
+            Ok(()) => self.failures.filter(|(failed, _)| failed.height < block.height),
             Err(Trouble::FullNodeDown(_)) => self.failures,
             Err(Trouble::Pruned(_)) => Some((block, UNREADABLE_TRIES)),
             // The disk is at fault whichever block it is.
-            Err(Trouble::Disk(_)) => {
-                Some((block, self.failures.map_or(0, |it| it.1).saturating_add(1)))
+            Err(Trouble::Disk(_)) => Some((block, again(self.failures))),
+            Err(Trouble::Unreadable(..)) => {
+                Some((block, again(self.failures.filter(|(failed, _)| *failed == block))))
             }
-            Err(Trouble::Unreadable(..)) => Some((block, tries.saturating_add(1))),
         };
-        piece.map(|piece| self.pieces.insert(piece))
+        done
     }
 
     /// Blocks' own pieces wait until there is nothing to read, since a build merges them within moments.
@@ -140,14 +151,10 @@ impl<B: Blocks> Worker for Builder<B> {
             Work::Merge(children) => self.room.is_small(children),
         };
         let done = match work.iter().enumerate().find(is_own).map(|(_, work)| work) {
-            Some(Work::Block(block)) => match self.read(*block) {
-                Ok(()) => return Ok(true),
-                Err(trouble) => Err(trouble),
+            Some(work) => match self.work_on(work) {
+                Ok(()) if matches!(work, Work::Block(_)) => return Ok(true),
+                done => done.map(|()| true),
             },
-            Some(Work::Merge(children)) => {
-                self.pieces.merge_in_memory(children);
-                Ok(true)
-            }
             None => {
                 self.failures = None;
                 Ok(false)

@@ -28,8 +28,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kestrel_chain::BlockId;
-use kestrel_index::SIZES;
-use kestrel_network::Network;
 use kestrel_node::{Handle, Setup, blocking};
 use kestrel_store::LedgerView;
 use tokio::sync::watch;
@@ -42,14 +40,6 @@ use crate::limits::{FOLLOWED_BLOCKS, INDEX_REST, RETRY_PAUSE};
 pub use annex::Signed;
 pub use offline::{IndexError, OfflineIndex};
 pub use pieces::Pieces;
-
-/// The first block that a provider indexes. It is at a large table's edge below taproot's start, since a
-/// root that began elsewhere would have many small peaks, and each restore would search them all.
-pub fn floor(network: &Network) -> u32 {
-    let first = network.chain.first_taproot_height().min(network.genesis.block.height);
-    // No chain's very first block can be spent.
-    (first / SIZES[4] * SIZES[4]).max(1)
-}
 
 /// Whether the ledger's chain has this block.
 pub fn is_on(ledger: &LedgerView, block: BlockId) -> bool {
@@ -70,7 +60,7 @@ pub fn attach(
 ) -> Running {
     let (handle, pieces) = (setup.handle(), Arc::new(Pieces::new(setup.disk())));
     let ((goals, goal), node, floor) =
-        (watch::channel(None), handle.clone(), floor(handle.network()));
+        (watch::channel(None), handle.clone(), handle.network().index_floor());
     setup.spawn(follow(pieces.clone(), base.clone(), tips, move |tip| {
         goals.send_replace(Some(Goal { floor, tip, pinned: node.index_pin().map(|it| it.root) }));
     }));

@@ -10,9 +10,9 @@ use kestrel_index::Root;
 use kestrel_network::Network;
 use kestrel_store::Disk;
 
+use super::Pieces;
 use super::blocks::Trouble;
 use super::builder::{Builder, Goal, Merger, Room, Worker};
-use super::{Pieces, floor};
 use crate::BaseNode;
 
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +28,7 @@ impl OfflineIndex {
     pub fn open(disk: Arc<dyn Disk>, network: &Network) -> Result<Self, IndexError> {
         let pieces = Arc::new(Pieces::new(disk));
         pieces.load(false, Instant::now()).map_err(Trouble::Disk)?;
-        Ok(Self { pieces, floor: floor(network) })
+        Ok(Self { pieces, floor: network.index_floor() })
     }
 
     /// The same index, to cover the blocks from `floor` on.

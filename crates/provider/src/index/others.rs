@@ -89,7 +89,7 @@ async fn index(
     base: &BaseNode,
     lacking: &Lacking,
 ) -> Option<()> {
-    let floor = super::floor(handle.network());
+    let floor = handle.network().index_floor();
     for _ in 0..FOREIGN_BLOCKS {
         match pieces.read(|index| index.work(floor, lacking.foreign.block))?.into_iter().next() {
             Some(Work::Block(block)) if block.height > lacking.fork_height => {

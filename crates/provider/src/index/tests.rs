@@ -267,13 +267,15 @@ fn a_provider_opens_the_roots_that_it_has_signed_lately_even_after_a_restart() {
         node.fork(depth, blocks);
         assert!(provider.run());
     }
-    let (roots, files) = (provider.roots.clone(), names(&disk).len());
+    let has_old_span = || names(&disk).iter().any(|name| name.starts_with("index-600-629-"));
+    let (roots, had_old_span) = (provider.roots.clone(), has_old_span());
     assert!(roots.iter().all(|&root| provider.opens(root)));
     disk.lose_power(0);
     let mut provider = built(&disk, &node);
     assert!(roots.iter().all(|&root| provider.opens(root)));
     provider.wait();
-    assert!(!provider.opens(roots[0]) && names(&disk).len() < files - 60);
+    assert!(!provider.opens(roots[0]));
+    assert!(had_old_span && !has_old_span());
 }
 
 #[test]
@@ -471,7 +473,7 @@ fn a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_co
     provider.expect(FLOOR, false);
 }
 
-/// All merges are small, and memory holds about 500 blocks.
+/// All merges are small, and memory holds about 300 blocks.
 const LITTLE_ROOM: Room = Room { small_merge: usize::MAX, unsaved: 120_000 };
 
 fn unsaved_bytes(provider: &Provider) -> usize {
@@ -494,7 +496,7 @@ fn on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as
     }
     provider.keep_trying();
     let first = provider.signed.root.unwrap().first;
-    assert!((900..1_400).contains(&first), "{first}");
+    assert!((900..1_500).contains(&first), "{first}");
     provider.expect(first, true);
     assert!(unsaved_bytes(&provider) <= LITTLE_ROOM.unsaved);
 

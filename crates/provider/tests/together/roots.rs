@@ -168,7 +168,8 @@ fn a_restore_finds_a_deposit_that_only_a_provider_which_is_still_indexing_would_
     let (words, deposit) =
         (lost.ok("/words", json!({ "passphrase": "" }))["words"].take(), bench.tip());
     bench.mine(Order::extend(70, LOAD));
-    lost.balance();
+    let total = lost.balance().coin.total;
+    assert!(total > Some(COIN.into()));
     drop(lost);
     bench.stop(first);
     for file in std::fs::read_dir(bench.config("p1").folder).unwrap().map(|it| it.unwrap().path()) {
@@ -189,5 +190,5 @@ fn a_restore_finds_a_deposit_that_only_a_provider_which_is_still_indexing_would_
     eventually(|| is_held.load(Ordering::SeqCst).then_some(()).ok_or("it is not there".into()));
     let found = Trader::start(&bench, "found", &MemoryDisk::new());
     found.ok("/restore", json!({ "words": words, "passphrase": "" }));
-    assert_eq!(found.expect(|it| it.coin.total.is_some()).coin.total, Some(COIN.into()));
+    assert_eq!(found.expect(|it| it.coin.total.is_some()).coin.total, total);
 }

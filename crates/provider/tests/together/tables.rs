@@ -88,8 +88,8 @@ enum Trick {
     Forgery,
 }
 
-/// A relay that is honest but for the index's objects. It counts the questions about those.
-struct Trickster(Trick, Arc<AtomicUsize>);
+/// A relay that turns dishonest about the index's objects once it is armed, and then counts the questions about those.
+struct Trickster(Trick, Arc<OnceLock<AtomicUsize>>);
 
 impl Tap for Trickster {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
@@ -99,6 +99,7 @@ impl Tap for Trickster {
             message: Message::Ask { call, service: Service::Wallet, body },
         } = &input
             && let Some(Query::Objects(wanted)) = query::decode(body)
+            && let Some(asked) = asked.get()
         {
             asked.fetch_add(1, Ordering::SeqCst);
             if let Trick::Forgery = trick {
@@ -122,7 +123,7 @@ impl Tap for Trickster {
 }
 
 fn a_deposit_is_found_in_spite_of(trick: Trick) {
-    let (bench, asked) = (Bench::new(2), Arc::new(AtomicUsize::new(0)));
+    let (bench, asked) = (Bench::new(2), Arc::new(OnceLock::new()));
     let _liar = liar_with(&bench, 0, &[Lie::Truncate], one_place(&bench, "p0"));
     let _honest = bench.provider_with(1, one_place(&bench, "p1"), rpc(&bench.base), bench.hooks());
     let tap = Box::new(Trickster(trick, asked.clone()));
@@ -134,6 +135,7 @@ fn a_deposit_is_found_in_spite_of(trick: Trick) {
     await_relay(&payee);
     let to = payee.addresses().coin_address;
     let (mut paid, amount) = (0, COIN / 100);
+    let asked = asked.get_or_init(AtomicUsize::default);
     // On a busy machine the annex may come too late, and then the relay has no chance to cheat.
     eventually(|| {
         let before = asked.load(Ordering::SeqCst);
