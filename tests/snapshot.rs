@@ -264,7 +264,7 @@ fn gather_takes_mailed_signatures_and_names_whoever_is_missing() {
     assert!(ben.0 && cat.0, "{ben:?} {cat:?}");
     let quoted = ben.1.as_bytes().chunks(60).flat_map(|line| [b"> ", line, b"\r\n"].concat());
     std::fs::write(path("mail.txt"), Vec::from_iter(quoted)).unwrap();
-    let pasted = cat.1.lines().last().unwrap();
+    let pasted = cat.1.lines().find(|line| line.starts_with("kestrelsig")).unwrap();
     let (is_done, text) = gather(&format!("mail.txt {}", &pasted[..200]));
     assert!(text.contains("cut short") && text.contains("cat  missing"), "{text}");
     assert!(!is_done && !is_signed());
