@@ -199,8 +199,7 @@ impl Claims {
             claim.ledger = claim.ledger.map(|ledger| LedgerHash(plot.hash(&ledger.0)));
         }
         claim.ledger.take_if(|_| plot.tells(Lie::NoLedgerHash));
-        let annex = honest.annex.filter(|_| claim.block == honest.block);
-        claim.annex = annex.and_then(|annex| self.annexes.falsify(plot, annex, honest.block));
+        claim.annex = self.annexes.falsify(plot, honest, claim.block);
         if claim == *honest {
             return None;
         }

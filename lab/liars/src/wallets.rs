@@ -1,12 +1,14 @@
 //! False roots, and false answers to wallets.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use kestrel_chain::BlockId;
 use kestrel_index::{Missing, Root};
 use kestrel_messages::Wanted;
 use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_messages::query::{self, Answer, Query};
-use kestrel_protocol::{Annex, Command, Event, Origin, PeerId, Service};
+use kestrel_protocol::{Annex, Claim, Command, Event, Origin, PeerId, Service};
 use kestrel_scenario::Lie;
 
 use crate::hollow::Hollow;
@@ -21,7 +23,9 @@ pub struct Annexes {
     hollow: Hollow,
     /// The newest honest annex, and the tip that it was made at.
     newest: Option<(BlockId, Annex)>,
-    /// The machine has yet to get it, since its false root may not be ready.
+    /// The honest root at each block, for a liar that pretends to be stuck there.
+    roots: BTreeMap<BlockId, Root>,
+    /// The machine has yet to get the newest annex, since its false root may not be ready.
     is_held: bool,
     is_asking: bool,
     /// The provider has refused what that root is made from.
@@ -37,6 +41,7 @@ pub enum Next {
 
 impl Annexes {
     pub fn hold(&mut self, block: BlockId, annex: Annex) {
+        self.roots.extend(annex.root(block).map(|root| (root.block, root)));
         (self.newest, self.is_held) = (Some((block, annex)), true);
     }
 
@@ -76,9 +81,14 @@ impl Annexes {
         }
     }
 
-    /// The annex that a provider signs in place of its honest one, in a claim about `claimed`.
-    pub fn falsify(&self, plot: &Plot, honest: Annex, claimed: BlockId) -> Option<Annex> {
-        let (mut root, mut fee_rate) = (honest.root(claimed), honest.fee_rate);
+    /// The annex that a provider signs in place of the `honest` claim's, in a claim about `claimed`. A dissenter
+    /// keeps its newest root, since an honest one indexes the others' block.
+    pub fn falsify(&self, plot: &Plot, honest: &Claim, claimed: BlockId) -> Option<Annex> {
+        let annex = honest.annex.filter(|_| !plot.tells(Lie::NoAnnex))?;
+        let (mut root, mut fee_rate) = (honest.root(), annex.fee_rate);
+        if claimed != honest.block && !plot.lies().any(Lie::is_dissent) {
+            root = self.roots.get(&claimed).copied();
+        }
         if plot.tells(Lie::Truncate) {
             root = root.map(|root| self.hollow.in_place_of(root).unwrap_or(root));
             fee_rate = Some(u64::MAX);
@@ -86,9 +96,8 @@ impl Annexes {
         if plot.tells(Lie::FalseAnnex) {
             root = root.map(|root| Root { hash: plot.hash(&root.hash), ..root });
         }
-        let is_honest = (root, fee_rate) == (honest.root(claimed), honest.fee_rate);
-        let annex = if is_honest { honest } else { Annex::new(fee_rate, root, honest.is_pruned) };
-        Some(annex).filter(|_| !plot.tells(Lie::NoAnnex))
+        let is_honest = (root, fee_rate) == (annex.root(claimed), annex.fee_rate);
+        Some(if is_honest { annex } else { Annex::new(fee_rate, root, annex.is_pruned) })
     }
 
     /// The lie that answers a wallet's query, which the honest provider then never sees.

@@ -46,10 +46,19 @@ fn outcome_of(monitors: u32, steps: &[String]) -> Outcome {
     play(&timeline, &Settings::new(&timeline)).unwrap()
 }
 
-fn median_wake(monitors: u32, steps: &[String]) -> f64 {
+/// The providers that are down have missed six blocks, which a wallet can read itself.
+fn median_wake_after_short_gap(monitors: u32, steps: &[String]) -> f64 {
     let report = outcome_of(monitors, steps).report;
     assert!(report.passed(), "{report}");
     report.waits["wake"].p50_s
+}
+
+/// They have missed 17, which it can't.
+fn median_wake(monitors: u32, steps: &[String]) -> f64 {
+    median_wake_after_short_gap(
+        monitors,
+        &[steps, &[step(25.0, "do = 'mine'; blocks = 11")]].concat(),
+    )
 }
 
 #[test]
@@ -62,7 +71,15 @@ fn six_providers_that_have_long_been_of_no_use_delay_a_wake_only_without_monitor
         // A provider that is heard has 5 s to answer for the blocks that it does have.
         let limit = if fault.contains("frozen") { 8.0 } else { 3.0 };
         assert!(aided <= limit && unaided >= 45.0, "{fault}: {aided} and {unaided} s");
+        let aided = median_wake_after_short_gap(3, &steps);
+        assert!(aided <= limit, "{fault}: {aided} s after a short gap");
     }
+}
+
+#[test]
+fn a_provider_that_has_missed_a_few_blocks_holds_a_wake_only_briefly_even_without_monitors() {
+    let wait = median_wake_after_short_gap(0, &[step(1.0, "do = 'stop'; providers = [3]")]);
+    assert!(wait <= 5.0, "{wait} s");
 }
 
 #[test]
