@@ -145,3 +145,14 @@ pub trait Verifier: Send + Sync {
 pub struct DirectVerifier;
 
 impl Verifier for DirectVerifier {}
+
+impl Config {
+    /// The bytes a second that the downlink is taken to carry. A home's is faster than its uplink, and a server's
+    /// line is alike both ways.
+    pub(crate) fn download_rate(&self) -> u64 {
+        match (&self.role, self.upload_rate) {
+            (Role::Provider { .. } | Role::Monitor { .. }, Some(rate)) => rate,
+            (_, rate) => rate.unwrap_or(0).max(crate::limits::LEAST_DOWNLOAD_RATE),
+        }
+    }
+}

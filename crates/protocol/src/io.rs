@@ -296,7 +296,8 @@ pub enum Event {
         service: Service,
         body: Bytes,
     },
-    /// [`Machine::frontier`] has a new annex, or a provider has become stuck, lapsed or returned.
+    /// [`Machine::frontier`] has a new annex, or a provider has become stuck, lapsed or returned, or has
+    /// signed a change of [`busy`](crate::ProviderReport::busy).
     ProvidersChanged,
     /// A signed answer has come in a datagram from this address.
     Replied {

@@ -61,6 +61,11 @@ pub(crate) const VISIT_DOWNLINK_PERCENT: u64 = 80;
 /// A host takes its downlink to carry what its upload cap does. Unless it is a server that was given one, it
 /// takes it to carry at least 100 Mbit/s.
 pub(crate) const LEAST_DOWNLOAD_RATE: u64 = 12_500_000;
+/// A provider is busy once its callers have sent more than this part of its downlink carries, by so long a burst.
+/// It stays so for a while, since each change is a statement for the whole swarm.
+pub(crate) const BUSY_PERCENT: u64 = 70;
+pub(crate) const BUSY_BURST: Duration = secs(1);
+pub const BUSY_FOR: Duration = secs(5);
 /// How far visits may run ahead of their part of the line.
 pub(crate) const VISIT_BURST: Duration = ms(200);
 /// The bytes of a visitor's calls about its wallet that count as part of the visit.

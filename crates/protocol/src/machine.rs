@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
+use kestrel_poll::ProviderSet;
 
 use crate::check::{CrossCheck, table};
 use crate::limits::{
@@ -21,6 +22,7 @@ use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
 use crate::net::disputes::Exchanges;
 use crate::net::door::Door;
+use crate::net::downlink::Downlink;
 use crate::net::download::Scheduler;
 use crate::net::effort::Effort;
 use crate::net::false_dissents::AskedAbout;
@@ -104,6 +106,8 @@ pub struct Machine {
     pub(crate) target: Chain,
     /// The heavier header that peers were last told of.
     pub(crate) told_unfollowed: Option<BlockId>,
+    /// The busy providers that the services were last told of.
+    pub(crate) told_busy: ProviderSet,
     pub(crate) replay: Replay,
     pub(crate) progress: ProgressMeter,
     pub(crate) check: CrossCheck,
@@ -123,6 +127,7 @@ pub struct Machine {
     /// How many members a lite node admits while it relays, if its operator has said.
     pub(crate) max_inbound: Option<usize>,
     pub(crate) door: Door,
+    pub(crate) downlink: Downlink,
     pub(crate) effort: Effort,
     pub(crate) reach: Reachability,
     pub(crate) introducer: Introducer,
@@ -150,6 +155,7 @@ impl Machine {
         assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, door) = (Members::of_provider(&config), Door::new(&config));
+        let downlink = Downlink::new(config.download_rate());
         let reach = Reachability::new(&config.role, now.elapsed);
         let (monitor, has_udp) = (Monitor::new(&config), config.has_udp);
         let salt = u16::from_le_bytes([config.seed[0], config.seed[1]]);
@@ -179,6 +185,7 @@ impl Machine {
             headers: HeaderSync::default(),
             target: tip.clone(),
             told_unfollowed: None,
+            told_busy: ProviderSet::default(),
             progress: ProgressMeter::default(),
             check: CrossCheck::new(now, &rules, records, resume, takes_proofs, salt),
             published: None,
@@ -196,6 +203,7 @@ impl Machine {
             host,
             max_inbound,
             door,
+            downlink,
             effort: Effort::default(),
             reach,
             introducer: Introducer::new(rules.private_addresses),

@@ -19,6 +19,7 @@ use crate::limits::{
     MINER_CLOCK_SLACK, REPLAY_TAKES, SILENCE, SOURCE_SILENCE,
 };
 use crate::net::annexes::OwnAnnex;
+use crate::net::downlink::Downlink;
 use crate::outbox::Outbox;
 use crate::sync::headers::PeerHeaders;
 use crate::sync::replay::{Replay, Rewind};
@@ -49,6 +50,7 @@ pub(crate) struct Context<'a> {
     pub target: &'a Chain,
     pub replay: &'a mut Replay,
     pub check: &'a mut CrossCheck,
+    pub downlink: &'a Downlink,
     /// What the full node has announced, while it is connected.
     pub source: Option<&'a PeerHeaders>,
     /// The signer runs with every review, so it shares the review's alarm.
@@ -245,6 +247,7 @@ impl Signer {
                 let Claim { block, ledger, annex, .. } = last.claim;
                 has_news && (Some((block, ledger)), annex) != (self.word, self.annex.of(block))
                     || last.claim.dissents != self.dissents
+                    || last.claim.busy == alarm.reached(now, cx.downlink.busy_until())
                     || alarm.reached(now, *at + heartbeat)
             }
             None => has_news,
@@ -313,6 +316,7 @@ impl Signer {
             nonce: None,
             annex,
             waives: false,
+            busy: cx.downlink.is_busy(cx.out.now),
         })
     }
 

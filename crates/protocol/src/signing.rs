@@ -1,5 +1,8 @@
 //! Joins a provider's signer to the rest of the machine.
 
+use std::time::Duration;
+
+use crate::net::downlink::Downlink;
 use crate::signer::{Context, Signer};
 use crate::{Machine, Reason};
 
@@ -17,6 +20,7 @@ impl Machine {
             target: &self.target,
             replay: &mut self.replay,
             check: &mut self.check,
+            downlink: &self.downlink,
             source: signer.source.and_then(|id| Some(&self.peers.get(&id)?.headers)),
             alarm: &mut self.alarms.review,
         };
@@ -26,6 +30,19 @@ impl Machine {
             self.gossip.on_own_statement(&mut self.out, &self.peers, statement);
         }
         Some(result)
+    }
+
+    /// A caller or an asker has sent so many bytes.
+    pub(crate) fn count_inflow(&mut self, bytes: u64) {
+        self.note_downlink(|downlink, now| downlink.count(now, bytes));
+    }
+
+    pub(crate) fn note_downlink(&mut self, note: impl FnOnce(&mut Downlink, Duration)) {
+        let (now, was_busy) = (self.out.now, self.downlink.is_busy(self.out.now));
+        note(&mut self.downlink, now);
+        if self.signer.is_some() && !was_busy && self.downlink.is_busy(now) {
+            self.alarms.review.ring();
+        }
     }
 
     pub(crate) fn drop_silent_source(&mut self) {

@@ -38,6 +38,9 @@ pub struct Claim {
     /// very reason that its full node lags.
     #[serde(default)]
     pub waives: bool,
+    /// Callers are filling its downlink, so nodes put off the calls that can wait. It excuses nothing.
+    #[serde(default)]
+    pub busy: bool,
 }
 
 /// A block that a provider's full node has not followed. The block's fields stand here by themselves,
@@ -85,10 +88,11 @@ pub struct Annex {
 }
 
 impl Claim {
-    /// The bytes that the signature covers. The annex, the grounds, the index, the boot and the waiver come last, and only if
+    /// The bytes that the signature covers. The annex, the grounds, the index, the boot and the flags come last, and only if
     /// there are any, so the evidence that nodes have kept from before those still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
-        let Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives } = self;
+        let Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives, busy } =
+            self;
         let blocks: Vec<_> = dissents.iter().map(|dissent| dissent.block()).collect();
         let grounds: Vec<_> = dissents.iter().map(|dissent| dissent.ground).collect();
         let fields = (provider, block, ledger.unwrap_or_default(), time_ms, blocks, nonce);
@@ -96,8 +100,8 @@ impl Claim {
         let index = annex.and_then(|annex| annex.index);
         let annex = annex.map(|annex| (annex.digest, annex.fee_rate));
         let bytes = match (annex, grounds.contains(&Ground::Rejected)) {
-            _ if *waives => {
-                postcard::to_extend(&(fields, annex, grounds, index, boot, waives), prefix)
+            _ if *waives || *busy => {
+                postcard::to_extend(&(fields, annex, grounds, index, boot, waives, busy), prefix)
             }
             _ if *boot != 0 => postcard::to_extend(&(fields, annex, grounds, index, boot), prefix),
             _ if index.is_some() => postcard::to_extend(&(fields, annex, grounds, index), prefix),
@@ -169,14 +173,25 @@ pub(crate) mod runs {
         dissents: Vec<Dissent>,
         nonce: Option<Nonce>,
         waives: bool,
+        busy: bool,
         signature: [[u8; 32]; 2],
     }
 
     pub fn serialize<S: Serializer>(list: &[Arc<Statement>], to: S) -> Result<S::Ok, S::Error> {
         let mut last = None;
         to.collect_seq(list.iter().map(|statement| {
-            let Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives } =
-                statement.claim.clone();
+            let Claim {
+                provider,
+                block,
+                ledger,
+                time_ms,
+                boot,
+                dissents,
+                nonce,
+                annex,
+                waives,
+                busy,
+            } = statement.claim.clone();
             let state = Some(State(block, ledger, annex));
             let state = state.filter(|_| std::mem::replace(&mut last, state) != state);
             Item {
@@ -187,6 +202,7 @@ pub(crate) mod runs {
                 dissents,
                 nonce,
                 waives,
+                busy,
                 signature: statement.signature,
             }
         }))
@@ -201,12 +217,23 @@ pub(crate) mod runs {
         }
         let mut last = None;
         let statements = items.into_iter().map(|item| {
-            let Item { state, provider, time_ms, boot, dissents, nonce, waives, signature } = item;
+            let Item { state, provider, time_ms, boot, dissents, nonce, waives, busy, signature } =
+                item;
             last = state.or(last);
             let State(block, ledger, annex) =
                 last.ok_or_else(|| D::Error::missing_field("state"))?;
-            let claim =
-                Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives };
+            let claim = Claim {
+                provider,
+                block,
+                ledger,
+                time_ms,
+                boot,
+                dissents,
+                nonce,
+                annex,
+                waives,
+                busy,
+            };
             Ok(Arc::new(Statement { claim, signature }))
         });
         statements.collect()

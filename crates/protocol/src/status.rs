@@ -149,6 +149,9 @@ pub struct ProviderReport {
     pub signs_annex: bool,
     /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
     pub seems_dead: bool,
+    /// It is heard, and says that callers are filling its downlink. Calls that can wait should. It is owed and
+    /// excused no more than any other provider.
+    pub busy: bool,
     pub tip: Option<BlockId>,
     /// It has yet to give its ledger hash at that tip.
     pub replaying: bool,

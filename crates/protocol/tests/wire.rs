@@ -27,6 +27,7 @@ fn claim(provider: u8) -> Claim {
         time_ms,
         boot: 5,
         waives: false,
+        busy: false,
         dissents: Vec::new(),
         nonce: None,
         annex: None,

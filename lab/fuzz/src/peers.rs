@@ -31,6 +31,7 @@ impl Honest {
             nonce,
             annex,
             waives: false,
+            busy: false,
         };
         Statement { claim, signature: Default::default() }
     }

@@ -238,6 +238,7 @@ mod tests {
                 time_ms,
                 boot: 1,
                 waives: false,
+                busy: false,
                 dissents,
                 nonce: None,
                 annex: None,

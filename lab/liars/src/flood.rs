@@ -38,6 +38,7 @@ pub fn message(plot: &Plot, tip: BlockId, count: u64, unix_ms: u64) -> Message {
                 time_ms: unix_ms,
                 boot: 1,
                 waives: false,
+                busy: false,
                 dissents: Vec::new(),
                 nonce: None,
                 annex: None,

@@ -123,6 +123,7 @@ mod tests {
                 stuck_at: None,
                 signs_annex: true,
                 seems_dead: false,
+                busy: false,
                 heard_at: None,
                 tip: None,
                 replaying: false,

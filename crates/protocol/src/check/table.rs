@@ -23,8 +23,13 @@ pub(super) fn up_to_date(roster: &Roster) -> ProviderSet {
     current(roster).without(roster.those(|watch| watch.unresolved_since.is_some()))
 }
 
+pub(crate) fn busy(roster: &Roster, now: Duration) -> ProviderSet {
+    roster
+        .those(|it| it.is_heard(now) && it.latest.as_ref().is_some_and(|latest| latest.claim.busy))
+}
+
 pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<ProviderReport> {
-    let (current, up_to_date) = (current(roster), up_to_date(roster));
+    let (current, up_to_date, busy) = (current(roster), up_to_date(roster), busy(roster, now));
     let are_most_heard = roster.is_majority(roster.those(|watch| watch.heard.is_some()).len());
     let is_recent = |tip: BlockId| tip.height.saturating_add(MAX_LAG) >= target.height();
     let row = |(provider, watch): (ProviderId, &Watch)| {
@@ -41,6 +46,7 @@ pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<Provid
             stuck_at: watch.downtime.is_stuck.then(|| fork_height.unwrap_or(shared_at_most)),
             signs_annex: watch.latest.as_ref().is_some_and(|latest| latest.claim.annex.is_some()),
             seems_dead: are_most_heard && !tip.is_some_and(is_recent),
+            busy: busy.contains(provider),
             tip,
             replaying: watch.is_replaying(),
             fork_height,

@@ -12,6 +12,8 @@ pub(crate) struct Comeback {
     signed_at: Option<Duration>,
     /// When it last heard another provider. A gap shows that its line was down.
     heard_at: Option<Duration>,
+    /// The end of the last spell of ignoring callers that a call has made up for.
+    swamped_until: Duration,
 }
 
 fn ends_gap(last: &mut Option<Duration>, newest: Option<Duration>) -> bool {
@@ -25,8 +27,10 @@ impl Machine {
     pub(crate) fn announce_comeback(&mut self) {
         let (Some(signer), roster) = (&self.signer, &self.check.roster) else { return };
         let own = &roster[signer.id];
-        let was_swamped = (self.comeback.signed_at)
-            .is_some_and(|last| own.news_at > last && self.door.was_swamped_after(last));
+        let (has_signed, until) =
+            (Some(own.news_at) > self.comeback.signed_at, self.door.swamped_until());
+        let was_swamped =
+            has_signed && std::mem::replace(&mut self.comeback.swamped_until, until) < until;
         if own.latest.is_some()
             && ends_gap(&mut self.comeback.signed_at, Some(own.news_at))
                 | ends_gap(&mut self.comeback.heard_at, roster.last_signed())

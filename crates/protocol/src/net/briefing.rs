@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::admission::Seat;
 use super::peer::Kind;
 use crate::limits::{
-    MOST_BRIEFED_REFERRALS, PROVIDER_REFERRALS, SHARED_UPLINK_PERCENT, SOURCE_POLL,
-    VISITS_CLAIM_PARTS,
+    DATAGRAM_FRAMING_BYTES, MOST_BRIEFED_REFERRALS, PROVIDER_REFERRALS, QUESTION_BYTES,
+    SHARED_UPLINK_PERCENT, SOURCE_POLL, VISITS_CLAIM_PARTS,
 };
 use crate::signer::Signer;
 use crate::{Briefing, Claim, Invitees, Machine, Output, Questioned, Word};
@@ -28,6 +28,8 @@ impl Machine {
         self.stats.cookies_sent += u64::from(cookies);
         self.stats.questions_shed += u64::from(shed);
         self.out.count_replies(bytes);
+        let each = (QUESTION_BYTES + DATAGRAM_FRAMING_BYTES) as u64;
+        self.count_inflow(u64::from(answered + cookies + shed) * each);
         if self.monitor.is_some() {
             self.stats.monitor_reports += u64::from(answered);
             if waiting > 0 {

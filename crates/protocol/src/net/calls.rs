@@ -9,6 +9,7 @@ use kestrel_poll::ProviderSet;
 use super::dialler::{self, Gate, Priority};
 use super::peer::{Errand, Phase};
 use super::peers::Peers;
+use super::uplink::with_framing;
 use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS, SLOWEST_LINE};
 use crate::outbox::Outbox;
 use crate::{Callee, Event, Machine, Message, PeerId, ProviderId, Service, Target};
@@ -208,6 +209,7 @@ impl Machine {
     }
 
     pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {
+        self.count_inflow(with_framing(body.len()));
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let origin = peer.origin;
         if service == Service::Wallet {

@@ -9,12 +9,16 @@ use super::admission::Seat;
 use super::dialler::{self, Needs, Outcome, Priority, Progress, Ticket, View};
 use super::directory::{Action, Probe};
 use super::door::Reception;
+use super::downlink::Downlink;
 use super::peer::{Errand, Kind, Peer, Phase};
 use super::uplink::Meter;
-use crate::limits::{CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, SLOW_DIAL, VISIT_LINGER};
+use crate::limits::{
+    CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES,
+    VISIT_LINGER,
+};
 use crate::{
     CloseReason, Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId,
-    ProviderId, Reach, Target,
+    ProviderId, Reach, Target, Transport,
 };
 
 impl Machine {
@@ -250,6 +254,9 @@ impl Machine {
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.link = Some(Link { address: canonical(link.address), ..link });
+        if peer.dialled.is_none() && link.transport == Transport::Quic {
+            self.count_inflow(2 * QUIC_PADDING_BYTES);
+        }
     }
 
     pub(crate) fn on_connected(&mut self, id: PeerId) {
@@ -306,11 +313,14 @@ impl Machine {
     }
 
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
+        self.count_inflow(VISIT_BYTES);
         let listens = self.host.is_some() || self.monitor.is_some() || self.reach.listens();
         let shed = if listens { self.door.on_caller(self.out.now, id, from) } else { Some(id) };
         if let Some(id) = shed {
             self.shed(id);
             if self.door.take_swamped(self.out.now) {
+                // The callers that the kernel ignores go uncounted.
+                self.note_downlink(Downlink::on_full);
                 self.out.event(Event::Swamped);
             }
         }
@@ -334,6 +344,8 @@ impl Machine {
     }
 
     fn shed(&mut self, id: PeerId) {
+        // It has probably tried QUIC first, which a host that sheds does not hear.
+        self.count_inflow(2 * QUIC_PADDING_BYTES);
         self.stats.callers_shed += 1;
         self.out.queue.push_back(Output::Close { peer: id });
     }

@@ -7,10 +7,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::limits::{
-    ANSWERS_AT_ONCE, ASSUMED_UPLOAD_RATE, COUNTED_CALL_BYTES, LEAST_DOWNLOAD_RATE,
-    LONGEST_WAIT_AT_DOOR, PROVIDER_VISITORS, QUIC_PADDING_BYTES, REFUSAL_BURST, REFUSAL_BYTES,
-    REFUSAL_UPLINK_PERCENT, RELAY_VISITORS, SERVERS_REFUSAL_BURST, SWAMPED_FOR, VISIT_BURST,
-    VISIT_BYTES, VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT, VISITS_CLAIM_PARTS,
+    ANSWERS_AT_ONCE, ASSUMED_UPLOAD_RATE, COUNTED_CALL_BYTES, LONGEST_WAIT_AT_DOOR,
+    PROVIDER_VISITORS, QUIC_PADDING_BYTES, REFUSAL_BURST, REFUSAL_BYTES, REFUSAL_UPLINK_PERCENT,
+    RELAY_VISITORS, SERVERS_REFUSAL_BURST, SWAMPED_FOR, VISIT_BURST, VISIT_BYTES,
+    VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT, VISITS_CLAIM_PARTS,
 };
 use crate::share::{Origin, Shares};
 use crate::{Config, PeerId, Role};
@@ -68,10 +68,8 @@ impl Door {
         let places = if is_provider { PROVIDER_VISITORS } else { RELAY_VISITORS };
         let rate = config.upload_rate.unwrap_or(ASSUMED_UPLOAD_RATE);
         let up = rate / 100 * VISIT_UPLINK_PERCENT;
-        // A home's downlink is the faster, and a server's line is alike both ways.
         let is_symmetric = is_provider && config.upload_rate.is_some();
-        let down = if is_symmetric { rate } else { rate.max(LEAST_DOWNLOAD_RATE) };
-        let down = down / 100 * VISIT_DOWNLINK_PERCENT;
+        let down = config.download_rate() / 100 * VISIT_DOWNLINK_PERCENT;
         let in_time = (up / VISIT_BYTES) as f64 * LONGEST_WAIT_AT_DOOR.as_secs_f64();
         let waiting_places = (in_time as usize).clamp(1, places / 2);
         let [uplink, downlink] = [up, down].map(|rate| Pace::new(rate, waiting_places as u64));
@@ -115,8 +113,8 @@ impl Door {
         self.refusals.take_swamped(now)
     }
 
-    pub fn was_swamped_after(&self, time: Duration) -> bool {
-        self.refusals.swamped_until > time
+    pub fn swamped_until(&self) -> Duration {
+        self.refusals.swamped_until
     }
 
     pub fn poll(&mut self, now: Duration) -> Option<Reception> {

@@ -57,8 +57,8 @@ impl Gossip {
         let (new, is_answer) = (&latest.claim, latest.claim.nonce.is_some());
         let is_change = outgoing.statement.as_ref().map(|old| {
             let old = &old.claim;
-            (old.block, old.ledger, &old.dissents, old.annex)
-                != (new.block, new.ledger, &new.dissents, new.annex)
+            (old.block, old.ledger, &old.dissents, old.annex, old.busy)
+                != (new.block, new.ledger, &new.dissents, new.annex, new.busy)
         });
         let ends_silence = outgoing.statement.as_ref().is_some_and(|old| {
             Duration::from_millis(new.time_ms.saturating_sub(old.claim.time_ms)) > ASK_DIRECTLY

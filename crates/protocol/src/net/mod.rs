@@ -13,6 +13,7 @@ pub(crate) mod dialler;
 pub(crate) mod directory;
 pub(crate) mod disputes;
 pub(crate) mod door;
+pub(crate) mod downlink;
 pub(crate) mod download;
 pub(crate) mod effort;
 pub(crate) mod false_dissents;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::feeds::Overdue;
+use crate::check::table;
 use crate::limits::SIGNATURE_EFFORT;
-use crate::{Feed, Machine, Nonce, PeerId, ProviderId, Statement};
+use crate::{Event, Feed, Machine, Nonce, PeerId, ProviderId, Statement};
 
 impl Machine {
     pub(crate) fn on_statements(&mut self, from: PeerId, statements: Vec<Arc<Statement>>) {
@@ -77,6 +78,10 @@ impl Machine {
 
     /// Only a statement whose header is known is passed on, so a peer can always ask for it.
     pub(crate) fn on_statement_resolved(&mut self, provider: ProviderId) {
+        let busy = table::busy(&self.check.roster, self.out.now);
+        if std::mem::replace(&mut self.told_busy, busy) != busy {
+            self.out.event(Event::ProvidersChanged);
+        }
         if let Some(latest) =
             self.check.roster[provider].latest.clone().filter(|_| self.host.is_some())
         {

@@ -48,6 +48,7 @@ pub struct Script {
     pub refuses: bool,
     /// It gives up its noes, as no real provider does.
     pub waives: bool,
+    pub busy: bool,
     /// No datagram reaches it.
     pub lacks_udp: bool,
     /// It has no place for the node.
@@ -348,14 +349,25 @@ impl Bench {
             Some(Dissent::new(self.blocks[name.as_ref()?].id(), ground))
         }));
         let (annex, boot, waives) = (script.annex, 1 + script.restarts, script.waives);
+        let busy = script.busy;
         // A datagram and the visit after it must not push the clock ahead.
         let clock = at(self.now).unix.as_millis() as u64;
         let is_shared = nonce.is_some() && self.blocks.has_udp && self.signed == clock;
         self.signed = clock.max(self.signed + u64::from(!is_shared));
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
         let place = provider - u8::from(script.has_newer_roster);
-        let claim =
-            Claim { provider: place, block, ledger, time_ms, boot, dissents, nonce, annex, waives };
+        let claim = Claim {
+            provider: place,
+            block,
+            ledger,
+            time_ms,
+            boot,
+            dissents,
+            nonce,
+            annex,
+            waives,
+            busy,
+        };
         claim.sign(&NETWORK, &key(provider))
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use kestrel_protocol::*;
 
 use crate::bench::{Bench, Script};
+use crate::provider::Provider;
 use crate::world::{Blocks, NETWORK, START, at, key};
 
 const ROUND_TRIP: Duration = Duration::from_millis(80);
@@ -233,4 +234,39 @@ fn a_question_just_after_a_nap_needs_no_second_visit() {
     let (to, service, body) = (Callee::Provider(4), Service::Wallet, Default::default());
     bench.give(Input::Command(Command::Ask { call: 1, to, service, body }));
     assert_eq!(bench.dialled.len(), 5);
+}
+
+#[test]
+fn a_provider_signs_at_once_that_it_is_busy_and_again_when_the_crowd_has_gone() {
+    let mut provider = Provider::one_of(1);
+    // The line carries 55,000 questions a second.
+    let mut ask = |per_second: u32| {
+        for _ in 0..30 {
+            let tally = Questioned { answered: per_second / 10, ..Questioned::default() };
+            provider.give(Input::Questioned(tally.into()));
+            provider.pass(Duration::from_millis(100));
+        }
+        provider.busy.clone()
+    };
+    assert!(!ask(2_500).contains(&true));
+    assert_eq!(ask(100_000).last(), Some(&true));
+    provider.wait(limits::BUSY_FOR.as_secs());
+    assert_eq!(provider.busy.last(), Some(&false));
+}
+
+#[test]
+fn the_table_shows_who_is_busy_and_that_excuses_nobody() {
+    let standings = |is_busy: bool| {
+        let mut bench = Bench::synced(3);
+        bench.change(0..1, |script| script.busy = is_busy);
+        let busy = Vec::from_iter(bench.machine.providers().iter().map(|it| it.busy));
+        assert_eq!(busy, [is_busy, false, false]);
+        bench.reach(1..3, "a2");
+        let mut after_a_second = |_| {
+            bench.wait(1);
+            (bench.standing(0), bench.shows().map(str::to_owned))
+        };
+        Vec::from_iter((0..60).map(&mut after_a_second))
+    };
+    assert_eq!(standings(true), standings(false));
 }

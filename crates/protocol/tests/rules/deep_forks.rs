@@ -162,6 +162,7 @@ impl Fleet {
             time_ms,
             boot: 1,
             waives: false,
+            busy: false,
             dissents: Vec::from_iter(lacked.map(|it| Dissent::new(it, Ground::Lacking))),
             nonce,
             annex: None,

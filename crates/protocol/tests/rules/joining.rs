@@ -122,6 +122,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                         time_ms,
                         boot: 5,
                         waives: false,
+                        busy: false,
                         dissents: Vec::new(),
                         nonce: hello.nonce,
                         annex: None,

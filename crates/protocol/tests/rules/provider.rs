@@ -43,6 +43,8 @@ pub struct Provider {
     pub told: Vec<Brief>,
     /// The annex of each of those.
     pub annexes: Vec<Option<Annex>>,
+    /// Whether each said that it was busy.
+    pub busy: Vec<bool>,
     /// Whatever else it has sent to lite nodes.
     pub sent: Vec<Message>,
     pub reason: Reason,
@@ -97,6 +99,7 @@ impl Provider {
             held_ms: 0,
             told: Vec::new(),
             annexes: Vec::new(),
+            busy: Vec::new(),
             sent: Vec::new(),
             reason: Reason::Starting,
             closed: Vec::new(),
@@ -313,6 +316,7 @@ impl Provider {
             Message::Statements(told) => {
                 self.told.push(self.read(&told[0].claim));
                 self.annexes.push(told[0].claim.annex);
+                self.busy.push(told[0].claim.busy);
             }
             other => self.sent.push(other),
         }

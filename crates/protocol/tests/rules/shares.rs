@@ -188,6 +188,7 @@ fn forged_statements_from_one_address_cost_a_bounded_time() {
         time_ms: 1,
         boot: 1,
         waives: false,
+        busy: false,
         dissents,
         nonce: None,
         annex: None,

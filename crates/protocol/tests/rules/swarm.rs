@@ -246,6 +246,7 @@ impl Leaf {
                     time_ms,
                     boot: 1,
                     waives: false,
+                    busy: false,
                     dissents,
                     nonce,
                     annex: None,

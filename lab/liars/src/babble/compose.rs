@@ -324,6 +324,7 @@ impl Composer<'_> {
             time_ms: self.pick(&[now, now, now, odd_time]),
             boot: if odd_time == 0 { 0 } else { 1 },
             waives: self.style.random(),
+            busy: self.style.random(),
             dissents: self.several(most_dissents.min(1), most_dissents, |it| {
                 Dissent::new(it.block(), it.pick(&[Ground::Lacking, Ground::Rejected]))
             }),

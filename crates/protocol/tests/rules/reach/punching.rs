@@ -452,6 +452,7 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
             time_ms,
             boot: 5,
             waives: false,
+            busy: false,
             dissents: vec![],
             nonce: asked.nonce,
             annex: None,
