@@ -1,6 +1,6 @@
 # ended-child-is-mined: a bump's child that reads `conflicted` can still be mined
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/random_payments.rs::a_refused_child_that_has_ended_is_never_mined`
 - **Found by:** the wallet's random tests, on fresh seeds
 
@@ -8,4 +8,4 @@ Providers refused a bump's child, and the item ended as `conflicted`. A miner th
 
 **Cause.** [The fix for a child that stayed pending](refused-child-stays-pending.md) ends it once its parent is mined, although nothing on the chain shuts it out. No item may end before that.
 
-A cure could keep the item open but marked as not needed, and have the next order spend its coin first.
+**Fix.** An item ends only when no version of it can be mined. A refused child reads `signed`, is not sent and holds no coin, and the next payment spends its coin first.

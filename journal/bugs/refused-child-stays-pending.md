@@ -8,5 +8,4 @@ A bump added a child, and full nodes refused it. With its parent 209 blocks deep
 
 **Cause.** The wallet stopped sending the child, but an item ended only by a mined transaction.
 
-**Fix.** It reads `conflicted` once its parents are mined, and its cancellation is refused as needless. Ending it at the refusal was turned down, since later answers can change the verdict and a few providers may hold the child.
-One of those could still have it mined later. The item then reads `confirmed`, and has cost its fee, which is [an open bug](ended-child-is-mined.md).
+**Fix.** It reads `signed`, its cancellation is refused as needless, and the next payment ends it. A first fix ended it once its parents were mined, which [was too early](ended-child-is-mined.md).

@@ -115,12 +115,10 @@ impl Wallet {
                 _ => self.waits_its_turn(txid),
             }
         };
-        let spurned = item.txid.filter(|&txid| self.view().is_spurned(txid)).map(|_| match item.state {
-            State::Conflicted => "providers refused this child, and its parent was mined without it",
-            _ => {
-                "providers refuse this child, so the node no longer sends it and it holds no coin; \
-                 bump its parent again"
-            }
+        let spurned = item.txid.filter(|&txid| self.view().is_spurned(txid)).map(|_| {
+            "providers refuse this child, so the node no longer sends it and it holds no coin; \
+             a miner could still take it until your next payment spends its coin. Bump its parent \
+             again if that is not mined"
         });
         let paused = (spurned.or_else(|| self.pause_of(id, stock)))
             .or_else(|| self.pause_of_cancellation(activity))

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use bitcoin::{OutPoint, Transaction};
 use serde::Serialize;
 
+use crate::activity::Activity;
 use crate::coins::{Coins, Spendable};
 use crate::limits::REMEMBERED_PREVIEWS;
 use crate::{Error, Side, Wallet};
@@ -52,11 +53,12 @@ impl Wallet {
         Ok(chosen)
     }
 
-    /// The free coins of cancelled or conflicted orders. Those that keys name come first, those for `subject`
+    /// The free coins of cancelled or conflicted orders, and of refused children. Those that keys name come first, those for `subject`
     /// before others, and then the newest. A fork or another copy could still carry such an order out. The owner may now
     /// be ordering it anew, so the new order spends that coin if it gives that asset, and at most one of the two is mined.
     fn coins_of_ended_orders(&self, subject: &impl Serialize) -> Vec<OutPoint> {
         let (funds, subject) = (Coins::of(self).for_trade(), self.hash_subject(subject));
+        let is_spurned = |it: &Activity| it.txs.iter().any(|it| self.view().is_spurned(it.0));
         let named = funds.coin.iter().chain(&funds.tokens).filter_map(|output| {
             let coin = output.outpoint;
             let keyed =
@@ -68,7 +70,7 @@ impl Wallet {
                 Some((None, known.activity.filter(|_| may_return)?))
             });
             let ended = keyed.into_iter().chain(unkeyed).filter(|&(is_same, id)| {
-                self.activities.get(id).is_ok_and(|it| it.has_ended)
+                self.activities.get(id).is_ok_and(|it| it.has_ended || is_spurned(it))
                     && may_name(output, is_same == Some(true))
             });
             ended.max().map(|(is_same, id)| (is_same, id, coin))

@@ -63,8 +63,7 @@ impl Wallet {
         let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
         let deal = self.read(activity).open_version(Role::Deal);
         if deal.is_some_and(|(txid, _)| self.view().is_spurned(txid)) {
-            let why =
-                "needs no cancellation: providers refuse it, so it is not sent and holds no coin";
+            let why = "needs no cancellation: providers refuse it, so it is not sent, and your next payment ends it";
             return Err(Error::WrongState(format!("item {id} {why}")));
         }
         let is_open = match state {

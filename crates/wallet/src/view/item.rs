@@ -124,13 +124,6 @@ impl<'a> ItemView<'a> {
         self.item.is_cancel_asked(self.graph) && self.is_unopposed()
     }
 
-    /// Whether providers refuse a child, and all that it was to pay for has been mined without it.
-    fn is_needless_child(&self, txid: Txid) -> bool {
-        let mut parents = self.graph.txs[&txid].spends().map(|from| from.txid);
-        self.view.is_spurned(txid)
-            && (self.item.has_ended || parents.all(|parent| self.view.get(parent).is_none()))
-    }
-
     /// Its state at a tip of this `height`, and the transaction that decides that. `takes` tells whether
     /// the spender of an offer's output buys the offer.
     pub fn state(
@@ -164,10 +157,10 @@ impl<'a> ItemView<'a> {
                 _ if withdrawn.is_some() => (State::Cancelling, withdrawn),
                 _ if item.abandoned && view.is_replaced(txid) => (State::Cancelling, order),
                 _ if deal.is_none() => (State::Signed, order),
-                _ if self.is_needless_child(txid) => (State::Conflicted, order),
                 _ if known.was_mined => (State::Reorged, order),
                 _ if !known.is_complete() => (State::Signed, order),
                 _ if item.has_ended => (State::Reorged, order),
+                _ if view.is_spurned(txid) => (State::Signed, order),
                 _ => (State::Pending, order),
             },
             _ => match withdrawn.filter(is_mined).or(cancellation) {

@@ -47,6 +47,8 @@ struct Node<'a> {
     is_swap: bool,
     /// It is, or it underlies, an order of this wallet's that has neither ended nor been refused.
     is_needed: bool,
+    /// The stamp of the last transaction that has been mined in place of it or of an ancestor.
+    beaten_at: u64,
     /// A later word has gone against this very transaction.
     is_overruled: bool,
     /// Full nodes have it, as a descendant shows that is mined or that they accept.
@@ -61,6 +63,12 @@ impl Node<'_> {
             && !self.known.is_complete()
             && !self.known.was_mined
             && self.item_as(Role::Deal).is_some_and(|item| item.abandoned)
+    }
+
+    /// A block has shut it out, so the wallet went on with what it had replaced. A fork that removes that
+    /// block must not take those orders back.
+    fn has_lost_its_say(&self) -> bool {
+        !self.known.was_mined && self.beaten_at > self.known.stamp
     }
 
     fn item_as(&self, role: Role) -> Option<&Activity> {
@@ -83,6 +91,7 @@ impl View {
         parents_first(graph).into_iter().for_each(|txid| pass.add(txid, keys));
         let places = 0..pass.nodes.len();
         places.clone().rev().for_each(|at| pass.find_needed(at));
+        places.clone().for_each(|at| pass.find_beaten(at));
         places.clone().for_each(|at| pass.find_withdrawn(at));
         places.clone().rev().for_each(|at| pass.find_witnessed(at));
         places.clone().for_each(|at| pass.doubt_and_rank(at));
@@ -132,6 +141,7 @@ impl<'a> Pass<'a> {
             children: Vec::new(),
             is_swap: known.made.is_some() && !known.spends().all(is_own),
             is_needed: false,
+            beaten_at: 0,
             is_overruled: false,
             is_witnessed: false,
             found: Prospect { has_ended: has_ended && known.made.is_some(), ..Prospect::default() },
@@ -184,8 +194,17 @@ impl<'a> Pass<'a> {
             let purpose = |of: &Node| self.items.purpose(of.txid, of.known);
             rival.known.stamp > node.known.stamp
                 && (rival.known.made.is_some() || rival.is_needed)
+                && !rival.has_lost_its_say()
                 && !(is_futile && purpose(rival) == purpose(node))
         })
+    }
+
+    fn find_beaten(&mut self, at: usize) {
+        let node = &self.nodes[at];
+        let winners = self.replacements(node).filter(|rival| rival.known.was_mined);
+        let inherited = self.at(&node.parents).map(|parent| parent.beaten_at);
+        self.nodes[at].beaten_at =
+            winners.map(|it| it.known.stamp).chain(inherited).max().unwrap_or(0);
     }
 
     /// Decides what the owner still wants sent.

@@ -101,7 +101,14 @@ fn a_child_that_providers_refuse_costs_nothing_and_the_next_bump_signs_the_list_
         }
         wait(&mut world, &mut payer, 3);
         assert_eq!(times_paid(&world, &payees), [1; 90]);
-        assert_eq!(payer.state(child.id), kestrel_wallet::api::State::Conflicted);
+        if !bumps_again {
+            // A miner could still take it, until the next payment spends its coin.
+            assert_eq!(payer.state(child.id), State::Signed);
+            deposit(&mut world, &mut payer, 2_000);
+            payer.place(&mut world, send(&stranger(200).0, 1_000));
+            wait(&mut world, &mut payer, 1);
+        }
+        assert_eq!(payer.state(child.id), State::Conflicted);
         assert_eq!(
             (payer.wallet.activity(child.id).unwrap().block, fees(&payer, &[child.id])),
             (None, 0)

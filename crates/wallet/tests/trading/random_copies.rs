@@ -244,7 +244,6 @@ fn a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part() {
 }
 
 #[test]
-#[should_panic(expected = "6: Conflicted")]
 fn an_event_tells_of_an_item_that_changes_from_one_ending_to_another() {
     use Move::*;
     let copied = [(PayMany, 0, 50), (Pay, 0, 1), (FromBackup, 1, 157), (MineAny, 0, 1)];

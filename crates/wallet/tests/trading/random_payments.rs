@@ -398,7 +398,6 @@ fn pending_counts_the_payments_on_top_of_one_that_has_beaten_its_cancellation_be
 }
 
 #[test]
-#[should_panic(expected = "purpose: Some(Bump)")]
 fn a_refused_child_that_has_ended_is_never_mined() {
     use Move::*;
     let refused = [(Pay, 140), (FeeFloor, 137), (Bump, 196), (Bump, 28)];
@@ -406,11 +405,14 @@ fn a_refused_child_that_has_ended_is_never_mined() {
 }
 
 #[test]
-#[should_panic(expected = "pending: Units(-59545)")]
 fn pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations() {
     use Move::*;
     let cancelled = [(Pay, 180), (Sell, 1), (Cancel, 31), (Cancel, 224), (MineAny, 74)];
     pay(&[&cancelled[..], &[(Pay, 1), (Reorganise, 45)]].concat(), true);
+    pay(
+        &[&cancelled[..], &[(Pay, 1), (Reorganise, 45), (ForgetMempool, 1), (Mine, 1)]].concat(),
+        true,
+    );
 }
 
 proptest! {
