@@ -14,4 +14,4 @@ Dropping amounts when the node discards its ledger was turned down, since a cras
 **Second fix.** Amounts that 0.5.0 saved went only if the ledger contradicted one, and it contradicts none if the wallet passed on all of some false tokens. Now they need the same proof as a restore's.
 Those without it are given as `claimed_tokens`, so [no true history is erased](upgrade-erases-token-amounts.md).
 
-**Cost.** One kind of wallet record. At any revocation, an unproved amount of 0.5.0 becomes a claim. A wallet on which 0.6.0 has already saved such amounts anew keeps them, since its file does not tell them from a replay's.
+**Cost.** One kind of wallet record. At any revocation, an unproved amount of 0.5.0 becomes a claim. So does [one that 0.6.0 saved anew](resaved-amounts-outlive-revocation.md).

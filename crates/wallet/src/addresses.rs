@@ -204,7 +204,7 @@ impl Wallet {
     }
 
     /// Descriptors are the only way to begin a watch-only wallet, so one with no past is no copy.
-    fn is_new_to_its_signer(&self) -> bool {
+    pub(crate) fn is_new_to_its_signer(&self) -> bool {
         let is_untouched = |it: &Handouts| it.awaits_resumption() && it.next(0) == 1;
         self.vault().is_err()
             && self.graph.txs.is_empty()

@@ -13,7 +13,7 @@ use bitcoin::{OutPoint, Txid};
 use serde::Deserialize;
 
 use crate::coverage::Gap;
-use crate::handouts::Handout;
+use crate::handouts::{Handout, Handouts};
 use crate::keys::{Branch, DerivedKeys, KeyId};
 use crate::limits::FINAL_DEPTH;
 use crate::postings::{Quota, Settings};
@@ -84,6 +84,9 @@ impl Wallet {
         if !self.is_ringed {
             self.put_on_rings(earlier);
         }
+        if self.coverage().first.is_some() {
+            self.handouts.iter_mut().for_each(Handouts::presume_copy);
+        }
         self.search_skipped_blocks();
         self.derive();
         self.unlist_invented_offers();
@@ -99,12 +102,11 @@ impl Wallet {
 
     /// If the address had an earlier payer, its deposits so far keep that payer's label.
     pub(crate) fn replay_old_handout(&mut self, key: KeyId) -> Option<()> {
-        let kind = key.branch.address_kind().filter(|_| self.keys.is_in_ring(key))?;
+        key.branch.address_kind().filter(|_| self.keys.is_in_ring(key))?;
         let is_again = key.index < self.keys.top(key.branch);
+        self.resume_if_new();
         self.keys.mark_issued(key)?;
         self.replay_old_issue(key);
-        // A copy that has given out addresses is the one that knows of them.
-        self.handouts[kind as usize].resume(0);
         if let Some(tip) = self.search.tip().filter(|_| is_again) {
             // The earlier payer's deposits were final, and a fork may put the next one's in any later block.
             self.labels.pass_on(self.keys.script(key), tip.height.saturating_sub(FINAL_DEPTH));
@@ -114,9 +116,17 @@ impl Wallet {
 
     /// `next` is set if the original had used up the ring.
     pub(crate) fn replay_old_takeover(&mut self, branch: Branch, next: Option<u64>) -> Option<()> {
-        let from = next.map_or(0, |_| self.network.ring_keys);
-        self.handouts[branch.address_kind()? as usize].resume(from);
+        let kind = branch.address_kind()?;
+        next.inspect(|_| self.handouts[kind as usize].resume(self.network.ring_keys));
         Some(())
+    }
+
+    /// Those releases let a copy go on after the last paid address, where the original's open invoices are.
+    /// So only a wallet that had no past counts as resumed.
+    fn resume_if_new(&mut self) {
+        if self.is_new_to_its_signer() {
+            self.handouts.iter_mut().for_each(|handouts| handouts.resume(0));
+        }
     }
 
     /// Takes over a wallet of release 5b2e521. It may be an old copy of one that went past the ring.

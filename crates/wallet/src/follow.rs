@@ -42,6 +42,9 @@ impl Wallet {
                     self.record(Record::Doubted { txid });
                 }
             } else if known != Some(&moved) || self.provenance.is_suspect(txid) {
+                if self.provenance.is_suspect(txid) {
+                    self.record(Record::Replayed { txid });
+                }
                 self.record(Record::Moved { txid, moved });
             }
             if !self.graph.holds(block, txid) {

@@ -23,8 +23,8 @@ pub(crate) struct Handouts {
     usual: Option<u32>,
     /// Another copy may have given out any address below this index.
     floor: u32,
-    /// The file is a copy, and has yet to be told where the original stopped.
-    awaits_resumption: bool,
+    /// Whether the file has been told where the original stopped. None unless it is a copy.
+    is_resumed: Option<bool>,
 }
 
 impl Handouts {
@@ -37,19 +37,24 @@ impl Handouts {
     }
 
     pub fn note_copy(&mut self) {
-        self.awaits_resumption = true;
+        self.is_resumed = Some(false);
         if self.get(0).is_none() {
             self.given.insert(0, Handout::Usual);
             self.usual.get_or_insert(0);
         }
     }
 
+    /// For a restored wallet whose file may not say so.
+    pub fn presume_copy(&mut self) {
+        self.is_resumed.get_or_insert(false);
+    }
+
     pub fn resume(&mut self, from: u32) {
-        (self.floor, self.awaits_resumption) = (self.floor.max(from), false);
+        (self.floor, self.is_resumed) = (self.floor.max(from), Some(true));
     }
 
     pub fn awaits_resumption(&self) -> bool {
-        self.awaits_resumption
+        self.is_resumed == Some(false)
     }
 
     pub fn get(&self, index: u32) -> Option<Handout> {

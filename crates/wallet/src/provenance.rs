@@ -42,6 +42,11 @@ impl Provenance {
         self.suspect.contains_key(&txid)
     }
 
+    /// Saving a withdrawn ledger's amounts again does not prove them. Only a replay does.
+    pub fn repeats_suspect(&self, txid: Txid, moved: &Moved) -> bool {
+        self.suspect.get(&txid) == Some(moved)
+    }
+
     /// What a withdrawn ledger gave one of the wallet's outputs.
     pub fn withdrawn_amount(&self, outpoint: &OutPoint) -> Option<Tokens> {
         let mut created = self.suspect.get(&outpoint.txid)?.created.iter();

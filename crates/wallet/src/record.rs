@@ -294,6 +294,10 @@ pub(crate) enum Record {
     Retractable(crate::Retraction),
     /// The declaration before this also says that the disk is never copied or rolled back.
     BareKeysAllowed,
+    /// The amounts that follow are a new ledger's, even if a withdrawn one gave the same.
+    Replayed {
+        txid: Txid,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

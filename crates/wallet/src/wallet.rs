@@ -300,6 +300,8 @@ impl Wallet {
                 let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());
                 fits.then(|| self.graph.insert(tx, made))?;
             }
+            Record::Moved { txid, moved } if self.provenance.repeats_suspect(txid, &moved) => {}
+            Record::Replayed { txid } => self.provenance.note_amounts(txid),
             Record::Moved { txid, moved } => {
                 let known = self.graph.txs.get_mut(&txid)?;
                 (known.moved, known.moved_with) = (Some(moved), self.keys.extent());

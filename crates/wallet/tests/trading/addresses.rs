@@ -235,6 +235,26 @@ fn a_payees_token_address_stays_one_through_an_export_of_the_labels() {
     assert_eq!(restored.wallet.labels()[0].address, shop.wallet.labels()[0].address);
 }
 
+#[test]
+fn a_watch_only_wallet_of_the_last_release_needs_no_resumption_unless_it_began_with_a_past() {
+    for has_past in [false, true] {
+        let mut world = World::new();
+        let mut shop = Trader::new(&mut world, 1);
+        if has_past {
+            let invoice = fresh(&mut shop, None).unwrap();
+            pay(&mut world, &mut shop, &invoice.token_script);
+        }
+        let mut watcher = shop.watched(&mut world);
+        // That release's record of a token address that it has given out.
+        watcher.append_record(&(41u8, 2u8, 3u32));
+        watcher.restart(&world);
+        watcher.sync(&mut world);
+        let refusal = Error::ResumeRequired { kind: AddressKind::Token, next: 4 };
+        let given = fresh(&mut watcher, None).map(|it| it.token_index);
+        assert_eq!(given, if has_past { Err(refusal) } else { Ok(Some(4)) });
+    }
+}
+
 /// Release a72569ad made the fixtures in this world. In the first it gave out every address, and then
 /// Ann's again to Bob. The second is a restore of that wallet, which has given out one more.
 #[test]
@@ -254,7 +274,12 @@ fn a_wallet_that_went_round_its_ring_keeps_each_payers_deposits_and_gives_no_add
     };
     let mut successor = open(include_str!("../fixtures/a72569ad/taken-over.backup"));
     let mut shop = open(include_str!("../fixtures/a72569ad/second-lap.backup"));
-    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)).unwrap().token_index, Some(9));
+    // That release never asked where the original had stopped.
+    let refusal = Err(Error::ResumeRequired { kind: AddressKind::Token, next: 9 });
+    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)), refusal);
+    assert_eq!(resume(&mut successor, 12).unwrap().token_index, Some(12));
+    successor.restart(&world);
+    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)).unwrap().token_index, Some(13));
     assert_none_left(&mut shop, Some(AddressKind::Token));
     assert!(matches!(ask(&mut shop, Receive::default()), Err(Error::NoFreshAddress { .. })));
     successor.wallet.import_labels(&shop.wallet.export_labels()).unwrap();

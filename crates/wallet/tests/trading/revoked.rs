@@ -81,6 +81,46 @@ fn a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount() {
 }
 
 #[test]
+fn amounts_that_the_last_release_saved_anew_after_a_revocation_are_only_claims() {
+    let mut world = World::new();
+    let mut trader = Trader::new(&mut world, 1);
+    let receipt = world.pay(&trader.wallet.receive(false).token_script, 1_000, 500);
+    deposit(&mut world, &mut trader, 100_000);
+    let to = Trader::new(&mut world, 2).wallet.receive(false).token_address;
+    trader.place(&mut world, send(&to, 500));
+    wait(&mut world, &mut trader, 10);
+    start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+    trader.sync(&mut world);
+    // That release believed whatever the new ledger did not contradict.
+    let moved = (Vec::<()>::new(), vec![(receipt.vout, Tokens(500))], false);
+    trader.append_record(&(4u8, receipt.txid, moved));
+    start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+    trader.sync(&mut world);
+    let item = trader.items().into_iter().find(|it| it.txid == Some(receipt.txid)).unwrap();
+    assert_eq!([item.tokens, item.claimed_tokens].map(|it| Some(it?.0)), [None, Some(500)]);
+}
+
+#[test]
+fn a_replay_proves_again_what_a_revocation_had_made_a_claim() {
+    let mut world = World::new();
+    let mut trader = Trader::funded(&mut world, 1);
+    let (block, early) = (world.shown().block(), world.shown().at);
+    let (bundle, delta) = (early.bundle.clone(), early.delta.clone());
+    let to = Trader::new(&mut world, 2).wallet.receive(false).token_address;
+    trader.place(&mut world, send(&to, TOKENS));
+    wait(&mut world, &mut trader, 10);
+    let is_proved =
+        |trader: &Trader| trader.items().iter().any(|it| it.tokens == Some(TOKENS.into()));
+    start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+    trader.sync(&mut world);
+    assert!(!is_proved(&trader));
+    trader.wallet.observe(block, &bundle, &delta);
+    start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+    trader.sync(&mut world);
+    assert!(is_proved(&trader));
+}
+
+#[test]
 fn a_limit_order_keeps_its_rest_and_its_bound_when_its_amounts_go() {
     revoke_under_limit_order(false);
 }

@@ -165,6 +165,12 @@ impl Trader {
         }
     }
 
+    /// Adds a write with one record, given as its number and its fields.
+    pub fn append_record(&mut self, record: &impl serde::Serialize) {
+        self.save();
+        self.writes.push(postcard::to_stdvec(&(2u8, vec![record])).unwrap());
+    }
+
     pub fn folder(&self) -> Folder {
         Folder(self.writes.clone(), self.applied.clone())
     }

@@ -128,6 +128,8 @@ fn journals_and_backups_open_whole_and_go_on_trading() {
         assert_shows(&mut trader, &mut world, old);
         from_backup.sync(&mut world);
         assert_shows(&mut from_backup, &mut world, old);
+        let fresh = trader.wallet.addresses(Receive { fresh: true, ..Receive::default() });
+        assert_eq!(matches!(fresh, Err(Error::ResumeRequired { .. })), name == "restored");
 
         let to = Trader::new(&mut world, 2).wallet.receive(false).token_address;
         if name == "heavy" {
