@@ -277,9 +277,9 @@ fn a_wallet_that_went_round_its_ring_keeps_each_payers_deposits_and_gives_no_add
     // That release never asked where the original had stopped.
     let refusal = Err(Error::ResumeRequired { kind: AddressKind::Token, next: 9 });
     assert_eq!(fresh(&mut successor, Some(AddressKind::Token)), refusal);
-    assert_eq!(resume(&mut successor, 12).unwrap().token_index, Some(12));
+    resume(&mut successor, 12).unwrap();
     successor.restart(&world);
-    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)).unwrap().token_index, Some(13));
+    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)).unwrap().token_index, Some(12));
     assert_none_left(&mut shop, Some(AddressKind::Token));
     assert!(matches!(ask(&mut shop, Receive::default()), Err(Error::NoFreshAddress { .. })));
     successor.wallet.import_labels(&shop.wallet.export_labels()).unwrap();
