@@ -326,7 +326,7 @@ fn assert_wallets_were_busy(outcomes: &[Outcome]) {
 #[test]
 fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
     // Every relay withholds but those of the second fleet, whose nodes are the ones timed.
-    let longest_wait = |nodes, bad_share: f64, others_relay: u8| {
+    let longest_wait = |nodes, bad_share: f64, others_relay: u8, seed| {
         let scenario = format!(
             "[world]\nlive_outputs = 100\nother_transactions = 10\nmean_transfers = 2\nsnapshot_age_blocks = 2
              [providers]\ncount = 1
@@ -335,17 +335,20 @@ fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
              [[step]]\nat_s = 1\ndo = 'lie'\nnodes = 'bad'\nlies = ['withhold']
              [[step]]\nat_s = 2\ndo = 'mine'\nevent = 'main'"
         );
-        let options = Options { mode: Mode::Model, nodes: Some(nodes), seed: 3, size: None };
+        let options = Options { mode: Mode::Model, nodes: Some(nodes), seed, size: None };
         let timeline = Timeline::parse("test", &scenario, options).unwrap();
         let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
         assert!(report.passed(), "{report}");
         report.waits["main"].max_s
     };
-    // A relay turns to a provider within 4 s, so only the ration keeps one waiting for 6.
-    let (few, many) = (longest_wait(31, 0.9, 1), longest_wait(150, 0.9, 1));
-    assert!(few < 6.0 && (6.0..15.0).contains(&many), "{few} {many}");
+    // A relay turns to a provider within 4 s, so only the ration keeps one waiting for 6. In one
+    // drawn swarm of twenty, the few copies that the ration allows reach every honest relay.
+    let few = longest_wait(31, 0.9, 1, 3);
+    let mut many = [3, 4, 5].map(|seed| longest_wait(150, 0.9, 1, seed));
+    many.sort_by(f64::total_cmp);
+    assert!(few < 6.0 && many[1] >= 6.0 && many[2] < 15.0, "{few} {many:?}");
     // A leaf does so within 8 s.
-    let (few, many) = (longest_wait(150, 0.1, 0), longest_wait(150, 0.5, 0));
+    let (few, many) = (longest_wait(150, 0.1, 0, 3), longest_wait(150, 0.5, 0, 3));
     assert!(few < 9.0 && many < 15.0, "{few} {many}");
 }
 
