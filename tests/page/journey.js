@@ -149,7 +149,8 @@ export function journey(world, browser) {
     await eventually(async () => {
       const isRenewed = await tab.dialog.getByText("new preview").isVisible();
       if (isRenewed) await tab.button("Confirm and sign").press("Enter", { timeout: 1_000 });
-      return tab.dialog.getByText("Order placed").isVisible();
+      assert.match(await tab.dialog.innerText(), /Order placed/);
+      return true;
     });
     await keyboard.press("Enter");
     await holds((tokens -= 40));
