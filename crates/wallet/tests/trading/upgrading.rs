@@ -75,6 +75,11 @@ fn assert_shows(trader: &mut Trader, world: &mut World, old: &Shown) {
     trader.sync(world);
     let balance = trader.balance(world);
     assert_eq!(all_found(&balance), (old.tokens, Some(old.coin)));
+    assert_has_items(trader, world, old);
+}
+
+#[track_caller]
+fn assert_has_items(trader: &mut Trader, world: &World, old: &Shown) {
     assert_eq!(trader.items().len(), old.items.len());
     let is_restored = trader.wallet.info().restored;
     for (mut item, old) in trader.items().into_iter().zip(&old.items) {
@@ -120,7 +125,8 @@ fn journals_and_backups_open_whole_and_go_on_trading() {
         let (mut trader, old) = (upgraded(&world, name), &fixture.wallets[name]);
         let mut from_backup = trader.backed_up(&world);
         assert_eq!(all_found(&trader.balance(&world)).0, old.tokens);
-        assert_eq!(trader.items().len(), old.items.len());
+        // A search could mend what the upgrade had lost, so the items are compared before it too.
+        assert_has_items(&mut trader, &world, old);
         assert_shows(&mut trader, &mut world, old);
         trader.save();
         trader.restart(&world);
