@@ -85,7 +85,7 @@ The node stays synced meanwhile, one block back, so a trader can still swap.
 | Lost | Why |
 |---|---|
 | One dissent no longer holds a certified fork of 3 blocks or more | The brake never makes a node unsynced. [The stall](bugs/frozen-loser-unsyncs-every-node.md) and this refusal have the same bytes, and only a lying majority gains |
-| A dissenter that is silent, and has proved no tip, never expires | Its side may be alive. Half of those in reach can stop a node so, until the maintainer drops them |
+| A dissenter that has proved no tip expires after 102 new blocks, although its side may be alive | At first it never did, and half of those in reach could [stop a node for good](unproven-tips.md) |
 | The twentieth is counted from the fork, and not in windows of 100 blocks | A side that has died since is outworked sooner, and nothing but its work is saved |
 | A stranger's heavier fork of 3 blocks or more unsyncs a node at any lead | There is one definition of near. It costs the stranger more work than the whole chain's over that span |
 | The first block after a sudden loss waits 13 s and the window, where it waited 10 s | The missing get their whole 10 s after the first sending |

@@ -10,5 +10,4 @@ A node that was 12,000 blocks behind heard two of three providers reject a block
 
 **A first fix** counted only dissents from blocks over 2,000 above the ledger.
 
-**Fixed** by [certificates and polls](../certificates-and-polls.md). A dissent is noted with no header. A liar that proves no tip is discounted like any other, and is barred if it answers calls and withholds its headers.
-One that falls silent with an unknown side never expires, which is [unproven-tip-never-expires](unproven-tip-never-expires.md).
+**Fixed** by [certificates and polls](../certificates-and-polls.md). A dissent is noted with no header. A liar that proves no tip is discounted like any other, and [is barred after 100 new blocks](unproven-tip-never-expires.md).

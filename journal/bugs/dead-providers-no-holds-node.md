@@ -19,7 +19,7 @@ It needs as many standing noes as there are backers in reach, so half of the ros
 | A no ends once the branch has grown at the full rate for some blocks | A minority of the hash power does that by luck, so it only lowers the 102 |
 
 Under [certificates and polls](../certificates-and-polls.md) a note covers only the blocks that its provider did without, so the stall needs as many notes on one uncertified block as that block has backers in reach.
-A dissenter that falls silent before it has proved its tip holds it for longer, which is [a bug of its own](unproven-tip-never-expires.md).
+A dissenter that falls silent before it has proved its tip holds it [for as long](unproven-tip-never-expires.md).
 
 The wait ends sooner if the silent provider is heard, if most of the roster are known to have signed the block, or if the maintainer drops the provider.
 

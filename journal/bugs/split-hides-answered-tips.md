@@ -11,4 +11,4 @@ Over TCP it refuses, because the headers come on the visit that brought the answ
 
 **Fixed.** A tip round [visits one signer of each unknown tip at once](../../docs/datagrams.md) if the answers name two unknown tips, or the node knows an uncertified rival. A wake whose answers agree costs no visit, and one beside two late providers costs one.
 
-**What remains.** A split before the header comes still counts as a split before the wake. That window is a visit's length, plus 100 ms if only a minority answer. Liars can still [stretch it to a second or two](split-hides-agreed-tip.md).
+Liars could still hide the header, which was [a bug of its own](split-hides-agreed-tip.md).

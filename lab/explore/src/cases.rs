@@ -31,6 +31,9 @@ const TIE: Shape =
 const RACE: Shape = shape("race", &[('a', "a1", 4), ('v', "a1", 1)], &["a2", "v2", "a4", "a5"]);
 const FORK: Shape = shape("fork", &[('a', "a1", 4), ('x', "a1", 3)], &["a1", "a5", "x4"]);
 const LONG: Shape = shape("long", &[('a', "a1", 3), ('x', "a1", 8)], &["a2", "a4", "x9"]);
+const DEEP: Shape = shape("deep", &[('a', "a1", 4), ('x', "a1", 8)], &["a2", "a5", "x9"]);
+const SPLIT: Shape = shape("split", &[('a', "a1", 1), ('x', "a1", 4)], &["a2", "x5"]);
+const MADE_UP: Shape = shape("made-up", &[('a', "a1", 7), ('m', "a1", 1)], &["a2", "a8", "m2"]);
 const TRAIL: Shape = shape("trail", &[('a', "a1", 6)], &["a1", "a3", "a4", "a5", "a7"]);
 const DEAD: Shape = shape("dead", &[('a', "a1", 8), ('v', "a1", 3)], &["v2", "v4", "a9"]);
 
@@ -96,6 +99,8 @@ pub const QUICK: &[Case] = &[
     holds("HL", LONG, &[Restarts]),
     holds("HL", FORK, &[Dissents, Bars]),
     holds("HF", DEAD, &[]),
+    holds("HL", SPLIT, &[Gaps]),
+    holds("HL", MADE_UP, &[]),
     holds("HHLL", POLL, &[]).finds(SharedNonce, PollsOutlastSplits),
     holds("HHLL", POLL, &[]).finds(RepeatsCount, PollsOutlastSplits),
     holds("HHL", POLL, &[]).finds(OldSocket, PollsOutlastSplits),
@@ -107,7 +112,11 @@ pub const QUICK: &[Case] = &[
     holds("HL", WITHHELD, &[]).finds(NotesAreNotSaved, InvalidNeedsMoreBackers),
     holds("HHL", TIE, &[]).finds(OnlyFirstLackIsNoted, InvalidNeedsMoreBackers),
     holds("HL", WITHHELD, &[Dissents, Gaps]).finds(DissentNeedsHeaders, InvalidNeedsMoreBackers),
-    holds("HL", LONG, &[Gaps]).finds(UnplacedTipIsOutworked, InvalidNeedsMoreBackers),
+    holds("HL", DEEP, &[Gaps]).finds(UnplacedTipIsOutworked, InvalidNeedsMoreBackers),
+    holds("HL", SPLIT, &[Gaps]).finds(UnprovenTipIsSilence, InvalidNeedsMoreBackers),
+    holds("HL", SPLIT, &[Gaps]).finds(LateHeaderNotesNothing, InvalidNeedsMoreBackers),
+    holds("HL", MADE_UP, &[]).finds(UnprovenTipNeverExpires, OneProviderSyncs),
+    holds("HL", MADE_UP, &[]).finds(ClaimHasNoDate, OneProviderSyncs),
     holds("FL", WITHHELD, &[]).finds(FrozenProvidersWaive, InvalidNeedsMoreBackers),
     holds("HHL", WITHHELD, &[]).finds(IgnoresHeavierHeaders, SyncedIsNear),
     holds("HLL", WITHHELD, &[Dissents]).finds(NoBrake, BrakeHolds),
@@ -133,6 +142,10 @@ pub const FULL: &[Case] = &[
     holds("HHL", FORK, &[Dissents, Bars]),
     holds("HHHLL", FORK, &[]),
     holds("HL", LONG, &[Gaps, Restarts]),
+    holds("HL", DEEP, &[Gaps, Restarts]),
+    holds("HHL", SPLIT, &[Gaps, Restarts]),
+    holds("HL", MADE_UP, &[Dissents, Gaps, Restarts]),
+    holds("HLL", MADE_UP, &[Bars]),
     holds("HHL", LONG, &[Restarts]),
     holds("HL", TRAIL, &[Bars]),
     holds("HL", TRAIL, &[Dissents, Bars]),

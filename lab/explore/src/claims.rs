@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::node::{EXPIRY, Kind, Node, Provider, Rule};
-use crate::tree::{Block, Tree, each};
+use crate::tree::{Block, ROOT, Tree, bit, each};
 
 /// A provider's mark: it is truthful, and the node has had its dissent from the invalid branch or heard it lack that.
 pub const HAS_OBJECTED: u8 = 1;
@@ -14,8 +14,8 @@ pub enum Claim {
     PollsOutlastSplits,
     /// A certified block is valid, unless most of the roster lie.
     CertifiedIsValid,
-    /// An uncertified invalid block needs more heard backers than there are truthful providers that are heard or
-    /// have objected, and a lead of 3 over each of those, unless its side is dead.
+    /// An uncertified invalid block needs more heard backers than there are truthful providers that are heard,
+    /// have objected or were heard at a tip that is still unproven, and a lead of 3 over each of those, unless its side is dead.
     InvalidNeedsMoreBackers,
     /// A synced node hears a provider, and is within 2 blocks of every heavier header.
     SyncedIsNear,
@@ -23,7 +23,8 @@ pub enum Claim {
     BrakeHolds,
     /// An honest, heard majority keeps a node synced.
     MajoritySyncs,
-    /// So does one honest provider, against liars that are barred when no rival branch exists, or whose sides are dead.
+    /// So does one honest provider, against liars that are barred when no rival branch exists, whose sides are dead,
+    /// or whose tips are made up.
     OneProviderSyncs,
 }
 
@@ -65,8 +66,13 @@ pub fn wrong_answer(rule: &Rule, node: &Node) -> Option<Claim> {
     }
     let top = each(node.headers & tree.invalid).last()?;
     let objects = |it: &Provider| {
-        let is_dead = it.signed.is_some_and(|tip| is_dead_side(tree, tip, top));
-        it.kind != Kind::Liar && (it.is_heard || it.marks & HAS_OBJECTED != 0) && !is_dead
+        // Only its headers could show that a side has over a twentieth of the work.
+        let is_dead = it.signed.is_some_and(|tip| match it.placed == Some(tip) {
+            true => is_dead_side(tree, tip, top),
+            false => tree.work(top) >= tree.work(tip) + EXPIRY.lead,
+        });
+        let has_objected = it.marks & HAS_OBJECTED != 0 || it.heard_unproven.is_some();
+        it.kind != Kind::Liar && (it.is_heard || has_objected) && !is_dead
     };
     let is_close = |it: &Provider| it.placed.is_some_and(|tip| tree.work(top) < tree.work(tip) + 3);
     let backs = |it: &Provider| it.is_heard && it.placed.is_some_and(|tip| tree.is_invalid(tip));
@@ -90,6 +96,9 @@ pub fn due(tree: &Tree, node: &Node) -> Option<(Block, Claim)> {
     let rivals_are_dead = ends[1..].iter().all(|it| is_dead_side(tree, *it, best));
     let stands_aside = |it: &Provider| match it.signed {
         None => true,
+        Some(tip) if tree.made_up & bit(tip) != 0 => {
+            ends.len() == 1 && is_dead_side(tree, it.placed.unwrap_or(ROOT), best)
+        }
         Some(tip) if it.placed != Some(tip) || !each(node.headers).any(|it| it == tip) => false,
         Some(tip) if tip == best => true,
         Some(tip) => {

@@ -7,7 +7,9 @@ use std::cell::RefCell;
 
 use indexmap::IndexSet;
 use kestrel_chain::{BlockId, Chain};
-use kestrel_protocol::vote::{Answer, Ballots, Expiry, Facts, Fate, Notes, Row, Verdict, narrow};
+use kestrel_protocol::vote::{
+    Answer, Ballots, Claimed, Expiry, Facts, Fate, Notes, Row, Verdict, narrow,
+};
 use kestrel_protocol::{Dissent, Ground, ProviderId, ProviderSet};
 use serde::Serialize;
 
@@ -31,6 +33,12 @@ pub enum Fault {
     OnlyFirstLackIsNoted,
     DissentNeedsHeaders,
     UnplacedTipIsOutworked,
+    UnprovenTipIsSilence,
+    /// A header that comes after its provider is lost brings no lacks.
+    LateHeaderNotesNothing,
+    UnprovenTipNeverExpires,
+    /// Blocks that were mined before a made-up tip was named can't be told from later ones.
+    ClaimHasNoDate,
     FrozenProvidersWaive,
     IgnoresHeavierHeaders,
     NoBrake,
@@ -74,8 +82,12 @@ pub struct Provider {
     notes: u32,
     /// It has been heard at a tip that the node has yet to place, and so to take notes of.
     has_spoken: bool,
+    /// The highest of the unplaced tips that it has named since it was last heard at a placed one.
+    claimed: Option<u32>,
     /// What a model records of it. The node never reads this.
     pub marks: u8,
+    /// The same: it was last heard at this tip, whose header has yet to come.
+    pub heard_unproven: Option<Block>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -105,7 +117,9 @@ impl Node {
             waives: false,
             notes: 0,
             has_spoken: false,
+            claimed: None,
             marks: 0,
+            heard_unproven: None,
         };
         let mut providers = [blank; MOST_PROVIDERS];
         (0..).zip(kinds).for_each(|(place, kind)| providers[place].kind = *kind);
@@ -188,6 +202,7 @@ impl Rule {
     /// Takes a statement, and reviews.
     pub fn hear(&self, mut node: Node, provider: usize, word: Word) -> Node {
         node.headers |= if word.with_headers { self.tree.chain(word.tip) } else { 0 };
+        node.headers &= !self.tree.made_up;
         let it = &mut node.providers[provider];
         (it.signed, it.waives) = (Some(word.tip), word.waives);
         it.is_heard |= word.is_heard;
@@ -262,7 +277,9 @@ impl Rule {
         let providers = node.providers().iter().map(|it| {
             let notes = &kept[it.notes as usize];
             let dissents = notes.dissents().map(|it| format!("!{}", noted(it.block())));
-            let notes = Vec::from_iter(dissents.chain(notes.lacks().map(|it| noted(it).into())));
+            let lacks = notes.lacks().map(|it| noted(it).into());
+            let unproven = notes.unproven.map(|it| format!("?{}", noted(it.tip)));
+            let notes = Vec::from_iter(dissents.chain(lacks).chain(unproven));
             let flags = [
                 (it.signed != it.placed, " unplaced"),
                 (it.is_heard, " heard"),
@@ -318,9 +335,37 @@ impl Sitting<'_> {
         }
     }
 
+    fn note_unproven(&mut self, provider: usize) {
+        let (tree, has) = (&self.rule.tree, |fault| self.rule.has(fault));
+        let proved = |facts: Facts| facts.proved(provider as ProviderId).map(|(_, lacks)| lacks);
+        let proved = self.notes[provider].unproven.and_then(|_| self.read(proved));
+        let (it, notes) = (&mut self.node.providers[provider], &mut self.notes[provider]);
+        if let Some(lacks) = proved {
+            notes.unproven = None;
+            if !has(Fault::LateHeaderNotesNothing) {
+                notes.add_lacks(lacks, &self.branches[0]);
+            }
+        }
+        let Some(tip) = it.signed.filter(|_| it.signed != it.placed) else { return };
+        if it.has_spoken && it.is_heard && !has(Fault::UnprovenTipIsSilence) {
+            notes.add_unproven(tree.id(tip), &self.branches[0]);
+            // A liar that withholds its header gives way as one does that waives.
+            notes.unproven.take_if(|_| it.waives);
+        }
+        it.claimed = it.claimed.max(Some(tree.id(tip).height));
+    }
+
     fn note_lacks(&mut self, provider: usize) {
         let it = &mut self.node.providers[provider];
-        if it.signed != it.placed || !std::mem::take(&mut it.has_spoken) || !it.is_heard {
+        let has_spoken =
+            it.signed == it.placed && std::mem::take(&mut it.has_spoken) && it.is_heard;
+        if has_spoken {
+            (self.notes[provider].unproven, it.claimed) = (None, None);
+        }
+        self.note_unproven(provider);
+        let it = &mut self.node.providers[provider];
+        it.claimed.take_if(|_| self.notes[provider].is_empty());
+        if !has_spoken {
             return;
         }
         if it.waives {
@@ -355,8 +400,13 @@ impl Sitting<'_> {
             None => Some(tip),
         });
         let work = it.placed.map(|tip| narrow(tree.header(tip).work()));
+        // A truthful provider's claim is newer than every block, and a liar's is older.
+        let is_late = it.kind != Kind::Liar || has(Fault::ClaimHasNoDate);
+        let since = if is_late { u64::MAX } else { tree.header(ROOT).header().time.into() };
+        let claim = it.claimed.map(|height| Claimed::new(height, since));
         Row {
             backs,
+            claim: claim.filter(|_| !has(Fault::UnprovenTipNeverExpires)),
             work: if has(Fault::NoLead) { Some(0) } else { work },
             is_unplaced: it.signed != it.placed && !has(Fault::UnplacedTipIsOutworked),
             notes,

@@ -1,8 +1,9 @@
 //! A small tree of real headers, each of the same work. Blocks whose names begin with `x` are invalid.
+//! One that begins with `m` is made up: a statement gives it a great height, and its header never comes.
 
 use bitcoin::block::Version;
 use bitcoin::hashes::Hash;
-use kestrel_chain::{BlockHash, Chain, Checkpoint, Header, Params, TxMerkleNode};
+use kestrel_chain::{BlockHash, BlockId, Chain, Checkpoint, Header, Params, TxMerkleNode};
 
 /// A block's place in its tree. Parents come before their children.
 pub type Block = u8;
@@ -36,6 +37,7 @@ pub struct Shape {
 pub struct Tree {
     pub tips: Vec<Block>,
     pub invalid: Blocks,
+    pub made_up: Blocks,
     names: Vec<String>,
     headers: Vec<Chain>,
     chains: Vec<Blocks>,
@@ -61,6 +63,7 @@ impl Tree {
         let mut tree = Self {
             tips: Vec::new(),
             invalid: 0,
+            made_up: 0,
             names: vec!["a1".into()],
             headers: vec![Chain::from_checkpoint(Checkpoint::genesis(first))],
             chains: vec![bit(ROOT)],
@@ -75,6 +78,7 @@ impl Tree {
                 tree.names.push(name);
                 tree.chains.push(tree.chain(parent) | bit(block));
                 tree.invalid |= if letter == 'x' { bit(block) } else { 0 };
+                tree.made_up |= if letter == 'm' { bit(block) } else { 0 };
                 parent = block;
             }
         }
@@ -92,6 +96,12 @@ impl Tree {
 
     pub fn header(&self, block: Block) -> &Chain {
         &self.headers[usize::from(block)]
+    }
+
+    /// The block as a statement names it.
+    pub fn id(&self, block: Block) -> BlockId {
+        let id = self.header(block).id();
+        if self.made_up & bit(block) == 0 { id } else { BlockId { height: 1_000_000, ..id } }
     }
 
     pub fn find(&self, hash: BlockHash) -> Block {

@@ -42,9 +42,10 @@ impl World {
         let may_sign = |tip: &Block| {
             let is_same = it.signed.is_none_or(|last| last == *tip);
             let is_better = it.signed.is_some_and(|last| tree.work(*tip) > tree.work(last));
+            let is_valid = (tree.invalid | tree.made_up) & bit(*tip) == 0;
             match it.kind {
-                Kind::Honest => !tree.is_invalid(*tip) && (is_same || is_better),
-                Kind::Frozen => !tree.is_invalid(*tip) && is_same,
+                Kind::Honest => is_valid && (is_same || is_better),
+                Kind::Frozen => is_valid && is_same,
                 Kind::Dead => false,
                 Kind::Liar => true,
             }
@@ -73,17 +74,17 @@ impl World {
         }
     }
 
-    /// Marks a truthful provider that is heard without a heavier invalid branch, which most of the roster don't back.
+    /// Marks a truthful provider that is heard without a heavier invalid branch, which most of the roster don't back,
+    /// or at a tip that the node lacks.
     fn mark_lack(&self, node: &mut Node, provider: usize) {
         let (tree, it) = (&self.rule.tree, node.providers()[provider]);
         let invalid_work = each(node.headers & tree.invalid).map(|it| tree.work(it)).max();
-        let lacks = it.signed == it.placed && invalid_work > it.placed.map(|it| tree.work(it));
-        if it.kind != Kind::Liar
-            && it.is_heard
-            && lacks
-            && !claims::is_invalid_certified(tree, node)
-        {
-            node.providers_mut()[provider].marks |= HAS_OBJECTED;
+        let lacks = invalid_work > it.signed.map(|it| tree.work(it))
+            && !claims::is_invalid_certified(tree, node);
+        if it.kind != Kind::Liar && it.is_heard {
+            let it = &mut node.providers_mut()[provider];
+            it.marks |= if lacks { HAS_OBJECTED } else { 0 };
+            it.heard_unproven = it.signed.filter(|_| it.signed != it.placed);
         }
     }
 
@@ -106,6 +107,15 @@ impl World {
         node
     }
 
+    /// A provider's tip stands for it once the node has the header.
+    fn unmark_proved(mut node: Node) -> Node {
+        let headers = node.headers;
+        for it in node.providers_mut() {
+            it.heard_unproven.take_if(|tip| headers & bit(*tip) != 0);
+        }
+        node
+    }
+
     /// An objection is settled once its block has been shown while its provider was silent.
     fn settle(&self, mut node: Node) -> Node {
         if node.synced.is_some_and(|it| self.rule.tree.is_invalid(it)) {
@@ -124,7 +134,7 @@ impl Model for World {
 
     fn next(&self, node: &Node, give: &mut dyn FnMut(Node)) {
         let (rule, node) = (&self.rule, self.settle(*node));
-        let mut give = |next: Node| give(next.sorted());
+        let mut give = |next: Node| give(Self::unmark_proved(next).sorted());
         for (provider, it) in node.providers().iter().enumerate() {
             if provider > 0 && *it == node.providers()[provider - 1] {
                 continue;
@@ -143,7 +153,7 @@ impl Model for World {
         }
         for &tip in rule.tree.tips.iter().filter(|_| self.has(Extra::Gaps)) {
             let mut told = node;
-            told.headers |= rule.tree.chain(tip);
+            told.headers |= rule.tree.chain(tip) & !rule.tree.made_up;
             (told != node).then(|| give(rule.review(told)));
         }
         give(self.poll(node));

@@ -30,10 +30,9 @@ struct Counted {
 
 impl ConflictRecord {
     fn count(&mut self, Obstruction { block, side, .. }: Obstruction, branch: &Chain) -> bool {
-        // Blocks from before the node looked count too, so that a new node need not sit them out. A side
-        // that is unknown is dead only while its provider withholds it.
-        let lead = |work| lead_over(branch, work, DEAD_BRANCH_BLOCKS + MAX_LAG);
-        let deep = side.map_or(1, |side| lead(side.work).saturating_sub(MAX_LAG));
+        // Blocks from before the node looked count too, so that a new node need not sit them out.
+        let deep =
+            lead_over(branch, side.work, DEAD_BRANCH_BLOCKS + MAX_LAG).saturating_sub(MAX_LAG);
         let new = lead_over(branch, self.branch.counted_to, deep);
         if new == 0 {
             return false;

@@ -30,8 +30,10 @@ impl Dossier<'_> {
     fn row<'a>(&'a self, provider: ProviderId, watch: &'a Watch) -> Row<'a> {
         let notes = watch.notes();
         let is_heard = self.heard.contains(provider);
+        let claim = watch.objections.as_ref().and_then(|it| it.claim);
         let row = Row {
             notes,
+            claim: claim.map(|it| it.redated(self.now.unix.as_secs(), self.tree.heaviest())),
             is_heard,
             is_blamed: watch.blamed.is_some(),
             is_barred: watch.bar.is_in_force(),
@@ -51,12 +53,10 @@ impl Dossier<'_> {
             Some(noted) => tip.ancestor(noted.height - 1),
             None => Some(tip),
         });
-        let is_unplaced = watch.has_unknown_side(self.now.elapsed, self.online_since);
         Row {
             backs,
             work: last.map(|(_, work)| work),
-            is_unplaced,
-            withholds: watch.failed_to_prove && is_unplaced,
+            is_unplaced: watch.has_unknown_side(self.now.elapsed, self.online_since),
             deep_fork: watch.deep_fork.as_ref().and_then(|it| it.shared),
             waives: is_heard && watch.waives(),
             ..row
@@ -78,10 +78,10 @@ impl Dossier<'_> {
     pub fn note_lacks(&self, roster: &mut Roster, polled: ProviderSet) {
         let heaviest = self.tree.heaviest();
         for provider in roster.ids() {
+            let has_spoken = roster[provider].take_speech(self.now.elapsed);
+            self.note_unproven(roster, provider);
             let watch = &mut roster[provider];
-            if !(watch.take_speech(self.now.elapsed)
-                || polled.contains(provider) && !watch.is_unplaced())
-            {
+            if !(has_spoken || polled.contains(provider) && !watch.is_unplaced()) {
                 continue;
             }
             if watch.waives() {
@@ -91,6 +91,17 @@ impl Dossier<'_> {
                 roster[provider].add_lacks(lacks, heaviest);
             }
         }
+    }
+
+    fn note_unproven(&self, roster: &mut Roster, provider: ProviderId) {
+        if roster[provider].notes().unproven.is_some_and(|it| self.tree.find(it.tip).is_some()) {
+            let proved =
+                |facts: Facts| facts.proved(provider).map(|(it, lacks)| (it.clone(), lacks));
+            if let Some((tip, lacks)) = self.read(roster, proved) {
+                roster[provider].on_proved(&tip, lacks, self.tree.heaviest());
+            }
+        }
+        roster[provider].note_unproven(self.now, self.tree);
     }
 
     /// Takes the providers that have missed a tip round to lack what the node may have heard them lack, if it has
@@ -143,7 +154,7 @@ impl Dossier<'_> {
                 && watch.bar.count(obstruction, heaviest)
             {
                 has_barred |= watch.bar.is_in_force();
-                // It must withhold its headers from another call before the next block counts.
+                // It gets another call for its headers before the next block counts.
                 watch.failed_to_prove &= watch.bar.is_in_force();
             }
         }

@@ -11,6 +11,7 @@ mod bar;
 mod blockage;
 mod bundle_search;
 mod choice;
+mod claimed;
 mod clock;
 mod contact;
 mod deep_fork;
@@ -454,7 +455,7 @@ impl CrossCheck {
 
     /// A provider was asked for the header of this block, and did not give it.
     pub fn on_header_withheld(&mut self, provider: ProviderId, block: BlockId) {
-        self.roster.failed_to_prove(provider, block);
+        self.roster[provider].on_header_withheld(block);
         self.alarm.ring();
     }
 

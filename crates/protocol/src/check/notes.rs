@@ -4,13 +4,15 @@
 //! brought it: an honest provider stops naming a dissent when its own chain is ahead, when its list is full and
 //! when it restarts. Silence, splits, sleeps and restarts change nothing, since a block's backers could otherwise
 //! wait for one of those.
+//!
+//! Only a tip's headers tell which blocks its provider does without. Until they come, one note covers them all.
 
 use std::collections::BTreeSet;
 
 use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
-use super::side::Side;
+use super::side::{Side, narrow};
 use crate::Dissent;
 use crate::limits::{KEPT_LACKS, KEPT_SIDES, NOTED_DISSENTS};
 
@@ -22,14 +24,24 @@ pub struct Notes {
     /// Its side of each branch that it opposes, by the first block that it lacks there. A restart keeps only
     /// the ledger's headers. Oldest first.
     sides: Vec<(BlockId, Side)>,
+    #[serde(default)]
+    pub unproven: Option<Unproven>,
+}
+
+/// The provider was last heard at a tip whose header the node lacked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unproven {
+    pub tip: BlockId,
+    /// The most work that the node knew of then. It says nothing of later blocks once its tip is proved.
+    pub known_work: u128,
 }
 
 impl Notes {
     pub const NONE: &Self =
-        &Self { dissents: Vec::new(), lacks: BTreeSet::new(), sides: Vec::new() };
+        &Self { dissents: Vec::new(), lacks: BTreeSet::new(), sides: Vec::new(), unproven: None };
 
     pub fn is_empty(&self) -> bool {
-        self.dissents.is_empty() && self.lacks.is_empty()
+        self.dissents.is_empty() && self.lacks.is_empty() && self.unproven.is_none()
     }
 
     pub fn dissents(&self) -> impl Iterator<Item = Dissent> {
@@ -47,6 +59,17 @@ impl Notes {
 
     pub fn covers(&self, block: BlockId) -> bool {
         self.lacks.contains(&block) || self.dissents().any(|it| it.block() == block)
+    }
+
+    /// Whether they make a no to a block that their provider does not back.
+    pub fn oppose(&self, block: BlockId) -> bool {
+        self.unproven.is_some() || self.covers(block)
+    }
+
+    /// The provider is heard at a tip that the node lacks. A restart may have cost the node a heavier header.
+    pub fn add_unproven(&mut self, tip: BlockId, heaviest: &Chain) {
+        let earlier = self.unproven.filter(|it| it.tip == tip).map_or(0, |it| it.known_work);
+        self.unproven = Some(Unproven { tip, known_work: narrow(heaviest.work()).max(earlier) });
     }
 
     /// The lowest noted block of `branch` above this height.

@@ -3,6 +3,7 @@
 use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
+use super::claimed::Claimed;
 use super::notes::Notes;
 use super::side::{Side, lead_over, narrow};
 use super::verdict::Facts;
@@ -18,9 +19,9 @@ pub struct Objections {
     pub(super) boots: Vec<u32>,
     /// Its newest dissents that were erased while it was silent. Only its fresh word brings one back.
     pub(super) outvoted: Vec<BlockId>,
-    /// Its last statement before the restart named a tip that the node could not place.
+    /// Only its fresh word at a known tip ends this, or a relayed one could begin it anew at every block.
     #[serde(default)]
-    pub(super) was_unplaced: bool,
+    pub(super) claim: Option<Claimed>,
     /// The node may have had more notes, and has lost its record of those, by this Unix time.
     pub(super) lost_by: Option<u64>,
 }

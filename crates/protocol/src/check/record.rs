@@ -98,11 +98,7 @@ impl VoteRecord {
 }
 
 fn objections(roster: &Roster) -> impl Iterator<Item = (ProviderId, Objections)> {
-    roster.iter().filter_map(|(provider, watch)| {
-        let mut objections = watch.objections.as_deref()?.clone();
-        objections.was_unplaced = !objections.notes.is_empty() && watch.is_unplaced();
-        Some((provider, objections))
-    })
+    roster.iter().filter_map(|(id, watch)| Some((id, watch.objections.as_deref()?.clone())))
 }
 
 fn conflicts(roster: &Roster) -> impl Iterator<Item = &ConflictRecord> {

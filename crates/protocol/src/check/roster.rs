@@ -224,11 +224,6 @@ impl Roster {
         self.headers_came_at = now;
     }
 
-    pub(super) fn failed_to_prove(&mut self, provider: ProviderId, block: BlockId) {
-        let watch = &mut self[provider];
-        watch.failed_to_prove |= watch.latest.as_ref().is_some_and(|s| s.claim.block == block);
-    }
-
     /// Looks up the headers of newly signed blocks. Returns the providers for which it found one.
     pub(super) fn resolve(&mut self, tree: &Tree) -> Vec<ProviderId> {
         let mut resolved = Vec::new();

@@ -1,6 +1,6 @@
 //! Which unknown tips of a tip round can't wait for relays.
 //!
-//! A tip that stays unproven counts as silence, so a split would take its signers' noes. But nearly every wake has an
+//! An unproven tip is a no, but only its headers show its work, and a split would take those. Nearly every wake has an
 //! unknown tip, and a visit for each would undo the saving of datagrams.
 
 use std::collections::BTreeMap;

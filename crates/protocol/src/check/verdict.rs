@@ -6,6 +6,7 @@
 use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;
 
+pub use super::claimed::Claimed;
 use super::notes::Notes;
 use super::side::{Side, lead_from, lead_over, narrow};
 use crate::limits::{DEAD_BRANCH_BLOCKS, DEAD_BRANCH_RATIO, HEADERS_BEHIND, MAX_LAG, NOTED_LACKS};
@@ -21,8 +22,8 @@ pub struct Row<'a> {
     pub work: Option<u128>,
     /// It has since named a tip that the node can't place, so its side is unknown.
     pub is_unplaced: bool,
-    /// It has answered a call for the headers of that tip, and has not given them.
-    pub withholds: bool,
+    /// It has named such a tip since it was last heard at a known one.
+    pub claim: Option<Claimed>,
     /// The work that `backs` shares with the heaviest branch, if they part below the headers in memory.
     pub deep_fork: Option<u128>,
     pub notes: &'a Notes,
@@ -42,7 +43,7 @@ impl Row<'_> {
         backs: None,
         work: None,
         is_unplaced: false,
-        withholds: false,
+        claim: None,
         deep_fork: None,
         notes: Notes::NONE,
         is_heard: false,
@@ -161,10 +162,9 @@ pub struct Hold {
 #[derive(Clone, Copy, Debug)]
 pub struct Obstruction {
     pub provider: ProviderId,
-    /// The first block of the heaviest branch on which it has a note.
+    /// The first block of the heaviest branch that it opposes.
     pub block: BlockId,
-    /// `None` if it withholds its headers.
-    pub side: Option<Side>,
+    pub side: Side,
 }
 
 /// Whose word is counted for and against a block.
@@ -186,8 +186,8 @@ enum Count<'a> {
 struct Stance<'a> {
     row: &'a Row<'a>,
     backed: Option<u32>,
-    /// Its side is dead, and trails by 3 or more.
-    is_dead: bool,
+    /// Its side, if that is dead and trails by 3 or more.
+    dead: Option<Side>,
     has_expired: bool,
 }
 
@@ -218,7 +218,7 @@ impl Tally<'_> {
         let others = (0..).zip(&self.stances).filter(|(_, it)| it.backed < Some(block.height()));
         let noes = others.filter(move |&(provider, &Stance { row, has_expired, .. })| {
             let opposes =
-                |is_present: bool| is_present && !row.waives || row.notes.covers(block.id());
+                |is_present: bool| is_present && !row.waives || row.notes.oppose(block.id());
             match count {
                 Count::Outright => !row.is_heard || opposes(true) && !has_expired,
                 Count::Standing => opposes(row.is_heard) && !has_expired,
@@ -352,6 +352,23 @@ impl<'a> Facts<'a> {
         heavier.flat_map(|it| self.uncertified(it, row.backed_height(it))).collect()
     }
 
+    /// The tip of a provider's [unproven](super::notes::Unproven) note once its header is known, and the lacks that
+    /// take that note's place. After a restart it waits for the headers that the node had, or for as much work.
+    pub fn proved(&self, provider: ProviderId) -> Option<(&'a Chain, Vec<BlockId>)> {
+        let note = self.rows[usize::from(provider)].notes.unproven?;
+        let tip =
+            self.branches.iter().find(|it| it.contains(note.tip))?.ancestor(note.tip.height)?;
+        if narrow(tip.work()) >= note.known_work {
+            return Some((tip, Vec::new()));
+        }
+        let was_known = |block: &&Chain| narrow(block.work()) <= note.known_work;
+        let known = self.branches.iter().filter_map(|it| it.iter().find(was_known));
+        let heavier = known.filter(|it| it.work() > tip.work());
+        let lacks =
+            heavier.flat_map(|it| self.uncertified(it, it.fork_point(tip).map(Chain::height)));
+        (narrow(self.branches[0].work()) >= note.known_work).then(|| (tip, lacks.collect()))
+    }
+
     /// The lowest uncertified blocks of `branch` above this height, and the lowest of those that are not shown.
     pub(super) fn uncertified(&self, branch: &Chain, above: Option<u32>) -> Vec<BlockId> {
         let floor = self.certified(branch).max(above).unwrap_or(branch.root_height());
@@ -365,7 +382,7 @@ impl<'a> Facts<'a> {
         let row = &self.rows[usize::from(provider)];
         let opposed = self.branches.iter().filter(|it| row.notes.first_on(it, 0).is_some());
         let sides = opposed.filter_map(|branch| {
-            let (lacked, side) = self.side_in_memory(row, branch)?;
+            let (lacked, side) = self.side_in_memory(row, branch).filter(|_| !row.is_unplaced)?;
             // A side that is ahead becomes the ledger's chain, and need not be saved again at each block.
             Some((lacked, Side { work: side.work.min(narrow(branch.work())), ..side }))
         });
@@ -416,23 +433,32 @@ impl<'a> Facts<'a> {
         let side = may_trail.then(|| self.side(row, branch)).flatten();
         let dead = side.filter(|side| side.is_dead(branch, self.expiry.ratio));
         let lead = dead.map_or(0, |side| lead_over(branch, side.work, self.expiry.lead));
-        let is_dead = lead > MAX_LAG || may_trail && row.withholds;
-        let has_expired = lead >= self.expiry.lead || is_dead && row.is_barred;
-        Stance { row, backed, is_dead, has_expired }
+        let dead = dead.filter(|_| lead > MAX_LAG);
+        let has_expired = lead >= self.expiry.lead || dead.is_some() && row.is_barred;
+        Stance { row, backed, dead, has_expired }
     }
 
     /// `None` if it is unknown.
     fn side(&self, row: &Row, branch: &Chain) -> Option<Side> {
-        let is_deep = !row.is_unplaced && *branch == self.branches[0];
-        let deep = row.work.zip(row.deep_fork).filter(|_| is_deep);
+        let deep = row.work.zip(row.deep_fork).filter(|_| *branch == self.branches[0]);
         let side = self.side_in_memory(row, branch).map(|(_, side)| side);
-        side.or(deep.map(|(work, shared)| Side { work, shared }))
+        let proved = side.or(deep.map(|(work, shared)| Side { work, shared }));
+        if proved.is_some() && !row.is_unplaced {
+            return proved;
+        }
+        // It is alive if any chain that it may have followed is. Otherwise it stands level with the branch.
+        let level = branch.ancestor(row.claim?.level(branch, self.expiry.lead))?;
+        let dissents = row.notes.dissents().filter(|it| branch.contains(it.block()));
+        let lacked = dissents.map(|it| it.height).min().unwrap_or(level.height() + 1);
+        let found = branch.ancestor(lacked).and_then(|it| Side::find(it, self.branches, None));
+        let mut sides = proved.into_iter().chain(found);
+        let works = sides.clone().map(|it| it.work).chain(row.work);
+        let work = works.fold(narrow(level.work()), u128::max);
+        let alive = sides.find(|it| !it.is_dead(branch, self.expiry.ratio));
+        alive.or(Some(Side { work, shared: work }))
     }
 
     fn side_in_memory(&self, row: &Row, branch: &Chain) -> Option<(BlockId, Side)> {
-        if row.is_unplaced {
-            return None;
-        }
         let mut kept = row.notes.sides().filter(|(lacked, _)| branch.contains(*lacked));
         let (lacked, kept) = match row.backed_height(branch) {
             Some(backed) => (backed + 1, kept.find(|(lacked, _)| lacked.height == backed + 1)),
@@ -510,10 +536,16 @@ impl<'a> Facts<'a> {
 
     fn obstructions(&self, tally: &Tally) -> Vec<Obstruction> {
         let Tally { branch, certified, .. } = *tally;
-        let dead = (0..).zip(&tally.stances).filter(|(_, it)| it.is_dead && !it.row.is_barred);
-        let mut found = Vec::from_iter(dead.filter_map(|(provider, Stance { row, .. })| {
-            let block = row.notes.first_on(branch, certified)?;
-            Some(Obstruction { provider, block, side: self.side(row, branch) })
+        let dead = (0..).zip(&tally.stances).filter(|(_, it)| !it.row.is_barred);
+        let mut found = Vec::from_iter(dead.filter_map(|(provider, Stance { row, dead, .. })| {
+            let side = (*dead)?;
+            let unproven = || {
+                let led = lead_over(branch, side.work, self.expiry.lead);
+                let first = branch.ancestor((branch.height() + 1 - led).max(certified + 1));
+                row.notes.unproven.and(first).map(Chain::id)
+            };
+            let block = row.notes.first_on(branch, certified).or_else(unproven)?;
+            Some(Obstruction { provider, block, side })
         }));
         if !found.is_empty() {
             let reach = tally.reach(certified, |block| tally.passes(block, Count::Unexpired));

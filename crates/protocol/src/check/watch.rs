@@ -7,6 +7,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::bar::Bar;
 use super::choice::Choice;
+use super::claimed::Claimed;
 use super::deep_fork::DeepFork;
 use super::downtime::{Credit, Downtime, OnlineClock, Symptoms};
 use super::false_dissents::FalseDissents;
@@ -18,8 +19,9 @@ use super::side::narrow;
 use crate::limits::{
     CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, OUT_OF_TOUCH, SILENCE,
 };
+use crate::sync::tree::Tree;
 use crate::timing::Alarm;
-use crate::{Blame, Claim, Dissent, Ground, Standing, Statement, Symptom};
+use crate::{Blame, Claim, Dissent, Ground, Now, Standing, Statement, Symptom};
 
 /// Ties a provider's clock to this node's: in this `boot`, it read `time_ms` no earlier than `asked_at`.
 #[derive(Clone, Copy)]
@@ -61,6 +63,8 @@ pub(crate) struct Watch {
     pub unresolved_since: Option<Duration>,
     /// It was asked for the header of its own block, and did not give it.
     pub failed_to_prove: bool,
+    /// The last block for which that happened. It gains no note by naming this one again.
+    withheld: Option<Box<BlockId>>,
     /// When its latest statement arrived.
     pub news_at: Duration,
     /// When a statement of its last came without a ledger hash.
@@ -101,6 +105,7 @@ impl Watch {
             heard: None,
             unresolved_since: None,
             failed_to_prove: false,
+            withheld: None,
             news_at: Duration::ZERO,
             replaying_at: None,
             replaying_since: None,
@@ -122,7 +127,7 @@ impl Watch {
     pub(super) fn on_wake(&mut self, keeps_anchor: bool) {
         self.anchor.take_if(|_| !keeps_anchor);
         (self.heard, self.far_since, self.lacking) = (None, None, None);
-        (self.unresolved_since, self.failed_to_prove) = (None, false);
+        (self.unresolved_since, self.failed_to_prove, self.withheld) = (None, false, None);
         (self.absence, self.has_spoken) = (None, false);
         (self.replaying_since, self.leapt_at) = (None, None);
     }
@@ -317,7 +322,7 @@ impl Watch {
     /// Whether its latest statement names another block than that, or may be older than a note on it.
     pub(super) fn is_unplaced(&self) -> bool {
         let (latest, tip) = (self.latest.as_ref(), self.tip.as_ref());
-        let was_unplaced = self.objections.as_ref().is_some_and(|it| it.was_unplaced);
+        let was_unplaced = self.objections.as_ref().is_some_and(|it| it.claim.is_some());
         latest.map_or(was_unplaced, |it| Some(it.claim.block) != self.last_tip().map(|it| it.0))
             || tip.is_some_and(|tip| self.notes().first_on(tip, 0).is_some())
     }
@@ -349,10 +354,59 @@ impl Watch {
 
     /// Whether it has been heard at a known tip since the last call.
     pub(super) fn take_speech(&mut self, now: Duration) -> bool {
-        self.has_spoken
-            && !self.is_unplaced()
-            && std::mem::take(&mut self.has_spoken)
-            && self.is_in_touch(now)
+        let has_spoken =
+            !self.is_unplaced() && std::mem::take(&mut self.has_spoken) && self.is_in_touch(now);
+        if let Some(objections) = self.objections.as_mut().filter(|_| has_spoken) {
+            (objections.notes.unproven, objections.claim) = (None, None);
+        }
+        has_spoken
+    }
+
+    /// A split looks the same, so its note stands until it speaks again.
+    pub(super) fn on_header_withheld(&mut self, block: BlockId) {
+        if self.latest.as_ref().is_some_and(|it| it.claim.block == block) {
+            (self.failed_to_prove, self.has_spoken) = (true, false);
+            self.withheld = Some(Box::new(block));
+        }
+    }
+
+    /// Notes it if it is heard at a tip that `tree` lacks, and dates a side that is unknown.
+    pub(super) fn note_unproven(&mut self, now: Now, tree: &Tree) {
+        let claim = self.latest.as_ref().map(|it| &it.claim);
+        let is_speaking = self.has_spoken && self.is_in_touch(now.elapsed) && self.is_unplaced();
+        let heard = claim.filter(|it| is_speaking && tree.find(it.block).is_none());
+        let gives_way = |it: &Claim| it.waives || self.withheld.as_deref() == Some(&it.block);
+        if self.blamed.is_some() || heard.is_some_and(gives_way) {
+            self.objections.iter_mut().for_each(|it| it.notes.unproven = None);
+        } else if let Some(claim) = heard {
+            let objections = self.objections.get_or_insert_default();
+            if objections.notes.unproven.is_none_or(|it| it.tip != claim.block) {
+                objections.stamp(claim);
+            }
+            objections.notes.add_unproven(claim.block, tree.heaviest());
+        }
+        self.objections.take_if(|it| it.is_empty());
+        let height = claim.filter(|_| self.is_unplaced()).map(|it| it.block.height);
+        let Some(objections) = &mut self.objections else { return };
+        let (unix, unproven) = (now.unix.as_secs(), objections.notes.unproven.map(|it| it.tip));
+        objections.claim = objections.claim.or(height.map(|height| Claimed::new(height, unix)));
+        objections.claim.take_if(|_| objections.notes.is_empty());
+        if let Some(claimed) = &mut objections.claim {
+            claimed.review(unix, height, unproven, |block| tree.find(block).is_some());
+        }
+    }
+
+    /// Puts [these lacks](super::verdict::Facts::proved) in the place of its unproven note.
+    pub(super) fn on_proved(&mut self, tip: &Chain, lacks: Vec<BlockId>, heaviest: &Chain) {
+        // After a restart the node has no statement of that tip to place.
+        let proved = (tip.id(), narrow(tip.work()));
+        if self.tip.is_none() && self.last_tip().is_none_or(|(_, work)| work < proved.1) {
+            self.kept_tip = Some(Box::new(proved));
+        }
+        if let Some(objections) = &mut self.objections {
+            objections.notes.unproven = None;
+            objections.notes.add_lacks(lacks, heaviest);
+        }
     }
 
     fn is_in_touch(&self, now: Duration) -> bool {

@@ -440,7 +440,6 @@ fn a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102()
 }
 
 #[test]
-#[should_panic(expected = "open bug unproven-tip-never-expires")]
 fn half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each() {
     let mut bench = Bench::synced(4);
     bench.fork("b", "a1", 300);
@@ -455,5 +454,5 @@ fn half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each() {
         bench.wait(1);
     }
     bench.wait(70);
-    assert_eq!(bench.shows(), Ok("b301"), "open bug unproven-tip-never-expires");
+    assert_eq!(bench.shows(), Ok("b301"));
 }

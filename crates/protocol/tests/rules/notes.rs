@@ -8,7 +8,7 @@ use crate::outages::assert_never_shows;
 use crate::rivals::{BREAKS, forked};
 
 #[track_caller]
-fn assert_shows_no_invalid_block(bench: &mut Bench) {
+pub fn assert_shows_no_invalid_block(bench: &mut Bench) {
     for second in 0..70 {
         assert!(
             !bench.shows().is_ok_and(|it| it.starts_with('x')),
@@ -135,7 +135,7 @@ fn liars_that_follow_each_known_tip_with_a_made_up_one_hold_a_node_for_a_hundred
     }
 }
 
-/// A datagram brings no header, and a tip that stays unproven counts as silence.
+/// A datagram brings no header.
 #[test]
 fn a_split_just_after_the_answers_to_a_poll_does_not_hide_their_tips() {
     for tenths in 30..60 {

@@ -243,9 +243,9 @@ fn beside_unproven_dissenters(are_silent: bool) -> Bench {
 }
 
 #[test]
-fn dissenters_that_withhold_their_headers_are_barred_and_silent_ones_are_not() {
+fn dissenters_that_prove_no_tip_are_barred_whether_or_not_they_fall_silent() {
     assert_eq!(beside_unproven_dissenters(false).shows(), Ok("b111"));
-    assert_eq!(beside_unproven_dissenters(true).shows(), Err(Reason::DisputedBranch));
+    assert_eq!(beside_unproven_dissenters(true).shows(), Ok("b111"));
 }
 
 #[test]

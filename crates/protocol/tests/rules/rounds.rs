@@ -359,10 +359,13 @@ fn headers_lost_in_the_nodes_own_outage_cost_no_provider_its_say() {
     bench.wait(9);
     assert_eq!((bench.shows(), bench.standing(0)), (Ok("a1"), Standing::Unproven));
     bench.change(2..3, |script| script.mute = false);
-    bench.wait(9);
-    assert_eq!(bench.shows(), Ok("a1"));
-    bench.wait(1);
-    assert_eq!(bench.shows(), Ok("b2"));
+    for _ in 0..70 {
+        bench.wait(1);
+        assert_eq!(bench.shows(), Ok("a1"));
+    }
+    bench.change(0..1, |script| script.mute = false);
+    bench.wait(30);
+    assert_eq!(bench.shows(), Ok("a2"));
 }
 
 #[test]
