@@ -126,7 +126,6 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 
 None of these has a test yet.
 
-- `--yes --key` signs with no check for a far price if its preview fails.
 - `lab faults --family broad --seed 9800037` stalled on an early build of the new vote, and passes on 0.6.0. It looks like [dead providers' noes](bugs/dead-providers-no-holds-node.md), and is not traced.
 - A liar that is heard, and names a new made-up tip every second and never a known one, may never be taken to withhold headers, and so never be barred.
 - A table of another branch that can't be read while a snapshot is written could still win a later start.

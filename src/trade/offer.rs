@@ -61,7 +61,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let offer = offer.join(" ");
             let is_file = offer == "-" || Path::new(&offer).exists();
             let offer = if is_file { read_text(offer.as_ref())?.to_string() } else { offer };
-            consent.place(context, "/v1/wallet/take", |Options { fee_rate, dry_run, agreed }| {
+            consent.trade(context, "/v1/wallet/take", |Options { fee_rate, dry_run, agreed }| {
                 Take { offer: offer.clone(), fee_rate, dry_run, agreed }
             })
         }
@@ -124,7 +124,7 @@ fn remake(
         dry_run,
         agreed,
     };
-    consent.place(context, "/v1/wallet/sell", sell).with_context(|| {
+    consent.trade(context, "/v1/wallet/sell", sell).with_context(|| {
         format!("this has not made the new offer, and `kestrel offer remake {id}` tries that again")
     })
 }

@@ -41,10 +41,36 @@ pub struct Consent {
     pub key: Option<String>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Priced {
+    Yes,
+    No,
+}
+
 impl Consent {
     /// Previews the order that `body` makes from the options, and places it if the trader agrees.
     pub fn place<B: Serialize>(
         &self,
+        context: &Context,
+        path: &str,
+        body: impl Fn(Options) -> B,
+    ) -> anyhow::Result<()> {
+        self.place_as(Priced::No, context, path, body)
+    }
+
+    /// The same for an order that has a price.
+    pub fn trade<B: Serialize>(
+        &self,
+        context: &Context,
+        path: &str,
+        body: impl Fn(Options) -> B,
+    ) -> anyhow::Result<()> {
+        self.place_as(Priced::Yes, context, path, body)
+    }
+
+    fn place_as<B: Serialize>(
+        &self,
+        priced: Priced,
         context: &Context,
         path: &str,
         body: impl Fn(Options) -> B,
@@ -58,7 +84,7 @@ impl Consent {
         // An order with a key keeps to no preview, but `--yes` agrees to what it stops all the same.
         options.agreed.stops = preview.as_ref().map_or(Vec::new(), |it| it.agreed.stops.clone());
         let mut key = None;
-        if let Some(preview) = self.review(preview, describe, |preview| &preview.advice)? {
+        if let Some(preview) = self.review_as(priced, preview, describe, |it| &it.advice)? {
             (options.fee_rate, options.agreed) = (Some(preview.fee_rate), preview.agreed);
             key = preview.key;
         }
@@ -141,24 +167,41 @@ impl Consent {
         }
     }
 
-    /// Shows a preview, and gives it back once the trader has agreed. An order with a key may be a
-    /// repeat, which no preview must hold up. It gets only the warnings.
+    /// Shows a trade's preview, and gives it back once the trader has agreed. An order with a key may be a
+    /// repeat, so it gets only the warnings and keeps to no preview.
     pub fn review<P>(
         &self,
         preview: anyhow::Result<P>,
         describe: impl Fn(&P) -> String,
         advice: impl Fn(&P) -> &Advice,
     ) -> anyhow::Result<Option<P>> {
-        if let Ok(preview) = &preview
-            && advice(preview).far_price
-            && self.yes
-            && !self.allow_far_price
-        {
-            eprint!("{}", describe(preview));
-            bail!(
-                "nothing was signed, because the price is far from the market's. --for is the base \
-                 coin for the whole amount; if you mean this price, add --allow-far-price"
-            );
+        self.review_as(Priced::Yes, preview, describe, advice)
+    }
+
+    fn review_as<P>(
+        &self,
+        priced: Priced,
+        preview: anyhow::Result<P>,
+        describe: impl Fn(&P) -> String,
+        advice: impl Fn(&P) -> &Advice,
+    ) -> anyhow::Result<Option<P>> {
+        let is_guarded = priced == Priced::Yes && self.yes && !self.allow_far_price;
+        match preview {
+            Ok(preview) if is_guarded && advice(&preview).far_price => {
+                eprint!("{}", describe(&preview));
+                bail!(
+                    "nothing was signed, because the price is far from the market's. --for is the base \
+                     coin for the whole amount; if you mean this price, add --allow-far-price"
+                );
+            }
+            // Whatever stopped the preview may have passed when the order arrives, with its price unchecked.
+            Err(error) if is_guarded && !is_refusal(&error, &Error::AlreadyPlaced(0)) => {
+                return Err(match self.key {
+                    Some(_) => with_doubt(error, &self.advice(None)),
+                    None => error,
+                });
+            }
+            _ => {}
         }
         if self.key.is_some() {
             eprint!("{}", preview.map_or(String::new(), |preview| warnings(advice(&preview))));

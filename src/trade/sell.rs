@@ -43,7 +43,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     match deal.price.filter(|_| !args.now) {
         None => deal.trade(args.row, args.any_row, &args.consent, context),
         Some(_) if args.live.live => deal.quote(args.live, &args.consent, context),
-        Some(price) => args.consent.place(
+        Some(price) => args.consent.trade(
             context,
             "/v1/wallet/sell",
             |Options { fee_rate, dry_run, agreed }| Sell {

@@ -216,3 +216,33 @@ fn yes_signs_no_price_for_one_token_as_that_of_all() {
     trader.text(&format!("{sale} --allow-far-price")).unwrap();
     trader.text(&sale).expect("a repeat needs no consent");
 }
+
+#[test]
+fn yes_signs_no_trade_whose_price_was_never_checked() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    maker.text("sell 100 --for 0.01 --live --fee-budget 0 --yes").unwrap();
+    trader.expect_book(&[(100, 1_000_000)], &[]);
+    let node = kestrel_node::folder::read_address(&trader.folder()).unwrap();
+    let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let api = proxy.local_addr().unwrap();
+    // The node seems too busy for each preview, and takes each order.
+    std::thread::spawn(move || {
+        for mut caller in proxy.incoming().flatten() {
+            let mut reply = forward(&caller, node);
+            if reply.contains("\"far_price\"") && reply.contains("\"key\":\"") {
+                let body = json!({"code": "busy", "message": "try later"});
+                reply = format!("HTTP/1.1 503 -\r\nconnection: close\r\n\r\n{body}");
+            }
+            caller.write_all(reply.as_bytes()).unwrap();
+        }
+    });
+    let items = || trader.run::<History>("history").items.len();
+    let (before, slip) = (items(), format!("sell 400 --for 0.0001 --yes --api {api}"));
+    for kind in ["--key a", "--key b --rest", "--key c --live"] {
+        refuses(&mut trader.command(&format!("{slip} {kind}")), "try later");
+    }
+    assert_eq!(items(), before);
+    trader.text(&format!("{slip} --key d --allow-far-price")).unwrap();
+    assert_eq!(items(), before + 1);
+}

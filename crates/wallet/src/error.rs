@@ -83,6 +83,11 @@ pub enum Error {
     Unsafe(String),
     #[error("{0}")]
     PartlyPlaced(String),
+    /// Only a dry run gets this. The order itself gives the item.
+    #[error(
+        "this order is already placed, as item {0}, and the wallet does not know all of its figures"
+    )]
+    AlreadyPlaced(u64),
     #[error(
         "all {count} of the wallet's {} addresses have been used or skipped, and none goes to a second payer; they keep working, so use a second wallet for further payers",
         .kind.name()
@@ -175,6 +180,7 @@ impl Error {
             Self::Crossed(_) => "crossed",
             Self::Unsafe(_) => "unsafe",
             Self::PartlyPlaced(_) => "partly_placed",
+            Self::AlreadyPlaced(_) => "already_placed",
             Self::NoFreshAddress { .. } => "no_fresh_address",
             Self::ResumeRequired { .. } => "resume_required",
             Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",

@@ -34,6 +34,7 @@ impl From<Error> for ApiError {
             | Crossed(_)
             | StalePsbt(_)
             | OtherOrder(_)
+            | AlreadyPlaced(_)
             | PartlyPlaced(_) => StatusCode::CONFLICT,
             EventsExpired => StatusCode::GONE,
             OfferUnknown

@@ -75,9 +75,7 @@ pub(super) fn of_repeat(
     order: &Order,
 ) -> Result<Preview, Error> {
     if sums_of(wallet, &wallet.activity(id)?).contains(&None) {
-        return Err(Error::WrongState(format!(
-            "this order is already placed, as item {id}, and the wallet does not know all of its figures"
-        )));
+        return Err(Error::AlreadyPlaced(id));
     }
     let mut advice = Advice::default();
     advice.warn_of_repeat(&[id]);
