@@ -91,6 +91,7 @@ impl Consent {
         let body = body(Options { dry_run: false, ..options });
         match unlocked(&client, || self.order(&client, path, key, &body))? {
             Placement::Unsigned(order) => super::psbt::hand_out(&order, context)?,
+            Placement::Quotes(_) => bail!("the node answered an order with quotes"),
             Placement::Done(outcome) => match *outcome {
                 Outcome::Placed(item) => show_placed(context, &item, text::item),
                 Outcome::Preview(_) => bail!("the node answered an order with a preview"),

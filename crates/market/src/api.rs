@@ -7,14 +7,14 @@ use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Advice, Block, State, Units};
-use kestrel_wallet::{Asset, Error, Ledger, Posting, Terms, Wallet};
+use kestrel_wallet::{Asset, Ledger, Wallet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::limits::USUAL_QUOTE_S;
 use crate::message::encode;
 use crate::{Gossip, Source};
 pub use kestrel_wallet::Side;
+pub use kestrel_wallet::api::Quote;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Book {
@@ -363,71 +363,6 @@ impl Traded {
     pub fn fee_warning(&self) -> Option<String> {
         let parts = [self.price.zip(self.fee), self.rest.map(|rest| (rest.price, rest.fee))];
         parts.into_iter().flatten().find_map(|(price, fee)| crate::fee_warning(price, fee))
-    }
-}
-
-/// A live quote to post. The node must stay online and its wallet unlocked for it to be filled.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Quote {
-    pub side: Side,
-    pub tokens: Units,
-    /// Base units for all of `tokens`. Parts are priced pro rata, and the taker pays the fee.
-    pub price: Units,
-    /// The smallest part to trade. The default is the smallest whose price full nodes relay.
-    pub least: Option<Units>,
-    /// How long it lasts, up to a day. The default is 600.
-    pub seconds: Option<u32>,
-    /// The least that a taker must pay, in base units for a virtual byte. A swap that lingers is a
-    /// free option for its taker. The default is half the providers' estimate.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub least_fee_rate: Option<f64>,
-    /// The most that the node may spend in fees to keep the stock in several outputs, and to cancel
-    /// swaps that full nodes refuse. A dry run shows the default, which is at most a twentieth of `price`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub fee_budget: Option<Units>,
-    /// List it even if the other side of the book has a better price. It is otherwise refused with `crossed`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_crossing: bool,
-    /// Reply with a preview, and post nothing.
-    #[serde(default)]
-    pub dry_run: bool,
-}
-
-impl Quote {
-    pub fn new(side: Side, tokens: Units, price: Units) -> Self {
-        let (least, seconds, least_fee_rate, fee_budget, dry_run) = Default::default();
-        Self {
-            side,
-            tokens,
-            price,
-            least,
-            seconds,
-            least_fee_rate,
-            fee_budget,
-            allow_crossing: false,
-            dry_run,
-        }
-    }
-
-    /// As [`Order::identity`].
-    pub fn identity(&self) -> impl Serialize {
-        (self.identity_without_fees(), self.least_fee_rate, self.fee_budget)
-    }
-
-    /// What is saved with a preview's key, and what release 7457b59 and earlier ones saved with any.
-    pub fn identity_without_fees(&self) -> impl Serialize {
-        (self.side, self.tokens, self.price, self.least, self.seconds)
-    }
-
-    pub fn posting(&self) -> Result<Posting, Error> {
-        Ok(Posting {
-            terms: Terms::new(self.side, self.tokens, self.price)?,
-            least: Tokens(self.least.map_or(1, |least| least.0.try_into().unwrap_or(0))),
-            seconds: self.seconds.unwrap_or(USUAL_QUOTE_S),
-            least_fee_rate: self.least_fee_rate,
-            fee_budget: self.fee_budget,
-        })
     }
 }
 

@@ -1,31 +1,19 @@
-//! What a node must have heard before it signs one of the wallet's orders, and what it makes of that.
+//! One of the wallet's orders on its way through the market: what the node must hear before it is
+//! previewed or placed, and what the node makes of that.
 //!
-//! A driver does each [`Wait`] that [`Clearance::next_wait`] names, and then has the clearance place the
-//! order in one turn of the wallet.
-
-use std::collections::VecDeque;
-use std::time::Duration;
+//! A driver gives a [`Clearance`] to [`Trading::clear`](crate::Trading::clear), which does the waits. Once
+//! it is back, the driver has it place the order in one turn of the wallet.
 
 use bitcoin::Psbt;
-use kestrel_wallet::api::{Outcome, Placement};
-use kestrel_wallet::{Action, Error, Ledger, Order, Proposal, RunId, Side, Terms, Wallet};
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{Advice, Outcome, Placement, Preview};
+use kestrel_wallet::{
+    Action, Error, Ledger, Order, Proposal, Quoting, Relisting, RunId, Side, Wallet,
+};
 
 use crate::BestRows;
-use crate::limits::{BOOK_RETRY, OFFER_BOOK_WAIT};
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Wait {
-    /// For the search to reach [`Wallet::signs_from`], but no longer than
-    /// [`ORDER_SEARCH_WAIT`](crate::limits::ORDER_SEARCH_WAIT).
-    Search,
-    /// For the providers' clocks, which go to [`Wallet::set_clock_lead`].
-    Clocks,
-    /// For the rows that an offer on these terms could cross. They go to [`Clearance::on_rows`].
-    Book(Terms),
-    Pause(Duration),
-    /// For a new statement of a current provider. If one comes, call [`Clearance::on_provider`].
-    Provider,
-}
+use crate::price::{Prices, fee_warning};
+use crate::trading::{Heard, Needs};
 
 #[derive(Clone)]
 pub struct Clearance {
@@ -33,48 +21,50 @@ pub struct Clearance {
     /// The node's present run.
     run: RunId,
     allows_crossing: bool,
-    waits: VecDeque<Wait>,
-    /// The order's offer, and the rows that it is compared with.
-    compared: Option<(Terms, BestRows)>,
-    /// When it stops asking for a book that nobody shows.
-    book_deadline: Option<Duration>,
-    lacks_provider: bool,
+    /// An error says why the waits could not be done.
+    heard: Result<Heard, Error>,
 }
 
 impl Clearance {
     pub fn new(order: Order, allows_crossing: bool, run: RunId) -> Self {
-        let has_end = matches!(order.action, Action::Sell { seconds: Some(_), .. });
-        // A preview warns of a crossing even if that is allowed.
-        let compared = offer_of(&order).filter(|_| order.dry_run || !allows_crossing);
-        // A view that has just gone stale can only delay a payment, but can misprice a trade.
-        let lacks_provider = order.action.is_trade() && !order.dry_run;
-        let waits = [
-            Some(Wait::Search),
-            has_end.then_some(Wait::Clocks),
-            compared.map(Wait::Book),
-            lacks_provider.then_some(Wait::Provider),
-        ];
-        let (waits, compared, book_deadline) = (waits.into_iter().flatten().collect(), None, None);
-        Self { order, run, allows_crossing, waits, compared, book_deadline, lacks_provider }
+        Self { order, run, allows_crossing, heard: Err(Error::Unsynced) }
     }
 
-    pub fn next_wait(&mut self) -> Option<Wait> {
-        self.waits.pop_front()
+    /// Ending a ladder is often urgent, and needs no search.
+    pub(crate) fn needs_search(&self) -> bool {
+        !matches!(&self.order.action, Action::Quote(quoting)
+            if matches!(&**quoting, Quoting::Ladder(ladder) if ladder.quotes.is_empty()))
     }
 
-    /// An offer that is to be signed asks again if nobody has shown the book, since a busy provider refuses.
-    pub fn on_rows(&mut self, rows: BestRows, is_synced: bool, now: Duration) {
-        let Some(terms) = offer_of(&self.order) else { return };
-        let deadline = *self.book_deadline.get_or_insert(now + OFFER_BOOK_WAIT);
-        if !rows.is_heard() && !self.order.dry_run && is_synced && now < deadline {
-            self.waits.push_front(Wait::Book(terms));
-            self.waits.push_front(Wait::Pause(BOOK_RETRY));
-        }
-        self.compared = Some((terms, rows));
+    /// What to wait for once the search has caught up.
+    pub(crate) fn needs(
+        &self,
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        time: u64,
+    ) -> Result<Needs, Error> {
+        let Order { action, dry_run, key, .. } = &self.order;
+        let listed = match action {
+            Action::Quote(quoting) => quoting.plan(wallet, (ledger, time), key.as_deref())?,
+            _ => self.order.listed_offer(wallet),
+        };
+        let is_priced = action.is_trade() || listed.is_some();
+        // Backing off is often urgent, and so waits for neither a provider nor the book.
+        let is_new_price = action.is_trade() || listed.iter().any(|it| !it.added.is_empty());
+        Ok(Needs {
+            clocks: matches!(action, Action::Sell { seconds: Some(_), .. }),
+            // A preview warns of a crossing even if that is allowed.
+            book: listed.filter(|_| *dry_run || is_new_price && !self.allows_crossing),
+            insists: action.offer().is_some() && !dry_run,
+            // A view that has just gone stale can only delay a payment, but can misprice a trade.
+            provider: is_new_price && !dry_run,
+            rows: is_priced,
+            swaps: is_priced && *dry_run,
+        })
     }
 
-    pub fn on_provider(&mut self) {
-        self.lacks_provider = false;
+    pub(crate) fn conclude(&mut self, heard: Result<Heard, Error>) {
+        self.heard = heard;
     }
 
     /// Previews or places the order. A fault of its own is named before anything that the node has not heard.
@@ -86,17 +76,14 @@ impl Clearance {
     ) -> Result<Placement, Error> {
         self.check_key(wallet)?;
         let mut proposal = Proposal::new(wallet, ledger, time, &self.order)?;
-        let is_new = !proposal.is_repeat();
+        let (is_new, listed) = (!proposal.is_repeat(), proposal.listed());
         if self.order.dry_run {
             let mut preview = proposal.preview()?;
-            if let Some((terms, rows)) = self.compared.as_ref().filter(|_| is_new) {
-                let wallet = proposal.wallet();
-                rows.advise(wallet, &wallet.listed_by_adding(*terms), &mut preview);
-            }
+            self.advise(proposal.wallet(), listed, &mut preview)?;
             return Ok(Outcome::Preview(preview).into());
         }
         if is_new {
-            self.admit(proposal.wallet())?;
+            self.admit(proposal.wallet(), listed)?;
         }
         proposal.place(self.allows_crossing)
     }
@@ -110,7 +97,8 @@ impl Clearance {
         (number, psbts): (u64, &[Psbt]),
     ) -> Result<Outcome, Error> {
         self.check_key(wallet)?;
-        self.admit(wallet)?;
+        let listed = self.order.listed_offer(wallet);
+        self.admit(wallet, listed)?;
         wallet.place_signed(ledger, time, number, psbts)
     }
 
@@ -118,19 +106,56 @@ impl Clearance {
         self.order.key.iter().try_for_each(|key| wallet.require_verifiable_key(key, self.run))
     }
 
-    /// It also refuses if the driver has left out a wait.
-    fn admit(&self, wallet: &Wallet) -> Result<(), Error> {
-        match &self.compared {
-            _ if self.lacks_provider => Err(Error::Unsynced),
-            Some((terms, rows)) => rows.check(wallet, &wallet.listed_by_adding(*terms)),
-            None if self.allows_crossing || offer_of(&self.order).is_none() => Ok(()),
-            None => Err(Error::BookUnknown),
+    fn admit(&self, wallet: &mut Wallet, listed: Option<Relisting>) -> Result<(), Error> {
+        if !self.order.action.is_trade() && listed.is_none() {
+            return Ok(());
+        }
+        let heard = self.heard.as_ref().map_err(Error::clone)?;
+        match (listed.filter(|_| !self.allows_crossing), &heard.rows) {
+            _ if heard.lacks_provider => Err(Error::Unsynced),
+            (Some(listed), Some(rows)) => rows.admit(wallet, &listed),
+            (Some(_), None) => Err(Error::BookUnknown),
+            (None, _) => Ok(()),
         }
     }
-}
 
-/// None also for amounts that the wallet will refuse.
-fn offer_of(order: &Order) -> Option<Terms> {
-    let (tokens, price) = order.action.offer()?;
-    Terms::new(Side::Sell, tokens, price).ok()
+    /// Adds to a preview the warnings of a crossing, a high fee and a bad price.
+    fn advise(
+        &self,
+        wallet: &Wallet,
+        listed: Option<Relisting>,
+        preview: &mut Preview,
+    ) -> Result<(), Error> {
+        let market = || -> Result<(&BestRows, &Prices), Error> {
+            let Heard { rows, prices, .. } = self.heard.as_ref().map_err(Error::clone)?;
+            Ok((rows.as_ref().ok_or(Error::BookUnknown)?, prices))
+        };
+        if let Some(listed) = &listed {
+            market()?.0.advise(wallet, listed, preview);
+        }
+        // The coin in a payment of tokens only carries them.
+        if preview.advice.unit_price.is_some() || preview.tokens.0 == 0 {
+            fee_warning(preview.coin, preview.fee)
+                .into_iter()
+                .for_each(|it| preview.advice.warn(it));
+        }
+        let Some(listed) = listed else {
+            if preview.advice.unit_price.is_some() {
+                let ((rows, prices), tokens) = (market()?, preview.tokens.0.unsigned_abs() as u64);
+                prices.weigh(rows, (Side::Buy, Tokens(tokens)), &mut preview.advice);
+            }
+            return Ok(());
+        };
+        // Of several quotes, the best ask and the best bid are weighed.
+        for side in [Side::Sell, Side::Buy] {
+            let priced = listed.added.iter().chain(&listed.eased).filter(|it| it.side == side);
+            let Some(best) = priced.min_by(|a, b| a.cmp_for_taker(**b)) else { continue };
+            let mut own = Advice::new(Some((best.tokens.0.into(), best.price.into())), Vec::new());
+            let (rows, prices) = market()?;
+            prices.weigh(rows, (side, best.tokens), &mut own);
+            preview.advice.far_price |= own.far_price;
+            own.warnings.into_iter().for_each(|warning| preview.advice.warn(warning));
+        }
+        Ok(())
+    }
 }

@@ -166,10 +166,6 @@ impl BestRows {
         (sum > 0.0).then(|| sum / (tokens.0 - left) as f64)
     }
 
-    pub fn is_heard(&self) -> bool {
-        self.is_heard
-    }
-
     /// Whether a new bid crosses an ask, which may be an offer that is already taken.
     pub fn has_ask_under(&self, listed: &Relisting) -> bool {
         let own = self.own_offers.iter().map(|&(rate, _)| Level::own(rate));

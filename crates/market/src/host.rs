@@ -7,29 +7,67 @@ use kestrel_ledger::Tokens;
 use kestrel_protocol::{Origin, PeerId, Shares};
 use kestrel_wallet::Offer;
 
-use crate::Draw;
-use crate::limits::{CALLS_AT_MAKER, MAKER_TIMEOUT, MAX_NOTE_BYTES, WAITING_CALLS};
+use crate::limits::{
+    CALLS_AT_MAKER, LATEST_SWAPS, MAKER_TIMEOUT, MAX_NOTE_BYTES, SHORTLIST_IDS, WAITING_CALLS,
+};
 use crate::message::{Call, Slot, decode, encode};
+use crate::{Draw, Id};
 
 /// What a [`Switchboard`] asks of its driver.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Switched {
     /// Call a maker's market service, and give the outcome to [`Switchboard::answered`].
-    Ask { call: u64, maker: PeerId, body: Vec<u8> },
+    Ask {
+        call: u64,
+        maker: PeerId,
+        body: Vec<u8>,
+    },
     /// Answer a call, or refuse it.
-    Reply { caller: u64, body: Option<Vec<u8>> },
+    Reply {
+        caller: u64,
+        body: Option<Vec<u8>>,
+    },
     /// The call is for this node's own wallet, so give it to [`Trading`](crate::Trading).
-    Deliver { caller: u64, origin: Origin, sealed: Vec<u8> },
+    Deliver {
+        caller: u64,
+        origin: Origin,
+        sealed: Vec<u8>,
+    },
     /// A provider replies with [`Gossip::shortlist`](crate::Gossip::shortlist), and any other node refuses.
-    Shortlist { caller: u64, tokens: Tokens, draw: Draw },
+    Shortlist {
+        caller: u64,
+        tokens: Tokens,
+        draw: Draw,
+    },
     /// Give an empty answer if [`Gossip::expect`](crate::Gossip::expect) takes it, and otherwise refuse.
-    Expect { caller: u64, offer: Offer },
+    Expect {
+        caller: u64,
+        offer: Offer,
+    },
     /// A provider replies with [`Gossip::taken_offers`](crate::Gossip::taken_offers), and any other node refuses.
-    Taken { caller: u64, salt: u64 },
+    Taken {
+        caller: u64,
+        salt: u64,
+    },
     /// A provider replies with [`Gossip::providers_best`](crate::Gossip::providers_best), and any other node refuses.
-    Best { caller: u64 },
-    /// A provider replies with [proofs](crate::Trade::prove) of the latest swaps, and any other node refuses.
-    Swaps { caller: u64 },
+    Best {
+        caller: u64,
+    },
+    /// A provider replies with the ids of its [proofs](crate::Trade::prove) of the latest swaps below a
+    /// height, or with the proofs of some ids. Any other node refuses.
+    Swaps {
+        caller: u64,
+        below: u32,
+    },
+    Proofs {
+        caller: u64,
+        ids: Vec<Id>,
+    },
+    /// A provider replies with [`Gossip::listings`](crate::Gossip::listings), and any other node refuses.
+    Listings {
+        caller: u64,
+        ids: Vec<Id>,
+    },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -79,7 +117,15 @@ impl Switchboard {
                 self.outputs.push_back(Switched::Taken { caller, salt })
             }
             (Some(Call::Best), _) => self.outputs.push_back(Switched::Best { caller }),
-            (Some(Call::Swaps), _) => self.outputs.push_back(Switched::Swaps { caller }),
+            (Some(Call::Swaps(below)), _) => {
+                self.outputs.push_back(Switched::Swaps { caller, below })
+            }
+            (Some(Call::Proofs(ids)), _) if ids.len() <= LATEST_SWAPS => {
+                self.outputs.push_back(Switched::Proofs { caller, ids })
+            }
+            (Some(Call::Listings(ids)), _) if ids.len() <= SHORTLIST_IDS => {
+                self.outputs.push_back(Switched::Listings { caller, ids })
+            }
             _ => self.refuse([caller]),
         }
     }

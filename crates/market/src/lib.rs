@@ -7,7 +7,7 @@
 //! - [`Row`]s are the book as traders see it, and a [`Wish`] picks the rows to trade with.
 //! - [`Trading`] carries out a wallet's orders, keeps its listings in the book, and has a [`Maker`]
 //!   answer the takers of its live quotes. A relay's [`Switchboard`] passes their calls on.
-//! - A [`Clearance`] says what the node must hear before it signs one of the wallet's own orders.
+//! - A [`Clearance`] takes any other order of the wallet through the same waits.
 //! - [`Trade`] reads swaps from the chain.
 
 mod agreement;
@@ -34,7 +34,7 @@ mod vetting;
 mod wish;
 
 pub use book::Book;
-pub use clearance::{Clearance, Wait};
+pub use clearance::Clearance;
 pub use coverage::Coverage;
 pub use crossing::BestRows;
 pub use draw::Draw;
@@ -43,10 +43,10 @@ pub use host::{Switchboard, Switched};
 pub use kestrel_wallet::{Offer, is_valid_ending};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Maker, Settlement, Step};
-pub use price::{Benchmarks, coins_each, fee_warning};
+pub use price::{coins_each, fee_warning};
 pub use row::{Row, RowId, Source};
 pub use spends::WholeBlock;
 pub use trade::Trade;
-pub use trading::{Effect, OrderError, Situation, Trading, find_own};
+pub use trading::{Effect, OrderError, OwnSwaps, Situation, Trading, find_own};
 pub use vetting::Inquiry;
 pub use wish::{Fill, Wish};

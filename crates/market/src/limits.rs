@@ -50,6 +50,9 @@ pub(crate) const SHUN_BLOCKS: u32 = 2;
 pub(crate) const LONGEST_VETTING_GAP: u32 = 64;
 /// How long providers have to answer about the offers that a trader looks at.
 pub const VETTING_TIMEOUT: Duration = ms(3_000);
+/// How long a look at the book or a new bid waits for that, and the asks about which a bid asks.
+pub const VETTING_WAIT: Duration = ms(250);
+pub(crate) const VETTED_ROWS: usize = 50;
 /// The least time between two of a node's questions about taken offers.
 pub const TAKEN_GAP: Duration = ms(3_000);
 /// A provider spends 4 Mbit/s on those at most. Each counts with the connection that it comes on.
@@ -133,6 +136,8 @@ pub(crate) const AWAY_BLOCKS: u32 = 16;
 pub const BOOK_INTEREST: Duration = ms(900_000);
 /// How long a look waits for the rows that it needs.
 pub(crate) const BOOK_LOAD_WAIT: Duration = ms(3_000);
+/// How long the rest of the book waits for an order, if that has begun the node's interest in it.
+pub(crate) const ORDER_HEAD_START: Duration = ms(2_000);
 
 // Reaching a maker
 
@@ -172,6 +177,11 @@ pub(crate) const OVERDUE_ROUND_TRIPS: u32 = 4;
 /// The rows in a provider's shortlist, and how long most providers have to give one.
 pub const SHORTLIST_ROWS: usize = 32;
 pub(crate) const SHORTLIST_TIMEOUT: Duration = ms(1_500);
+/// The offers that a provider asks its full node about: the best, and those of the draw.
+pub(crate) const LIKELY_ROWS: usize = 1 + DRAWN_ROWS;
+pub(crate) const SHORTLIST_IDS: usize = SHORTLIST_ROWS + DRAWN_ROWS;
+/// A provider has this much longer for the items that it has named than it took to name them.
+pub(crate) const FETCH_PATIENCE: Duration = ms(200);
 /// An order that knows none of the book asks again after this long, if too few have given one.
 pub(crate) const SHORTLIST_PAUSE: Duration = ms(500);
 /// While others are buying too, asks that differ by one part in this many count as tied.
@@ -259,6 +269,8 @@ pub const LATEST_SWAPS: usize = 25;
 pub(crate) const CROSSING_FEE_KVB: u64 = 10_000;
 /// How long an order waits for a search that an absence has left far behind.
 pub const ORDER_SEARCH_WAIT: Duration = ms(20_000);
+/// The same for a provider's new statement, should the node stay synced without one.
+pub const HEARING_TIMEOUT: Duration = ms(30_000);
 /// How long a new standing offer waits for the book, and the pause before it asks providers again.
 pub(crate) const OFFER_BOOK_WAIT: Duration = ms(15_000);
 pub(crate) const BOOK_RETRY: Duration = ms(1_000);

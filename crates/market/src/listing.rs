@@ -18,9 +18,19 @@ use crate::limits::{
 };
 use crate::message::{Slot, encode};
 
-/// The start of the hash of a listing's bytes.
+/// The start of the hash of a listing's bytes, or of a swap's proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Id(pub [u8; 12]);
+
+impl Id {
+    pub fn of(item: &impl Serialize) -> Self {
+        Self::of_bytes(&encode(item))
+    }
+
+    fn of_bytes(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes().first_chunk().expect("32 bytes"))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Listing {
@@ -162,7 +172,7 @@ impl Listing {
     /// Its id, and its length in bytes.
     pub(crate) fn measure(&self) -> (Id, usize) {
         let bytes = encode(self);
-        (Id(*blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes")), bytes.len())
+        (Id::of_bytes(&bytes), bytes.len())
     }
 
     pub fn id(&self) -> Id {

@@ -85,8 +85,13 @@ pub enum Call {
     Taken(u64),
     /// Trader to provider, if no peer shows it the book. The answer is a [`Note::Best`].
     Best,
-    /// Trader to provider, if it lacks recent blocks. The answer has a `SpendProof` for each of the latest swaps.
-    Swaps,
+    /// Trader to provider, if it lacks the blocks below this height. The answer has the ids of the proofs of
+    /// those of the latest swaps that are in them.
+    Swaps(u32),
+    /// Trader to provider. The answer has the `SpendProof`s with these ids, as far as it still holds them.
+    Proofs(Vec<Id>),
+    /// The same for the [`Listing`]s that a shortlist has named.
+    Listings(Vec<Id>),
 }
 
 /// The offers in a provider's book that it leaves out of its shortlists.
@@ -100,8 +105,8 @@ pub enum TakenOffers {
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortlist {
-    /// Those of the best asks, and of the first offers in the buyer's draw.
-    pub listings: Vec<Listing>,
+    /// The listings of the best asks, and of the first offers in the buyer's draw.
+    pub listings: Vec<Id>,
     /// The rate of the best such ask that was left out for lack of room.
     pub cut: Option<Terms>,
     /// Whether the provider has lately seen any offer taken.
@@ -109,7 +114,7 @@ pub struct Shortlist {
     /// How many swaps it has seen take offers in the last few seconds.
     pub crowd: u32,
     /// The offers that its full node has just found unspent. It asks only about the likeliest choices.
-    pub unspent: Vec<OutPoint>,
+    pub unspent: Vec<Id>,
 }
 
 /// A taker's secret name for one firm.

@@ -1,9 +1,14 @@
 //! Telling a trader that a price is far worse than what others have been getting.
 
+use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Advice, Units};
 use kestrel_wallet::{Asset, Side};
 
+use crate::BestRows;
 use crate::limits::{FAR_PRICE_FACTOR, ODD_PRICE_SHARE};
+
+const UNCOMPARED: &str =
+    "The node could not get all of the recent swaps, and so may not warn you of a bad price.";
 
 /// Whole coins for one token, to five significant digits.
 pub fn coins_each(unit_price: f64) -> String {
@@ -11,8 +16,28 @@ pub fn coins_each(unit_price: f64) -> String {
     format!("{coins:.*}", (4.0 - coins.log10().floor()).clamp(0.0, 30.0) as usize)
 }
 
+/// The prices of one token in the latest swaps.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Prices {
+    pub latest: Vec<f64>,
+    /// Whether the node could not get all of them.
+    pub is_partial: bool,
+}
+
+impl Prices {
+    /// Weighs the price in `advice`, for a trade of so many tokens on that side.
+    pub fn weigh(&self, rows: &BestRows, (side, tokens): (Side, Tokens), advice: &mut Advice) {
+        let Some(unit_price) = advice.unit_price else { return };
+        if self.is_partial {
+            advice.warn(UNCOMPARED.into());
+        }
+        let [at_once, rivals] = [side.opposite(), side].map(|side| rows.unit_price(side, tokens));
+        Benchmarks { swaps: self.latest.clone(), at_once, rivals }.weigh(side, unit_price, advice);
+    }
+}
+
 /// The prices that a trade is weighed against, in base units for one token.
-pub struct Benchmarks {
+struct Benchmarks {
     /// Those of the latest swaps.
     pub swaps: Vec<f64>,
     /// What the book would give for the trade's amount at once.

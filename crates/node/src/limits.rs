@@ -210,8 +210,6 @@ pub const UNREAD_BUNDLE_BYTES: usize = 16 << 20;
 /// Items in a page of the history unless told, and at most.
 pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;
-/// An order waits this long at most for a provider's new statement, should the node stay synced without one.
-pub const HEARING_TIMEOUT: Duration = Duration::from_secs(30);
 /// The largest request to restore a backup. Its text is then longer than any that a journal takes.
 pub const BACKUP_BYTES: usize = (3_usize << 30).saturating_mul(2);
 /// The body of any other request to the API.
@@ -266,6 +264,3 @@ pub const TRADE_BLOCKS: u32 = 1_440;
 pub const TRADE_READING: Duration = Duration::from_millis(200);
 /// A preview waits for about so many such calls.
 pub const TRADE_READINGS: usize = 10;
-
-/// How long a call for the book waits to hear whether its offers can still be taken.
-pub(crate) const VETTING_WAIT: Duration = Duration::from_millis(250);

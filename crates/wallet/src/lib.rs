@@ -114,7 +114,7 @@ pub use outside::{Paid, Returned, Review, read_psbts};
 pub use postings::{Quota, QuoteSession};
 pub use preview_key::{PreviewKey, RunId};
 pub use provenance::Releases;
-pub use quote::{LadderPlan, Posting, Quote, Relisting};
+pub use quote::{LadderPlan, Posting, Quote, Quoting, Relisting};
 pub use rehearsal::{Cost, Intent};
 pub use seed::{Seed, Vault};
 pub use share::{Reserved, Share};

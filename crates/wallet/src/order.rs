@@ -6,6 +6,7 @@ mod permit;
 pub(crate) mod preview;
 mod proposal;
 pub(crate) mod series;
+pub(crate) mod swap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ use crate::limits::FEE_RATE_KVB;
 use crate::network::tidy_address;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Error, Offer, PreviewKey, Wallet};
+use crate::{Error, Offer, PreviewKey, Quoting, Wallet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
@@ -64,6 +65,9 @@ pub enum Action {
         tokens: Units,
         price: Units,
     },
+    /// Its keys are saved with hashes of their own, and no outside signer gets it.
+    #[serde(skip)]
+    Quote(Box<Quoting>),
 }
 
 impl Action {

@@ -104,6 +104,7 @@ impl<'a> Planner<'a> {
             }
             Action::Merge { asset, outputs } => wallet.plan_merge(*asset, outputs, fee),
             Action::Bump(id) => wallet.plan_bump(ledger, *id, rate),
+            Action::Quote(_) => Err(Error::BadRequest("a quote has no transaction".into())),
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod ladder;
 mod pauses;
+mod quoting;
 mod relisting;
 mod session;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::ladder::LadderPlan;
 pub(crate) use self::pauses::SharedStock;
+pub use self::quoting::Quoting;
 pub use self::relisting::Relisting;
 use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
 use crate::check::Net;

@@ -10,7 +10,7 @@ use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES, check_relay, output};
 use crate::keys::Branch;
 use crate::limits::MAX_SHARE_INPUTS;
 use crate::naming::Funding;
-use crate::swap::{check_own_inputs, tokens_for};
+use crate::order::swap::Deal;
 use crate::{Error, Ledger, Offer, PreviewKey, Share, Side, Terms, Wallet};
 
 /// The most that a maker's token amounts can add to the payload of the usual share.
@@ -121,24 +121,25 @@ impl Wallet {
         (nth, intent): (u32, &Intent),
         fee: Fee,
     ) -> Result<Cost, Error> {
-        let mut token_change = 0;
-        let mut draft = match intent {
-            Intent::Take(offer) if self.purchase_of(offer).is_some() => {
-                return Err(Error::TAKEN_ALREADY);
-            }
-            Intent::Take(offer) => self.draft_take(ledger, offer)?,
+        let share;
+        let deal = match intent {
+            Intent::Take(offer) => Deal::Offer(offer),
             Intent::Live(terms) => {
-                let own = tokens_for(self, *terms, &funds.tokens, fee.key_coin)?;
-                token_change =
-                    own.iter().map(|it| it.tokens).sum::<u64>().saturating_sub(terms.tokens.0);
-                self.draft_swap(*terms, &self.usual_share(terms.mirrored()), &own)
+                share = self.usual_share(terms.mirrored());
+                Deal::Live(*terms, &share)
+            }
+        };
+        let mut draft = deal.draft(self, ledger, funds, None, fee)?;
+        let given = funds.tokens.iter().filter(|it| draft.spends().any(|from| from == it.outpoint));
+        let token_change = match intent {
+            Intent::Take(_) => 0,
+            Intent::Live(terms) => {
+                given.map(|it| it.tokens).sum::<u64>().saturating_sub(terms.tokens.0)
             }
         };
         let (paid, change) = self.fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
         check_relay(draft.vbytes() + OUTPUT_VBYTES, paid)?;
-        if let Intent::Live(_) = intent {
-            check_own_inputs(draft.inputs.len() - 1)?;
-        }
+        deal.check_inputs(draft.inputs.len())?;
         funds.retain(|output| draft.spends().all(|from| from != output.outpoint));
         let made = |vout, branch, value, tokens| {
             Spendable::unconfirmed(made_up(vout), self.keys.next(branch), value, tokens)

@@ -29,13 +29,11 @@ use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Draft, Fee, OUTPUT_VBYTES, output, value_of};
 use crate::graph::spends;
 use crate::keys::Branch;
-use crate::limits::{
-    MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_RELAYED_FEE_KVB, MAX_SHARE_INPUTS,
-};
+use crate::limits::{MAX_PAYLOAD_BYTES, MAX_RELAYED_FEE_KVB};
 use crate::lineage::{Lineage, WithPending, attach_parents, detach_parents, read_parents};
+use crate::order::swap::{Deal, SwapProposal};
 use crate::postings::Part;
 use crate::record::Record;
-use crate::tags::is_tag;
 use crate::{Error, Ledger, Share, Side, Terms, Ties, Wallet, error};
 
 /// What a taker will pay in fees for one swap.
@@ -167,7 +165,8 @@ impl Wallet {
         fees: FeeLimit,
     ) -> Result<TakersInputs, Error> {
         let (terms, fee) = (theirs.terms.mirrored(), self.tied_fee(ties, fees)?);
-        let (mut draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, theirs, fee)?;
+        let (deal, funds) = (Deal::Live(terms, theirs), self.swap_funds(ledger)?);
+        let (mut draft, coin) = (deal.draft(self, ledger, &funds, ties.replaces, fee)?, funds.coin);
         let ((paid, _), least_fee_rate) =
             (self.fund_coin(&mut draft, coin, 0, fee)?, theirs.least_fee_rate);
         let surplus =
@@ -188,8 +187,9 @@ impl Wallet {
         fees: FeeLimit,
     ) -> Result<Option<OutPoint>, Error> {
         let (theirs, fee) = (self.usual_share(terms.mirrored()), self.tied_fee(ties, fees)?);
-        let (mut draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, &theirs, fee)?;
-        self.fund_coin(&mut draft, coin, 0, fee)?;
+        let (deal, funds) = (Deal::Live(terms, &theirs), self.swap_funds(ledger)?);
+        let mut draft = deal.draft(self, ledger, &funds, ties.replaces, fee)?;
+        self.fund_coin(&mut draft, funds.coin, 0, fee)?;
         let own = draft.spends().filter(|from| !theirs.spends(from));
         Ok(own.max_by_key(|from| self.view().get(from.txid).map(|parent| parent.cluster)))
     }
@@ -201,67 +201,6 @@ impl Wallet {
         self.graph.open.contains(&coin.txid) && self.on_full_chains.insert(coin)
     }
 
-    /// The swap still without the taker's coin, and the coin that it may use.
-    fn draft_proposal(
-        &self,
-        ledger: &dyn Ledger,
-        earlier: Option<u64>,
-        terms: Terms,
-        theirs: &Share,
-        fee: Fee,
-    ) -> Result<(Draft, Vec<Spendable>), Error> {
-        require(fee.rate >= theirs.least_fee_rate, "the other side wants a higher fee rate")?;
-        // The taker pays for every byte.
-        require(
-            (1..=MAX_SHARE_INPUTS).contains(&theirs.inputs.len())
-                && (1..=3).contains(&theirs.outputs.len()),
-            "the other side brings too few or too many inputs or outputs",
-        )?;
-        require(theirs.tag.is_none_or(is_tag), "the other side's tag is malformed")?;
-        let spent = theirs.inputs.iter().map(|(_, prevout)| prevout);
-        let mut all = spent.chain(theirs.outputs.iter().map(|(output, _)| output));
-        require(
-            all.all(|output| output.script_pubkey.is_p2tr() && output.value.to_sat() <= MAX_COIN),
-            "the other side's inputs and outputs are not all native segwit with taproot",
-        )?;
-        // Checked here too, so that a greedy share is not mistaken for a lack of funds.
-        let brought = i128::from(value_of(theirs.inputs.iter().map(|(_, prevout)| prevout)));
-        let taken = i128::from(value_of(theirs.outputs.iter().map(|(output, _)| output)));
-        require(brought - taken >= terms.net()?.coin, "the other side wants more than the price")?;
-
-        let Funds { coin, tokens } = self.swap_funds(ledger)?;
-        let inputs = match earlier {
-            Some(id) => self.inputs_in_place_of(id, terms, tokens)?,
-            None => tokens_for(self, terms, &tokens, fee.key_coin)?,
-        };
-        if terms.side == Side::Sell {
-            // A fork may have taken the tokens of an earlier version.
-            self.choose_tokens(&inputs, terms.tokens.0, None)?;
-        }
-        let mut draft = self.draft_swap(terms, theirs, &inputs);
-        if let Some(id) = earlier {
-            self.keep_tag(&mut draft, id)?;
-        }
-        Ok((draft, coin))
-    }
-
-    /// The inputs of an earlier swap, and more of the `free` tokens if this one sells more.
-    fn inputs_in_place_of(
-        &self,
-        id: u64,
-        terms: Terms,
-        mut free: Vec<Spendable>,
-    ) -> Result<Vec<Spendable>, Error> {
-        let mut inputs = self.inputs_to_keep(id)?;
-        let earlier = self.activities.get(id)?.negotiation.as_deref();
-        if terms.side == Side::Sell && earlier.is_some_and(|old| old.terms.tokens < terms.tokens) {
-            free.retain(|output| inputs.iter().all(|kept| kept.outpoint != output.outpoint));
-            let short = terms.tokens.0.saturating_sub(inputs.iter().map(|kept| kept.tokens).sum());
-            inputs.extend(self.choose_tokens(&free, short, None)?);
-        }
-        Ok(inputs)
-    }
-
     /// As [`Wallet::propose`], for a swap of a market order.
     pub fn propose_tied(
         &mut self,
@@ -271,38 +210,15 @@ impl Wallet {
         theirs: &Share,
         fees: FeeLimit,
     ) -> Result<(u64, Psbt), Error> {
-        let least = terms.net()?;
-        let permit = self.permit(ledger)?;
-        let (fee, item) = (self.tied_fee(ties, fees)?, self.tied_item(ties, terms.kind()));
-        let (draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, theirs, fee)?;
-        let mut funded = self.fund(draft, coin, fee)?;
-        ties.check(&funded.psbt.unsigned_tx)?;
-        self.check_line(ties.order, &funded.psbt.unsigned_tx, terms.tokens)?;
-        self.tag(&mut funded.psbt, self.key_to_tag(ties).as_deref(), fee.key_coin)?;
-        check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
-        fees.check(funded.fee)?;
-        let least = least.after_fee(funded.fee);
-        let own = spends(&funded.psbt.unsigned_tx).filter(|from| !theirs.spends(from));
-        let own_parents = Lineage::of(&self.graph, own, &[]).to_show()?;
-        let foreign = read_parents(&self.graph, theirs.outpoints(), &theirs.parents)?;
-        let checked =
-            Gate::new(self, ledger).check(funded.psbt, foreign, |it| !theirs.spends(it), least)?;
-        // Without an input of its own, the taker would sign nothing and the maker could change anything.
-        require(
-            checked.prevouts.len() > theirs.inputs.len(),
-            "the other side's share needs nothing from this wallet",
-        )?;
-        let made = checked.made(funded.fee, funded.change);
-        let id = self.commit((permit, time), item, Role::Deal, &checked, made)?;
-        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
-        self.restate();
-        let mut psbt = checked.psbt().clone();
+        let proposal = SwapProposal::new(self, ledger, Deal::Live(terms, theirs), ties, fees)?;
+        let (mut psbt, parents) = proposal.for_maker();
+        let id = proposal.sign(time)?;
         let signed = &self.graph.txs[&psbt.unsigned_tx.compute_txid()].tx;
         for (input, signed) in psbt.inputs.iter_mut().zip(&signed.input) {
             input.final_script_witness =
                 Some(signed.witness.clone()).filter(|witness| !witness.is_empty());
         }
-        attach_basis(&mut psbt, own_parents, ledger);
+        attach_basis(&mut psbt, parents, ledger);
         Ok((id, psbt))
     }
 
@@ -463,21 +379,6 @@ fn attach_basis(proposal: &mut Psbt, parents: Vec<Vec<u8>>, ledger: &dyn Ledger)
 /// The field of a proposal that names the block at which its taker checked it (BIP174).
 fn block_key() -> ProprietaryKey {
     ProprietaryKey { prefix: b"KST block".into(), subtype: 0, key: Vec::new() }
-}
-
-/// The token outputs with which a taker gives its side of `terms`.
-pub(crate) fn tokens_for(
-    wallet: &Wallet,
-    terms: Terms,
-    held: &[Spendable],
-    key_coin: Option<OutPoint>,
-) -> Result<Vec<Spendable>, Error> {
-    wallet.choose_tokens(held, if terms.side == Side::Sell { terms.tokens.0 } else { 0 }, key_coin)
-}
-
-/// A maker asks providers about all of the taker's inputs in one query, and refuses more.
-pub(crate) fn check_own_inputs(count: usize) -> Result<(), Error> {
-    if count > MAX_QUERY_OUTPUTS { Err(Error::TooManyInputs) } else { Ok(()) }
 }
 
 fn fully_signed(signed: &Transaction, prevouts: &[TxOut]) -> Result<(), Error> {

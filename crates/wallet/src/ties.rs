@@ -13,7 +13,7 @@ use crate::coins::{Coins, Spendable};
 use crate::draft::Fee;
 use crate::graph::{Known, spends};
 use crate::order::Item;
-use crate::plan::Plan;
+use crate::order::swap::{Deal, SwapProposal};
 use crate::{Error, FeeLimit, Ledger, Offer, Wallet};
 
 /// How a swap is tied to its order.
@@ -99,26 +99,7 @@ impl Wallet {
         offer: &Offer,
         fees: FeeLimit,
     ) -> Result<u64, Error> {
-        let permit = self.permit(ledger)?;
-        if self.purchase_of(offer).is_some() {
-            return Err(Error::TAKEN_ALREADY);
-        }
-        let (fee, mut draft) = (self.tied_fee(ties, fees)?, self.draft_take(ledger, offer)?);
-        if let Some(id) = ties.replaces {
-            self.spend(&mut draft, &self.inputs_to_keep(id)?);
-            self.keep_tag(&mut draft, id)?;
-        }
-        let mut funded = self.fund(draft, Coins::of(self).for_trade().coin, fee)?;
-        ties.check(&funded.psbt.unsigned_tx)?;
-        self.check_line(ties.order, &funded.psbt.unsigned_tx, offer.tokens)?;
-        self.tag(&mut funded.psbt, self.key_to_tag(ties).as_deref(), fee.key_coin)?;
-        fees.check(funded.fee)?;
-        let (tokens, coin) = (offer.tokens.0.into(), -i128::from(offer.price));
-        let plan = Plan::new(Kind::Buy, None, funded, tokens, coin);
-        let id =
-            self.carry_out(permit, time, Plan { item: self.tied_item(ties, Kind::Buy), ..plan })?;
-        self.restate();
-        Ok(id)
+        SwapProposal::new(self, ledger, Deal::Offer(offer), ties, fees)?.sign(time)
     }
 
     /// The coins that a replacement of an item's swap would spend. It refuses if there can be none.

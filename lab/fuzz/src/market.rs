@@ -25,7 +25,8 @@ pub const MARKET: Target = Target {
     run: |data| {
         let _ =
             (read::<Note>(data), read::<Call>(data), read::<Reply>(data), read::<Shortlist>(data));
-        let _ = read::<TakenOffers>(data);
+        let _ = (read::<TakenOffers>(data), read::<Vec<Id>>(data), read::<Vec<Listing>>(data));
+        let _ = read::<Vec<kestrel_ledger::SpendProof>>(data);
         if let Some(Request::Settle { proposal, .. }) = read(data) {
             let _ = bitcoin::Psbt::deserialize(&proposal);
         }
@@ -44,6 +45,7 @@ pub const MARKET: Target = Target {
             encode(&Note::Best { listings: vec![spent.clone()], cuts: Some([None; 2]) }),
             encode(&Note::Listings(vec![spent])),
             encode(&Call::Forward(Slot::of(&[1; 32]), vec![2; 80])),
+            encode(&Call::Listings(vec![Id([1; 12])])),
             encode(&request()),
         ]
     },

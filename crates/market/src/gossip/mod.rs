@@ -26,7 +26,9 @@ use kestrel_wallet::{Ledger, Offer, Side};
 pub use self::shortlist::ShortlistDraft;
 use crate::draw::Crowd;
 use crate::expected::Expected;
-use crate::limits::{AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, QUORUM};
+use crate::limits::{
+    AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, ORDER_HEAD_START, QUORUM,
+};
 use crate::message::Note;
 use crate::row::better;
 use crate::vetting::Vetting;
@@ -74,6 +76,8 @@ pub struct Gossip {
     /// Until then a trader waits for rows that have not come.
     patience: Option<Duration>,
     best: Option<best::Best>,
+    /// Until then the rest of the book stays out of an order's way.
+    held_until: Duration,
     block: Option<BlockId>,
     /// How often the node has woken from a sleep.
     wakes: u64,
@@ -102,6 +106,7 @@ impl Gossip {
             interest,
             patience,
             best,
+            held_until: Duration::ZERO,
             block,
             wakes: 0,
             links,
@@ -252,6 +257,7 @@ impl Gossip {
     /// Notes that a trader wants to see the book, which a leaf then follows for a time. It returns the
     /// time until which the trader should wait for the [coverage](Gossip::coverage) that it needs.
     pub fn look(&mut self, ledger: &dyn Ledger, now: Duration) -> Duration {
+        self.release_comparison();
         let is_first = self.interest.replace(now + BOOK_INTEREST).is_none_or(|until| until <= now);
         if is_first && self.book.is_empty() {
             // It has been idle, and so has not followed its peers.
@@ -266,6 +272,19 @@ impl Gossip {
         self.read_best(ledger, now);
         self.patience.take_if(|until| *until + BEST_FRESH <= now);
         *self.patience.get_or_insert(now + BOOK_LOAD_WAIT)
+    }
+
+    /// The same for an order, which mostly needs only the best rows. If the node is only now beginning to
+    /// fetch the book, the rest waits until the order should have left.
+    pub(crate) fn look_for_order(&mut self, ledger: &dyn Ledger, now: Duration) -> Duration {
+        let held_until = if self.wants { self.held_until } else { now + ORDER_HEAD_START };
+        let patience = self.look(ledger, now);
+        self.held_until = held_until;
+        patience
+    }
+
+    pub(crate) fn release_comparison(&mut self) {
+        self.held_until = Duration::ZERO;
     }
 
     /// Asks for the best rows unless it has fresh ones, since a trader may soon look.
@@ -409,8 +428,10 @@ impl Gossip {
             self.carriers().into_iter().for_each(|peer| self.ask_for_room(peer));
         }
         // A comparison brings up to the whole book, which must not slow a catch-up.
-        let compare = ledger.is_synced().then(|| [self.rotate(now), self.compare(now)]);
-        [self.interest, best, fetch, news]
+        let held = Some(self.held_until).filter(|until| now < *until);
+        let compare =
+            (ledger.is_synced() && held.is_none()).then(|| [self.rotate(now), self.compare(now)]);
+        [self.interest, best, fetch, news, held]
             .into_iter()
             .chain(compare.into_iter().flatten())
             .flatten()

@@ -1,5 +1,6 @@
 //! A provider's answer to a buyer: the best asks that nobody has taken, and the offers of its draw.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
@@ -8,12 +9,14 @@ use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends, Purpose};
 use kestrel_wallet::{Ledger, Side, Terms};
 
 use super::Gossip;
+use crate::book::Held;
 use crate::draw::Reach;
 use crate::limits::{
-    CROWD_STEP, CROWDED_SHORTLIST_ROWS, DRAW_DEPTH, DRAWN_ROWS, MAX_FILLS, SHORTLIST_ROWS,
+    CROWD_STEP, CROWDED_SHORTLIST_ROWS, DRAW_DEPTH, DRAWN_ROWS, FULL_NOTE_BYTES, MAX_FILLS,
+    SHORTLIST_ROWS,
 };
 use crate::message::Shortlist;
-use crate::{Draw, Listing};
+use crate::{Draw, Id, Listing};
 
 /// Whether an order could get all of its tokens from rows of this size.
 fn is_useful(size: Tokens, wanted: Tokens) -> bool {
@@ -24,21 +27,21 @@ fn is_useful(size: Tokens, wanted: Tokens) -> bool {
 /// That spares the buyer a round trip, in which others could take them.
 pub struct ShortlistDraft {
     shortlist: Shortlist,
-    likely: Vec<(OutPoint, TxOut)>,
+    likely: Vec<(Id, (OutPoint, TxOut))>,
 }
 
 impl ShortlistDraft {
     /// The question for the full node, if there is one.
     pub fn query(&self) -> Option<OutspendQuery> {
-        let (outputs, purpose) = (self.likely.clone(), Purpose::Swap { least_fee_rate: 0 });
+        let outputs = Vec::from_iter(self.likely.iter().map(|(_, lot)| lot.clone()));
+        let purpose = Purpose::Swap { least_fee_rate: 0 };
         (!outputs.is_empty()).then_some(OutspendQuery { outputs, purpose })
     }
 
     pub fn finish(self, answer: Option<Outspends>) -> Shortlist {
         let found =
             self.likely.into_iter().zip(answer.into_iter().flat_map(|answer| answer.outputs));
-        let unspent =
-            found.filter(|(_, state)| *state == Outspend::Unspent).map(|((lot, _), _)| lot);
+        let unspent = found.filter(|(_, state)| *state == Outspend::Unspent).map(|((id, _), _)| id);
         Shortlist { unspent: unspent.collect(), ..self.shortlist }
     }
 }
@@ -59,18 +62,32 @@ impl Gossip {
         let last = (crowd >= CROWD_STEP).then(|| useful.nth(CROWDED_SHORTLIST_ROWS - 1)).flatten();
         let count = last.map_or(SHORTLIST_ROWS, |(count, _)| count);
         let (mut named, cut) = self.book.best(Side::Sell, count, tokens, now);
-        let likely = match cut.filter(|_| is_contested) {
-            Some(cut) => self.drawn(tokens, draw, draw.reach(crowd), cut),
-            None => self.book.best(Side::Sell, 1, tokens, now).0.into_iter().collect(),
-        };
+        // A preview shows the very best row, which need not be drawn.
+        let mut likely = self.book.best(Side::Sell, 1, tokens, now).0;
+        if let Some(cut) = cut.filter(|_| is_contested) {
+            likely.extend(self.drawn(tokens, draw, draw.reach(crowd), cut));
+        }
         named.extend(&likely);
-        let likely = likely.iter().filter_map(|lot| match self.book.at(lot)? {
-            Listing::Offer { offer, .. } => Some((*lot, offer.prevout())),
+        let likely = likely.iter().filter_map(|lot| match self.book.standing(lot)? {
+            Held { id, listing: Listing::Offer { offer, .. }, .. } => {
+                Some((*id, (*lot, offer.prevout())))
+            }
             _ => None,
         });
-        let (listings, unspent) = (self.book.copies(named), Vec::new());
+        let listings = named.iter().filter_map(|entry| Some(self.book.kept(entry)?.id)).collect();
+        let unspent = Vec::new();
         let shortlist = Shortlist { listings, cut, is_contested, crowd, unspent };
         Some(ShortlistDraft { shortlist, likely: likely.collect() })
+    }
+
+    /// The answer to a buyer that lacks some of the listings in a shortlist.
+    pub fn listings(&self, ids: &[Id]) -> Vec<Listing> {
+        let (mut room, ids) = (FULL_NOTE_BYTES, BTreeSet::from_iter(ids));
+        let held =
+            ids.into_iter().filter_map(|id| self.book.kept(&self.book.named(id)?.outpoint()));
+        let fitting =
+            held.filter(|it| room.checked_sub(it.bytes()).map(|left| room = left).is_some());
+        fitting.map(|held| held.listing.clone()).collect()
     }
 
     /// The reach counts from the cut, since any row before it may be the best that suits the buyer.

@@ -20,6 +20,9 @@ pub(super) struct Chooser {
     patience: Duration,
     /// They serve one choice, since in a busy market they are out of date by the next.
     shortlists: Option<Shortlists>,
+    /// Those of an earlier choice that took no offer, which may be that of the order's preview.
+    spare: Option<Shortlists>,
+    has_chosen: bool,
     /// When to ask again. Providers give none while they change branch.
     again: Option<Duration>,
 }
@@ -35,8 +38,10 @@ pub(super) struct Choice {
 
 impl Chooser {
     pub fn new(turn: &mut Turn, taker: Side, is_dry_run: bool) -> Self {
-        let patience = turn.gossip.look(turn.ledger, turn.now());
-        Self { side: taker.opposite(), is_dry_run, patience, shortlists: None, again: None }
+        let patience = turn.gossip.look_for_order(turn.ledger, turn.now());
+        let spare = turn.agenda.previewed.take().filter(|_| !is_dry_run);
+        let (side, (shortlists, has_chosen, again)) = (taker.opposite(), Default::default());
+        Self { side, is_dry_run, patience, shortlists, spare, has_chosen, again }
     }
 
     /// `losses` is how often others have got to a row before this order.
@@ -46,14 +51,29 @@ impl Chooser {
         }
         if let Some(tokens) = wish.open_purchase() {
             let begin = || {
-                let seed = u64::from_le_bytes(*turn.secret().first_chunk().expect("32 bytes"));
+                let spare = self.spare.take().filter(|spare| spare.serve(turn, tokens));
+                if let Some(spare) = spare {
+                    return spare;
+                }
+                let seed = turn.seed();
                 Shortlists::begin(turn, tokens, Draw { seed, losses })
             };
             ready!(self.shortlists.get_or_insert_with(begin).poll(turn));
         }
         find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         wish.track_row(turn.gossip.book());
-        let (next, mut fills) = self.best(turn, wish);
+        let (mut next, mut fills) = self.best(turn, wish);
+        if let Some(shortlists) = self.shortlists.as_mut().filter(|_| fills.is_empty()) {
+            let version = turn.gossip.book().version();
+            let rest = shortlists.poll_rest(turn);
+            if turn.gossip.book().version() != version {
+                find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
+                (next, fills) = self.best(turn, wish);
+            }
+            if rest.is_pending() && fills.is_empty() {
+                return Poll::Pending;
+            }
+        }
         let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, Shortlists::coverage);
         let known = turn.gossip.coverage(self.side).or_further(listed);
         let is_certain = !wish.may_be_beaten(fills.first(), known);
@@ -65,13 +85,23 @@ impl Chooser {
                 let again = *self.again.get_or_insert(turn.now() + SHORTLIST_PAUSE);
                 turn.has_reached(again);
             }
+            if !is_certain {
+                turn.gossip.release_comparison();
+            }
             turn.agenda.awaits_book = true;
             return Poll::Pending;
         }
         let checked = self.shortlists.as_ref().and_then(|shortlists| {
-            fills.iter().position(|fill| shortlists.vouches_for(&fill.row.outpoint, turn.now()))
+            let races = !self.is_dry_run;
+            fills.iter().position(|fill| shortlists.vouches_for(turn, &fill.row.outpoint, races))
         });
-        (*wish, self.shortlists, self.again) = (next, None, None);
+        let is_first = !std::mem::replace(&mut self.has_chosen, true);
+        match self.shortlists.take() {
+            used if self.is_dry_run && is_first => turn.agenda.previewed = used,
+            used if fills.iter().any(|fill| fill.row.quote.is_some()) => self.spare = used,
+            _ => {}
+        }
+        (*wish, self.again) = (next, None);
         if let Some(place) = checked {
             wish.substitute(&fills[0], &fills[place]);
             fills.drain(..place);

@@ -8,13 +8,15 @@
 
 mod canceller;
 mod chooser;
-mod clearance;
+mod clearances;
 mod counter;
 mod departure;
 mod expiry;
 mod filling;
+mod gathering;
 mod handover;
 mod hosts;
+mod inquiries;
 mod limit;
 mod line;
 mod order;
@@ -28,19 +30,22 @@ mod resumer;
 mod roll_call;
 mod shortlist;
 mod swap;
+mod swaps;
 mod turn;
 mod unspent;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_protocol::{Callee, Now, Origin, PeerId, ProviderId, ProviderSet, Service, Target};
-use kestrel_wallet::{Error, Ledger, Side, Wallet};
+use kestrel_wallet::{Error, Ledger, RunId, Side, Wallet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use self::canceller::Canceller;
+use self::clearances::Clearances;
 use self::counter::Counter;
 use self::departure::Departure;
 use self::expiry::Expiry;
@@ -51,14 +56,18 @@ pub use self::own::find_own;
 use self::publisher::Publisher;
 use self::recheck::Recheck;
 use self::roll_call::RollCall;
+pub use self::swaps::OwnSwaps;
 use self::turn::{Agenda, Turn};
+pub(crate) use self::waits::{Heard, Needs};
 use crate::api::{Order, Traded};
 use crate::limits::AWAY_BLOCKS;
-use crate::{Gossip, Listing};
+use crate::{Clearance, Gossip, Listing};
 
 /// What the node knows beside its wallet, its ledger and its book.
 pub struct Situation {
     pub now: Now,
+    /// The node's present run, which alone may carry out some keys.
+    pub run: RunId,
     /// The height that the ledger is catching up to.
     pub target: u32,
     /// The providers' keys, in the order of the roster.
@@ -90,6 +99,12 @@ pub enum Effect {
     WantHost,
     /// Call [`Wallet::set_clock_lead`] before the next turn.
     CompareClocks,
+    /// Have a current provider sign a new statement. If one does, give this call an empty answer.
+    HearProvider(u64),
+    /// Answer this call with the node's [`OwnSwaps`].
+    ReadSwaps(u64),
+    /// Take a clearance back with [`Trading::cleared`].
+    Cleared { waiter: u64 },
     /// An [order](Trading::order) is over.
     Traded { order: u64, result: Result<Box<Traded>, OrderError> },
     /// The wait of a [drain](Trading::drain) or a [close](Trading::close) is over.
@@ -101,6 +116,9 @@ pub enum Effect {
 pub struct Trading {
     agenda: Agenda,
     orders: Orders,
+    clearances: Clearances,
+    /// The rows of the book that a trader has looked at since the last turn.
+    looked_at: Option<Range<usize>>,
     counter: Counter,
     publisher: Publisher,
     canceller: Canceller,
@@ -121,6 +139,8 @@ impl Trading {
         Self {
             agenda: Agenda::new(rng),
             orders,
+            clearances: Clearances::default(),
+            looked_at: None,
             counter,
             publisher,
             canceller,
@@ -138,6 +158,22 @@ impl Trading {
     pub fn order(&mut self, side: Side, order: Order, key: Option<String>) -> u64 {
         self.agenda.wake_now();
         self.orders.add(side, order, key)
+    }
+
+    /// Starts the waits of any other order. `waiter` is the driver's own number for it.
+    pub fn clear(&mut self, waiter: u64, clearance: Clearance) {
+        self.agenda.wake_now();
+        self.clearances.add(waiter, clearance);
+    }
+
+    pub fn cleared(&mut self, waiter: u64) -> Option<Clearance> {
+        self.clearances.take(waiter)
+    }
+
+    /// Has the asks in `page` [vetted](Gossip::vet).
+    pub fn vet(&mut self, page: Range<usize>) {
+        self.agenda.wake_now();
+        self.looked_at = Some(page);
     }
 
     /// Takes a taker's request that a host has passed on. `caller` gets exactly one reply.
@@ -172,7 +208,7 @@ impl Trading {
     }
 
     /// The elapsed time at which a turn is due. One is also due when the wallet, its verdicts, the
-    /// node's view or [`Gossip::left_out`] change, and as the two methods below say.
+    /// node's view or [`Gossip::left_out`] change, and as the methods below say.
     pub fn deadline(&self) -> Option<Duration> {
         self.agenda.deadline()
     }
@@ -180,6 +216,11 @@ impl Trading {
     /// Whether a turn is due when the book changes.
     pub fn awaits_book(&self) -> bool {
         self.agenda.awaits_book
+    }
+
+    /// Whether a turn is due when the wallet's search gets further.
+    pub fn awaits_search(&self) -> bool {
+        self.agenda.awaits_search
     }
 
     /// Whether it serves live quotes. A turn is then due whenever a peer comes or goes.
@@ -210,6 +251,12 @@ impl Trading {
             self.counter.note_sending(turn);
         }
         self.counter.poll(turn);
+        self.looked_at.take().into_iter().for_each(|page| turn.vet(page));
+        turn.poll_inquiries();
+        let mut older_swaps = std::mem::take(&mut turn.agenda.older_swaps);
+        older_swaps.poll(turn);
+        turn.agenda.older_swaps = older_swaps;
+        self.clearances.poll(turn);
         self.orders.poll(turn);
         // The last order's pings stay open only while they are polled.
         RollCall::inherit(turn).bequeath(turn);
@@ -241,6 +288,7 @@ impl Trading {
             });
             effects = harmless.chain(self.counter.abandon()).collect();
         }
+        effects.extend(self.clearances.commit(&saved));
         effects.extend(self.orders.commit(saved));
         effects
     }

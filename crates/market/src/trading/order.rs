@@ -5,13 +5,14 @@ use std::task::{Poll, ready};
 
 use bitcoin::OutPoint;
 use kestrel_chain::BlockId;
+use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Units};
-use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Ties, Wallet};
+use kestrel_wallet::{Error, Mandate, PreviewKey, Relisting, Side, Ties, Wallet};
 use serde::Serialize;
 
-use super::clearance::Clearance;
 use super::filling::Filling;
 use super::resumer::Resumer;
+use super::waits::{Needs, SearchWait, Waits, best_rows};
 use super::{Effect, Turn, limit};
 use crate::api::{self, Traded};
 use crate::limits::MAX_FILLS;
@@ -190,13 +191,20 @@ pub(super) struct Orders {
 
 struct Entry {
     ticket: Ticket,
-    /// None until the first turn.
+    search: SearchWait,
+    /// What it hears before it trades, what a preview is weighed against, and what a limit order hears
+    /// before it lists its rest.
+    before: Waits,
+    prices: Waits,
+    listing: Waits,
+    /// None until those first waits are over.
     filling: Option<Filling>,
     /// Why it has stopped trading with the book. A limit order then needs a provider's answer to list its rest.
     stopped: Option<Result<(), Error>>,
     /// Whether it has begun anew after a pause of the node.
     has_restarted: bool,
-    clearance: Clearance,
+    /// A preview that waits for the prices.
+    unweighed: Option<Box<Traded>>,
     /// The progress that the wallet's file bears out.
     saved: Option<Progress>,
     result: Option<Result<Box<Traded>, OrderError>>,
@@ -212,8 +220,26 @@ impl Orders {
         let is_repeat = at_work.any(|key| Some(key) == ticket.signing_key());
         let result = is_repeat.then_some(Err(OrderError::InProgress));
         self.last += 1;
-        let (filling, stopped, has_restarted, clearance, saved) = Default::default();
-        let entry = Entry { ticket, filling, stopped, has_restarted, clearance, saved, result };
+        let (search, filling, stopped, has_restarted, unweighed, saved) = Default::default();
+        let rest = ticket.order.rest;
+        let clocks = rest.is_some_and(|rest| rest.seconds.is_some());
+        let entry = Entry {
+            before: Waits::new(Needs {
+                clocks,
+                book: rest.map(|_| Relisting::default()),
+                ..Needs::default()
+            }),
+            prices: Waits::new(Needs { swaps: ticket.order.dry_run, ..Needs::default() }),
+            listing: Waits::before_listing(),
+            ticket,
+            search,
+            filling,
+            stopped,
+            has_restarted,
+            unweighed,
+            saved,
+            result,
+        };
         self.open.insert(self.last, entry);
         self.last
     }
@@ -268,6 +294,34 @@ impl Entry {
     }
 
     fn poll(&mut self, turn: &mut Turn) -> Poll<Result<Box<Traded>, OrderError>> {
+        ready!(self.search.poll(turn));
+        let mut traded = match self.unweighed.take() {
+            Some(traded) => traded,
+            None => match self.trade(turn)? {
+                Poll::Ready(traded) => traded,
+                // Providers are asked for the prices beside the rows.
+                Poll::Pending => {
+                    _ = self.prices.poll(turn);
+                    return Poll::Pending;
+                }
+            },
+        };
+        // A repeat signs nothing, whatever the market has done since.
+        let is_repeat = self.filling.is_none();
+        if self.ticket.order.dry_run && !is_repeat {
+            let Poll::Ready(heard) = self.prices.poll(turn) else {
+                self.unweighed = Some(traded);
+                return Poll::Pending;
+            };
+            traded.fee_warning().into_iter().for_each(|text| traded.advice.warn(text));
+            let tokens = traded.tokens.0 + traded.rest.map_or(0, |rest| rest.tokens.0);
+            let trade = (self.ticket.side, Tokens(tokens as u64));
+            heard.prices.weigh(&best_rows(turn), trade, &mut traded.advice);
+        }
+        Poll::Ready(Ok(traded))
+    }
+
+    fn trade(&mut self, turn: &mut Turn) -> Poll<Result<Box<Traded>, OrderError>> {
         let ticket = &mut self.ticket;
         let filling = match &mut self.filling {
             Some(filling) => filling,
@@ -275,10 +329,16 @@ impl Entry {
                 let max_fee = ticket.order.max_fee.map(|most| u64::try_from(most.0)).transpose();
                 let max_fee =
                     max_fee.map_err(|_| Error::BadAmount("`max_fee` is out of range".into()))?;
+                let run = turn.situation.run;
+                ticket
+                    .key
+                    .iter()
+                    .try_for_each(|key| turn.wallet.require_verifiable_key(key, run))?;
                 let done = Progress::recall(turn, ticket)?;
                 if !done.fills.is_empty() || done.order.is_some() {
                     return Poll::Ready(done.repeat(ticket.order.dry_run));
                 }
+                ready!(self.before.poll(turn));
                 if let Some(rest) = ticket.order.rest {
                     ticket.mandate = Some(limit::admit(turn, ticket, rest, max_fee)?);
                 }
@@ -299,10 +359,17 @@ impl Entry {
         if filling.was_thwarted_by_pause(turn) && !std::mem::replace(&mut self.has_restarted, true)
         {
             (self.filling, self.stopped) = (None, None);
-            return self.poll(turn);
+            return self.trade(turn);
         }
         let may_list = match stopped {
-            Ok(()) if !filling.is_filled() => ready!(self.clearance.poll(turn)),
+            Ok(()) if !filling.is_filled() && turn.is_closing => Err(Error::Stopping),
+            // A listing has no other side whose coins a provider could vouch for.
+            Ok(()) if !filling.is_filled() => {
+                match ready!(self.listing.poll(turn)).lacks_provider {
+                    true => Err(Error::Unsynced),
+                    false => Ok(()),
+                }
+            }
             stopped => stopped,
         };
         Poll::Ready(match ticket.order.dry_run {

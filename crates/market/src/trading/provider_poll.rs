@@ -3,7 +3,7 @@
 use std::task;
 use std::time::Duration;
 
-use kestrel_poll::{Poll, ProviderId};
+use kestrel_poll::{Poll, ProviderId, ProviderSet};
 use kestrel_protocol::{Callee, Service};
 
 use super::Turn;
@@ -22,11 +22,21 @@ pub(super) struct ProviderPoll<T> {
 
 impl<T> ProviderPoll<T> {
     pub fn begin(turn: &mut Turn, service: Service, body: &[u8], patience: Duration) -> Self {
-        let (providers, now) = (turn.situation.providers(), turn.now());
-        let poll = Poll::new(providers.clone().collect(), now, patience);
+        Self::of(turn, turn.situation.providers().collect(), (service, body), patience)
+    }
+
+    /// The same for only some providers.
+    pub fn of(
+        turn: &mut Turn,
+        providers: ProviderSet,
+        (service, body): (Service, &[u8]),
+        patience: Duration,
+    ) -> Self {
+        let now = turn.now();
+        let poll = Poll::new(providers, now, patience);
         let ask = |provider| (provider, turn.ask(Callee::Provider(provider), service, body.into()));
         Self {
-            calls: providers.map(ask).collect(),
+            calls: providers.iter().map(ask).collect(),
             question: (service, body.into()),
             behind: Vec::new(),
             behind_until: now + CATCH_UP_TIME,
@@ -41,17 +51,29 @@ impl<T> ProviderPoll<T> {
         turn: &mut Turn,
         mut read: impl FnMut(&mut Turn, ProviderId, &[u8]) -> Option<T>,
     ) {
+        for (provider, body) in self.replies(turn) {
+            match read(turn, provider, &body) {
+                Some(answer) => self.poll.on_answer(turn.now(), provider, answer),
+                None => self.poll.give_up_on(provider),
+            }
+        }
+    }
+
+    /// The new replies, for a caller that tells the poll what to make of each.
+    pub fn replies(&mut self, turn: &mut Turn) -> Vec<(ProviderId, Vec<u8>)> {
+        let mut replies = Vec::new();
         self.calls.retain(|&(provider, call)| {
             let task::Poll::Ready(body) = turn.answer(call) else { return true };
-            match body.and_then(|body| read(turn, provider, &body)) {
-                Some(answer) => self.poll.on_answer(turn.now(), provider, answer),
+            match body {
+                Some(body) => replies.push((provider, body)),
                 None => self.poll.give_up_on(provider),
             }
             false
         });
+        replies
     }
 
-    /// The same where only a current provider's word counts. One that is behind has missed spends, and
+    /// As [`ProviderPoll::collect`], where only a current provider's word counts. One that is behind has missed spends, and
     /// does not show that the node hears the chain. But in a reorganisation all of them seem behind until
     /// their next statements arrive, so each is asked again if it soon proves current.
     pub fn collect_current(&mut self, turn: &mut Turn, mut read: impl FnMut(&[u8]) -> Option<T>) {

@@ -9,7 +9,10 @@ use kestrel_wallet::{Ledger, Wallet};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 
+use super::inquiries::OpenInquiry;
 use super::roll_call::RollCall;
+use super::shortlist::Shortlists;
+use super::swaps::OlderSwaps;
 use super::{Effect, Situation};
 use crate::Gossip;
 use crate::limits::{PAUSED_AFTER, SWAP_TIME};
@@ -28,8 +31,13 @@ pub(super) struct Agenda {
     /// When a turn last came long after its deadline.
     resumed: Option<Duration>,
     pub awaits_book: bool,
+    pub awaits_search: bool,
     /// The pings that the last order has left open.
     pub roll_call: RollCall,
+    /// The shortlists of the last preview, for its order.
+    pub previewed: Option<Shortlists>,
+    pub older_swaps: OlderSwaps,
+    pub inquiries: Vec<OpenInquiry>,
     pub effects: Vec<Effect>,
 }
 
@@ -46,7 +54,11 @@ impl Agenda {
             deadline,
             resumed,
             awaits_book,
+            awaits_search: false,
             roll_call: RollCall::default(),
+            previewed: None,
+            older_swaps: OlderSwaps::default(),
+            inquiries: Vec::new(),
             effects,
         }
     }
@@ -75,7 +87,8 @@ impl Agenda {
 
     /// Forgets every cause for a turn, since the parts name theirs again, and gives the new answers.
     pub fn begin_turn(&mut self) -> Answers {
-        (self.awaited, self.is_woken, self.deadline, self.awaits_book) = Default::default();
+        (self.awaited, self.is_woken, self.deadline) = Default::default();
+        (self.awaits_book, self.awaits_search) = (false, false);
         std::mem::take(&mut self.answers)
     }
 }
@@ -136,8 +149,18 @@ impl Turn<'_> {
         self.agenda.rng.random()
     }
 
+    pub fn seed(&mut self) -> u64 {
+        u64::from_le_bytes(*self.secret().first_chunk().expect("32 bytes"))
+    }
+
     pub fn ask(&mut self, to: Callee, service: Service, body: Vec<u8>) -> u64 {
-        self.tell(to, service, body);
+        self.request(|call| Effect::Ask { call, to, service, body })
+    }
+
+    /// Emits an effect that gets an answer, and gives the number of its call.
+    pub fn request(&mut self, effect: impl FnOnce(u64) -> Effect) -> u64 {
+        self.agenda.last_call += 1;
+        self.emit(effect(self.agenda.last_call));
         self.agenda.awaited.insert(self.agenda.last_call);
         self.agenda.last_call
     }

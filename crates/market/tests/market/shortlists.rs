@@ -95,6 +95,7 @@ impl Scene {
         }
         let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
         let mut situation = Situation {
+            run: Default::default(),
             current: ProviderSet::all(MAX_PROVIDERS),
             now,
             target: 0,
@@ -135,6 +136,12 @@ impl Scene {
                     Effect::Ask { call, .. } if situation.now.elapsed < self.unsure_until => {
                         (call, Vec::new())
                     }
+                    Effect::Ask { call, body, .. }
+                        if let Some(Call::Listings(ids)) = decode(&body) =>
+                    {
+                        let named = self.listings.iter().filter(|it| ids.contains(&it.id()));
+                        (call, encode(&Vec::from_iter(named)))
+                    }
                     Effect::Ask { call, to: Callee::Provider(id), .. } if id < liars => {
                         (call, encode(lie))
                     }
@@ -165,11 +172,11 @@ fn all_unspent(asked: &OutspendQuery) -> Outspends {
 
 fn naming(listings: &[Listing]) -> Shortlist {
     Shortlist {
-        listings: listings.to_vec(),
+        listings: listings.iter().map(Listing::id).collect(),
         cut: None,
         is_contested: true,
         crowd: u32::MAX,
-        unspent: listings.iter().map(Listing::outpoint).collect(),
+        unspent: listings.iter().map(Listing::id).collect(),
     }
 }
 

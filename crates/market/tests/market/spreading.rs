@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_ledger::Tokens;
 use kestrel_market::limits::{BEST_LISTINGS, BOOK_INTEREST, BOOK_SLOTS};
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{BestRows, Book, Gossip, Listing, Output, Sheet, Stall};
+use kestrel_market::{Book, Gossip, Listing, Output, Sheet, Stall};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::{Posting, Side, Terms};
 use proptest::prelude::*;
@@ -55,7 +55,7 @@ fn relays_hear_the_book_from_each_other_although_none_is_sure_of_it() {
     let mut stock = Stock::new();
     let listing = stock.listing(1, 10, 1_000);
     let swarm = look_together(&stock, Some(listing));
-    assert!(swarm.nodes[1..].iter().all(|node| BestRows::read(&node.gossip, swarm.now).is_heard()));
+    assert!(swarm.nodes[1..].iter().all(|node| node.gossip.has_heard_book()));
 }
 
 #[test]

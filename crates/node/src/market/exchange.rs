@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_ledger::Tokens;
 use kestrel_market::limits::MAX_NOTE_BYTES;
 use kestrel_market::message::encode;
-use kestrel_market::{Draw, Switchboard, Switched};
+use kestrel_market::{Draw, Id, Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
 use kestrel_wallet::Offer;
 use tokio::task::JoinSet;
@@ -70,9 +70,19 @@ pub(super) async fn run(
                         shortlists.spawn(call.origin, 1, market.clone().name_best(call));
                     }
                 }
-                Switched::Swaps { caller } => {
+                Switched::Swaps { caller, below } => {
                     if let Some(call) = for_provider(&mut callers, caller) {
-                        shortlists.spawn(call.origin, 1, market.clone().prove_swaps(call));
+                        shortlists.spawn(call.origin, 1, market.clone().name_swaps(call, below));
+                    }
+                }
+                Switched::Proofs { caller, ids } => {
+                    if let Some(call) = for_provider(&mut callers, caller) {
+                        shortlists.spawn(call.origin, 1, market.clone().prove_swaps(call, ids));
+                    }
+                }
+                Switched::Listings { caller, ids } => {
+                    if let Some(call) = for_provider(&mut callers, caller) {
+                        shortlists.spawn(call.origin, 1, market.clone().give_listings(call, ids));
                     }
                 }
                 Switched::Deliver { caller, sealed, .. } => {
@@ -119,6 +129,11 @@ impl Market {
     async fn name_taken(self, call: Call, salt: u64) {
         let taken = self.read(move |gossip, _, now| gossip.taken_offers(salt, now)).await;
         call.answer(encode(&taken).into());
+    }
+
+    async fn give_listings(self, call: Call, ids: Vec<Id>) {
+        let listings = self.0.gossip.lock().await.listings(&ids);
+        call.answer(encode(&listings).into());
     }
 
     async fn name_best(self, call: Call) {

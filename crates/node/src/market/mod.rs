@@ -2,13 +2,10 @@
 //!
 //! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
 
-mod clearance;
 mod exchange;
-mod ladder;
 mod orders;
 mod proven_swaps;
 mod quotes;
-mod quoting;
 mod routes;
 mod trades;
 mod trading;
@@ -98,7 +95,6 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         routes::routes()
             .merge(orders::routes().merge(unsigned::routes()))
             .merge(quotes::routes())
-            .merge(ladder::routes())
             .layer(axum::middleware::from_fn(crate::wallet::add_preview_to_refusal))
             .with_state(market.clone()),
     );

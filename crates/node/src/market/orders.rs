@@ -7,10 +7,11 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use kestrel_market::Clearance;
 use kestrel_wallet::api::{
     Merge, Options, Outcome, Payee, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
 };
-use kestrel_wallet::{Action, Order};
+use kestrel_wallet::{Action, Ledger, Order, Quoting, Wallet};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -33,8 +34,8 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
 }
 
 /// A call that places an order.
-struct Desk {
-    market: Market,
+pub(super) struct Desk {
+    pub market: Market,
     key: Option<String>,
     /// Whether a new offer may cross the book.
     allows_crossing: bool,
@@ -45,24 +46,31 @@ impl FromRequestParts<Market> for Desk {
 
     async fn from_request_parts(parts: &mut Parts, market: &Market) -> Result<Self, ApiError> {
         let Keyed { key } = Keyed::from_request_parts(parts, market).await?;
-        Ok(Self { market: market.clone(), key, allows_crossing: false })
+        Ok(Self { key, ..Self::new(market.clone()) })
     }
 }
 
 /// An order that waits for an outside signer has the status 202. A dry run has the key that it came with.
-struct Placed(Placement, Option<String>);
+pub(super) struct Placed(Placement, Option<String>);
 
 impl IntoResponse for Placed {
     fn into_response(self) -> Response {
         match self {
             Self(preview, Some(key)) => Json(with_key(&preview, Some(&key))).into_response(),
-            Self(done @ Placement::Done(_), _) => Json(done).into_response(),
-            Self(unsigned, _) => (StatusCode::ACCEPTED, Json(unsigned)).into_response(),
+            Self(Placement::Unsigned(order), _) => {
+                (StatusCode::ACCEPTED, Json(order)).into_response()
+            }
+            Self(done, _) => Json(done).into_response(),
         }
     }
 }
 
 impl Desk {
+    /// For a route that takes no key.
+    pub fn new(market: Market) -> Self {
+        Self { market, key: None, allows_crossing: false }
+    }
+
     /// An earlier release may have paid a list whose heading this one refuses. Its key can place nothing new.
     async fn read_payees(&self, list: &str) -> Result<Vec<Payee>, kestrel_wallet::Error> {
         let purse = &self.market.0.purse;
@@ -80,15 +88,28 @@ impl Desk {
             (self, options);
         let (given, placing) = if dry_run { (key.clone(), None) } else { (None, key.clone()) };
         let order = Order { action, fee_rate, dry_run, key, agreed };
-        let (clearance, purse) = (market.clear(order, allows_crossing).await, &market.0.purse);
-        let time = purse.time();
-        let place = purse
-            .reply_to_order(placing, move |wallet, ledger| clearance.place(wallet, ledger, time));
-        let placement = match place.await?.0 {
-            Placement::Done(outcome) => market.advised(*outcome).await.into(),
-            placed => placed,
-        };
+        let clearance =
+            market.clear(Clearance::new(order, allows_crossing, market.0.purse.run())).await?;
+        let (purse, time) = (&market.0.purse, market.0.purse.time());
+        let place =
+            move |wallet: &mut Wallet, ledger: &dyn Ledger| clearance.place(wallet, ledger, time);
+        let Json(mut placement) = purse.reply_to_order(placing, place).await?;
+        if let Placement::Done(outcome) = &mut placement
+            && let Outcome::Preview(preview) = &mut **outcome
+        {
+            purse.issue_key(&mut preview.key);
+        }
         Ok(Placed(placement, given))
+    }
+
+    pub async fn quote(
+        self,
+        quoting: Quoting,
+        allows_crossing: bool,
+        dry_run: bool,
+    ) -> Result<Placed, ApiError> {
+        let options = Options { dry_run, ..Options::default() };
+        Self { allows_crossing, ..self }.place(Action::Quote(quoting.into()), options).await
     }
 }
 

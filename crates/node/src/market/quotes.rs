@@ -3,21 +3,21 @@
 use axum::Json;
 use axum::extract::State;
 use kestrel_market::api::{OpenQuotes, Quote, Resume, Resumed, Withdrawn};
-use kestrel_wallet::api::{Activity, Nothing, Outcome, Preview, Requote};
-use kestrel_wallet::{Error, PreviewKey, Relisting, Wallet};
-use serde_json::{Value, json};
+use kestrel_wallet::Quoting;
+use kestrel_wallet::api::{Activity, Ladder, LadderOutcome, Nothing, Outcome, Requote};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
-use super::orders::Id;
-use super::quoting::{Call, Moment, Placed, Quoting};
+use super::orders::{Desk, Id, Placed};
+use crate::api::ApiError;
 use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
         .routes(routes!(quote, open_quotes))
         .routes(routes!(change))
+        .routes(routes!(set_ladder))
         .routes(routes!(resume))
         .routes(routes!(resume_all))
         .routes(routes!(withdraw))
@@ -40,44 +40,25 @@ async fn open_quotes(State(market): State<Market>) -> Reply<OpenQuotes> {
 /// Each partial fill is a new item, and the last fill takes over this one.
 #[utoipa::path(post, path = "/v1/market/quotes", tag = "market", request_body = Quote, params(Keyed),
     security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
-async fn quote(
-    State(market): State<Market>,
-    Keyed { key }: Keyed,
-    Body(quote): Body<Quote>,
-) -> Reply<Value> {
-    let purse = &market.0.purse;
+async fn quote(desk: Desk, Body(quote): Body<Quote>) -> Result<Placed, ApiError> {
     quote.posting()?;
-    purse.let_search_catch_up().await;
-    let call = Call { key, is_dry_run: quote.dry_run, allows_crossing: quote.allow_crossing };
-    market.quote(quote, call, |items| json!(items.first())).await
+    let Quote { allow_crossing, dry_run, .. } = quote;
+    desk.quote(Quoting::Post(quote), allow_crossing, dry_run).await
 }
 
-impl Quoting for Quote {
-    fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
-        let served = wallet.served(Some(key), &self.identity_without_fees());
-        Ok(served.or_else(|_| wallet.served(Some(key), &self.identity()))?.is_some())
+/// Replaces the wallet's ladder of live quotes in one step. If any quote is refused, none changes.
+///
+/// A swap that is under way completes at the old price. A ladder that loses quotes waits as `withdraw` does.
+#[utoipa::path(post, path = "/v1/market/quotes/ladder", tag = "market", request_body = Ladder, params(Keyed),
+    security(("token" = [])), responses((status = OK, body = LadderOutcome), Refusal))]
+async fn set_ladder(desk: Desk, Body(ladder): Body<Ladder>) -> Result<Placed, ApiError> {
+    let Ladder { allow_crossing, dry_run, .. } = ladder;
+    let market = desk.market.clone();
+    let placed = desk.quote(Quoting::Ladder(ladder), allow_crossing, dry_run).await?;
+    if !dry_run {
+        market.drain().await;
     }
-
-    fn plan(&self, wallet: &mut Wallet, at: Moment) -> Result<Relisting, Error> {
-        self.preview(wallet, at)?;
-        Ok(wallet.listed_by_adding(self.posting()?.terms))
-    }
-
-    fn preview(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Preview, Error> {
-        wallet.preview_quote(ledger, time, &self.posting()?)
-    }
-
-    fn place(&self, wallet: &mut Wallet, (ledger, time): Moment, key: Option<&str>) -> Placed {
-        let post = |wallet: &mut Wallet| wallet.quote(ledger, time, &self.posting()?);
-        let item = match key {
-            Some(key) if let Some(id) = wallet.item_under(key) => wallet.activity(id),
-            Some(text) if text.parse::<PreviewKey>().is_ok() => {
-                wallet.once(key, &self.identity_without_fees(), post)
-            }
-            _ => wallet.once(key, &self.identity(), post),
-        };
-        Ok(vec![item?])
-    }
+    Ok(placed)
 }
 
 /// Changes a live quote in one step. A swap that is under way completes at the old price.
@@ -85,43 +66,9 @@ impl Quoting for Quote {
 /// The reply is the item that stands for the quote. That is a new one if `tokens` opens a filled quote again.
 #[utoipa::path(post, path = "/v1/market/quotes/{id}/change", tag = "market", request_body = Requote,
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
-async fn change(
-    State(market): State<Market>,
-    id: Id,
-    Keyed { key }: Keyed,
-    Body(change): Body<Requote>,
-) -> Reply<Value> {
-    let id = id.map_err(bad_request)?.0;
-    market.0.purse.let_search_catch_up().await;
-    let call = Call { key, is_dry_run: change.dry_run, allows_crossing: change.allow_crossing };
-    market.quote(Change { id, to: change }, call, |items| json!(items.first())).await
-}
-
-#[derive(Clone)]
-struct Change {
-    id: u64,
-    to: Requote,
-}
-
-impl Quoting for Change {
-    fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
-        Ok(wallet
-            .served(Some(key), &(self.id, self.to.identity_under(wallet, Some(key))))?
-            .is_some())
-    }
-
-    fn plan(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Relisting, Error> {
-        wallet.listed_by_change(ledger, time, self.id, &self.to)
-    }
-
-    fn preview(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Preview, Error> {
-        wallet.preview_requote(ledger, time, self.id, &self.to)
-    }
-
-    fn place(&self, wallet: &mut Wallet, (ledger, time): Moment, key: Option<&str>) -> Placed {
-        let change = |wallet: &mut Wallet| wallet.requote(ledger, time, self.id, &self.to);
-        Ok(vec![wallet.once(key, &(self.id, self.to.identity_under(wallet, key)), change)?])
-    }
+async fn change(desk: Desk, id: Id, Body(change): Body<Requote>) -> Result<Placed, ApiError> {
+    let Requote { allow_crossing, dry_run, .. } = change;
+    desk.quote(Quoting::Change(id.map_err(bad_request)?.0, change), allow_crossing, dry_run).await
 }
 
 /// Lists a live quote again that a restart has paused.
@@ -131,10 +78,9 @@ async fn resume(
     State(market): State<Market>,
     id: Id,
     Body(body): Body<Option<Resume>>,
-) -> Reply<Activity> {
-    let mut resumed =
-        market.resume(Some(id.map_err(bad_request)?.0), body.unwrap_or_default()).await?;
-    Ok(Json(resumed.items.remove(0)))
+) -> Result<Placed, ApiError> {
+    let quoting = Quoting::Resume(Some(id.map_err(bad_request)?.0));
+    Desk::new(market).quote(quoting, body.unwrap_or_default().allow_crossing, false).await
 }
 
 /// Lists all live quotes again that a restart has paused. If one would cross the book, it resumes none.
@@ -143,36 +89,9 @@ async fn resume(
 async fn resume_all(
     State(market): State<Market>,
     Body(body): Body<Option<Resume>>,
-) -> Reply<Resumed> {
-    market.resume(None, body.unwrap_or_default()).await
-}
-
-impl Market {
-    /// Resumes the quote of one item, or else all. The market may have moved while the node was off.
-    async fn resume(&self, id: Option<u64>, Resume { allow_crossing }: Resume) -> Reply<Resumed> {
-        let (purse, mut rows) = (&self.0.purse, None);
-        if !allow_crossing {
-            purse.let_search_catch_up().await;
-            let time = purse.time();
-            let listed =
-                purse.reply(move |wallet, _| Ok(wallet.listed_by_resuming(time, id))).await?;
-            if !listed.added.is_empty() {
-                self.hear_provider().await?;
-                rows = Some(self.rows_against(&listed).await);
-            }
-        }
-        let time = purse.time();
-        let resume = purse.reply(move |wallet, _| {
-            let listed = wallet.listed_by_resuming(time, id);
-            rows.iter().try_for_each(|rows| rows.admit(wallet, &listed))?;
-            let ids = match id {
-                Some(id) => vec![wallet.resume(time, id)?],
-                None => wallet.resume_all(time),
-            };
-            Ok(Resumed { items: wallet.items(ids)? })
-        });
-        resume.await
-    }
+) -> Result<Placed, ApiError> {
+    let Resume { allow_crossing } = body.unwrap_or_default();
+    Desk::new(market).quote(Quoting::Resume(None), allow_crossing, false).await
 }
 
 /// Ends a live quote, for free. If a taker has just filled the rest, the reply is that swap, untouched.

@@ -9,7 +9,6 @@ use axum::http::StatusCode;
 use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Traded, Trades};
 use kestrel_wallet::Side;
-use kestrel_wallet::api::Units;
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
@@ -109,15 +108,7 @@ async fn sell(
 async fn trade(market: Market, side: Side, order: Order, key: Option<String>) -> Reply<Value> {
     let (dry_run, purse) = (order.dry_run, &market.0.purse);
     let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
-    purse.let_search_catch_up().await;
-    purse.admit_key(key.clone()).await?;
     let given = key.clone().filter(|_| dry_run);
-    if order.rest.is_some_and(|rest| rest.seconds.is_some()) {
-        market.compare_clocks().await;
-    }
-    if order.rest.is_some() {
-        market.hear_book().await;
-    }
     let result = market.order(side, order, key.clone(), slot).await;
     let result = match result.ok_or_else(ApiError::stopping)? {
         Err(OrderError::Wallet(fault)) => {
@@ -138,12 +129,6 @@ async fn trade(market: Market, side: Side, order: Order, key: Option<String>) ->
     })?;
     if dry_run {
         purse.issue_key(&mut traded.key);
-        traded.fee_warning().into_iter().for_each(|text| traded.advice.warn(text));
-        // A repeat signs nothing, whatever the market has done since.
-        if traded.order.is_none() && traded.fills.iter().all(|fill| fill.item.is_none()) {
-            let tokens = traded.tokens.0 + traded.rest.map_or(0, |rest| rest.tokens.0);
-            market.advise(side, Units(tokens), &mut traded.advice).await;
-        }
         earlier.into_iter().for_each(|warning| traded.advice.warn(warning));
     }
     Ok(Json(with_key(&traded, given.as_deref())))

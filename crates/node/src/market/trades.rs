@@ -5,57 +5,28 @@ use std::collections::btree_map::Entry;
 use std::time::Instant;
 
 use kestrel_chain::BlockId;
-use kestrel_ledger::Tokens;
 use kestrel_market::api::{self, Trades};
 use kestrel_market::limits::LATEST_SWAPS;
-use kestrel_market::{Benchmarks, Trade, fee_warning};
-use kestrel_wallet::api::{Advice, Outcome, Units};
-use kestrel_wallet::{Ledger, Side};
+use kestrel_market::{OwnSwaps, Trade};
+use kestrel_wallet::Ledger;
 
 use super::{Market, lock};
 use crate::limits::{MAX_TRADES, TRADE_BLOCKS, TRADE_READING, TRADE_READINGS};
-
-const UNCOMPARED: &str =
-    "The node could not get all of the recent swaps, and so may not warn you of a bad price.";
 
 /// The trades of each block read so far.
 #[derive(Default)]
 pub(super) struct Cache(BTreeMap<BlockId, Vec<Trade>>);
 
 impl Market {
-    /// Adds to a preview the warnings of a bad price and a high fee.
-    pub(super) async fn advised(&self, mut outcome: Outcome) -> Outcome {
-        if let Outcome::Preview(preview) = &mut outcome {
-            self.0.purse.issue_key(&mut preview.key);
-            // The coin in a payment of tokens only carries them.
-            if preview.advice.unit_price.is_some() || preview.tokens.0 == 0 {
-                fee_warning(preview.coin, preview.fee)
-                    .into_iter()
-                    .for_each(|text| preview.advice.warn(text));
-            }
-            let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
-            self.advise(side, preview.tokens, &mut preview.advice).await;
+    /// It blocks.
+    pub(super) fn own_swaps(&self) -> OwnSwaps {
+        let Trades { block, complete, lacks_below, trades } = self.latest_trades();
+        let oldest = (block.height + 1).saturating_sub(TRADE_BLOCKS);
+        OwnSwaps {
+            prices: trades.iter().map(|trade| trade.unit_price).collect(),
+            lacks: lacks_below.map(|below| oldest..below),
+            is_cut_short: !complete,
         }
-        outcome
-    }
-
-    /// Weighs the price in `advice`, for a trade of `tokens` with any sign.
-    pub(super) async fn advise(&self, side: Side, tokens: Units, advice: &mut Advice) {
-        let (Some(unit_price), market) = (advice.unit_price, self.clone()) else { return };
-        let own = crate::blocking(move || market.latest_trades()).await;
-        let mut recent = Vec::from_iter(own.trades.iter().map(|trade| trade.unit_price));
-        let older = match own.lacks_below {
-            Some(height) => self.prices_below(height).await,
-            None => own.complete.then(Vec::new),
-        };
-        match older {
-            Some(older) => recent.extend(older.into_iter().take(LATEST_SWAPS - recent.len())),
-            None => advice.warn(UNCOMPARED.into()),
-        }
-        let tokens = Tokens(tokens.0.unsigned_abs().try_into().unwrap_or(u64::MAX));
-        let rows = self.rows_at_hand().await;
-        let [at_once, rivals] = [side.opposite(), side].map(|side| rows.unit_price(side, tokens));
-        Benchmarks { swaps: recent, at_once, rivals }.weigh(side, unit_price, advice);
     }
 
     /// Those that a price is compared with. It blocks.

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
-use kestrel_market::limits::{HANDOVER_TIME, SWAP_TIME};
-use kestrel_market::{Effect, OrderError, Situation, Trading};
+use kestrel_market::limits::{HANDOVER_TIME, HEARING_TIMEOUT, SWAP_TIME};
+use kestrel_market::message::encode;
+use kestrel_market::{Clearance, Effect, OrderError, Situation, Trading};
 use kestrel_os::Awake;
 use kestrel_protocol::{PeerId, Target};
 use kestrel_wallet::Side;
@@ -16,7 +17,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::under_way::Slot;
 use super::{Market, lock};
-use crate::Call;
+use crate::api::ApiError;
+use crate::{Call, blocking};
 
 type Outcome = Result<Box<Traded>, OrderError>;
 /// The way back to an order's client, and the order's place among those at work.
@@ -27,6 +29,7 @@ type Waiter = oneshot::Sender<Vec<u64>>;
 /// The orders' slots, the API's connections and the peers' open calls bound how many of these can wait.
 pub(super) enum Input {
     Order { side: Side, order: Order, key: Option<String>, reply: Reply },
+    Clear(Box<Clearance>, oneshot::Sender<Clearance>),
     Drain(Waiter),
     Close(Waiter),
     Delivered(Call, Vec<u8>),
@@ -43,8 +46,30 @@ impl Market {
         slot: Slot,
     ) -> Option<Outcome> {
         let (reply, outcome) = oneshot::channel();
+        self.0.purse.attend();
         self.0.trading.send(Input::Order { side, order, key, reply: (reply, slot) }).ok()?;
         outcome.await.ok()
+    }
+
+    /// Waits for all that any other order needs before it is previewed or signed.
+    pub(super) async fn clear(&self, clearance: Clearance) -> Result<Clearance, ApiError> {
+        let (reply, cleared) = oneshot::channel();
+        self.0.purse.attend();
+        let _ = self.0.trading.send(Input::Clear(clearance.into(), reply));
+        cleared.await.map_err(|_| ApiError::stopping())
+    }
+
+    /// Tells the wallet how far this computer's clock is from the nearest provider's. Liars can then
+    /// stop no order whose clock is right.
+    async fn compare_clocks(&self) {
+        let handle = &self.0.handle;
+        let providers = handle.report().await.map(|report| report.providers).unwrap_or_default();
+        let own = handle.unix_time().as_secs() as i64;
+        let clocks = providers.iter().filter(|it| it.is_current).filter_map(|it| it.clock);
+        let leads = clocks.map(|clock| own.saturating_sub_unsigned(clock.as_secs()));
+        let lead = leads.min_by_key(|lead| lead.unsigned_abs()).unwrap_or(0);
+        // The order itself reports a wallet that can't be used.
+        let _ = self.with_wallet(move |wallet, _, _| wallet.set_clock_lead(lead)).await;
     }
 
     /// Waits until no taker can complete a swap with a quote that has ended.
@@ -93,6 +118,7 @@ struct Driver {
     orders: BTreeMap<u64, Reply>,
     callers: BTreeMap<u64, Call>,
     waiters: BTreeMap<u64, Waiter>,
+    clearing: BTreeMap<u64, oneshot::Sender<Clearance>>,
     last_caller: u64,
 }
 
@@ -105,18 +131,30 @@ pub(super) async fn run(
     let (mut progress, mut unlocked) = (purse.progress(), purse.unlocked());
     let (mut peers, mut standing, mut view) =
         (handle.peers(), market.0.standing.subscribe(), handle.view());
-    let (trading, (orders, callers, waiters)) =
+    let (trading, (orders, callers, waiters, clearing)) =
         (Arc::new(Trading::new(seed).into()), Default::default());
-    let mut driver =
-        Driver { market: market.clone(), trading, orders, callers, waiters, last_caller: 0 };
+    let mut driver = Driver {
+        market: market.clone(),
+        trading,
+        orders,
+        callers,
+        waiters,
+        clearing,
+        last_caller: 0,
+    };
     let (mut left_out, mut least_fee_rate) =
         (market.0.left_out.subscribe(), purse.least_fee_rate());
-    let (mut awake, mut verdicts) = (None, purse.verdicts());
+    let (mut awake, mut verdicts, mut scanned) = (None, purse.verdicts(), purse.scanned());
     progress.mark_changed();
     loop {
-        let (deadline, awaits_book, has_quotes) = {
+        let (deadline, awaits_book, awaits_search, has_quotes) = {
             let trading = lock(&driver.trading);
-            (trading.deadline(), trading.awaits_book(), trading.has_quotes())
+            (
+                trading.deadline(),
+                trading.awaits_book(),
+                trading.awaits_search(),
+                trading.has_quotes(),
+            )
         };
         awake = has_quotes.then(|| awake.unwrap_or_else(stay_awake));
         let pause = deadline.map(|due| due.saturating_sub(handle.clock().elapsed()));
@@ -136,12 +174,14 @@ pub(super) async fn run(
             _ = least_fee_rate.changed() => {}
             _ = peers.changed(), if has_quotes => {}
             _ = standing.changed(), if awaits_book => {}
+            _ = scanned.changed(), if awaits_search => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
         }
         view = handle.view();
         progress.mark_unchanged();
         unlocked.mark_unchanged();
         standing.mark_unchanged();
+        scanned.mark_unchanged();
         let dialled = (peers.borrow_and_update().iter())
             .flat_map(|(&id, peer)| {
                 let targets = peer.dialled.into_iter().chain(peer.also_at.map(Target::Relay));
@@ -174,6 +214,11 @@ impl Driver {
                 trading.delivered(self.last_caller, call.origin, sealed);
                 self.callers.insert(self.last_caller, call);
             }
+            Input::Clear(clearance, reply) => {
+                self.last_caller += 1;
+                trading.clear(self.last_caller, *clearance);
+                self.clearing.insert(self.last_caller, reply);
+            }
             Input::Drain(reply) => {
                 self.last_caller += 1;
                 trading.drain(self.last_caller);
@@ -188,6 +233,11 @@ impl Driver {
         }
     }
 
+    fn answer(&self, call: u64, answer: impl Future<Output = Option<Bytes>> + Send + 'static) {
+        let inputs = self.market.0.trading.clone();
+        tokio::spawn(async move { _ = inputs.send(Input::Answered(call, answer.await)) });
+    }
+
     async fn turn(&mut self, dialled: Vec<(PeerId, Target)>) {
         let (market, trading) = (self.market.clone(), self.trading.clone());
         let turn = self.market.with_wallet(move |wallet, ledger, gossip| {
@@ -197,8 +247,15 @@ impl Driver {
             let (target, current) = (view.target.height, view.attendance.current);
             // It changes only under the wallet's lock, so no share is given by an outdated one.
             let locks_at = market.0.purse.unlocked().borrow().filter(|at| *at != Duration::MAX);
-            let situation =
-                Situation { now: market.now(), target, roster, current, dialled, locks_at };
+            let situation = Situation {
+                now: market.now(),
+                run: market.0.purse.run(),
+                target,
+                roster,
+                current,
+                dialled,
+                locks_at,
+            };
             lock(&trading).turn(wallet, ledger, gossip, &situation);
         });
         let saved = turn.await;
@@ -206,11 +263,25 @@ impl Driver {
         for effect in effects {
             match effect {
                 Effect::Ask { call, to, service, body } => {
-                    let shared = self.market.0.clone();
-                    tokio::spawn(async move {
-                        let answer = shared.handle.ask(to, service, body.into()).await;
-                        let _ = shared.trading.send(Input::Answered(call, answer));
+                    let handle = self.market.0.handle.clone();
+                    self.answer(call, async move { handle.ask(to, service, body.into()).await });
+                }
+                Effect::HearProvider(call) => {
+                    let handle = self.market.0.handle.clone();
+                    self.answer(call, async move {
+                        timeout(HEARING_TIMEOUT, handle.hear_provider()).await.ok()?;
+                        handle.view().is_synced().then(Bytes::new)
                     });
+                }
+                Effect::ReadSwaps(call) => {
+                    let market = self.market.clone();
+                    self.answer(call, blocking(move || Some(encode(&market.own_swaps()).into())));
+                }
+                Effect::Cleared { waiter } => {
+                    let cleared = lock(&self.trading).cleared(waiter);
+                    if let Some((reply, cleared)) = self.clearing.remove(&waiter).zip(cleared) {
+                        let _ = reply.send(cleared);
+                    }
                 }
                 Effect::Reply { caller, body } => {
                     if let Some((call, body)) = self.callers.remove(&caller).zip(body) {

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
+use kestrel_market::Clearance;
 use kestrel_wallet::api::{Activity, Nothing, Outcome, SignedOrder, UnsignedOrders};
 use kestrel_wallet::{Returned, read_psbts};
 use utoipa_axum::router::OpenApiRouter;
@@ -69,7 +70,7 @@ async fn signed(
         }
         Returned::Waiting { order, may_cross, .. } => (order, may_cross || allow_crossing),
     };
-    let clearance = market.clear(*order, may_cross).await;
+    let clearance = market.clear(Clearance::new(*order, may_cross, purse.run())).await?;
     let time = purse.time();
     // Another call may have placed it meanwhile.
     let place = purse.reply(move |wallet, ledger| match identify(wallet)? {

@@ -4,12 +4,11 @@ use std::ops::Range;
 
 use futures_util::future::join_all;
 use kestrel_market::Inquiry;
-use kestrel_market::limits::VETTING_TIMEOUT;
+use kestrel_market::limits::{VETTING_TIMEOUT, VETTING_WAIT};
 use kestrel_protocol::Callee;
 use tokio::time::timeout;
 
 use super::Market;
-use crate::limits::VETTING_WAIT;
 
 impl Market {
     /// Waits only a moment. What takes longer changes the book when it is done.

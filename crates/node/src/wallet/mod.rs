@@ -33,7 +33,6 @@ use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::api::ApiError;
 use crate::blocking::SerialQueue;
 use crate::limits::{BALANCE_PATIENCE, PULSE, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Setup};
@@ -187,9 +186,18 @@ impl Purse {
         work: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let result = self.with(work).await;
+        self.attend();
+        result
+    }
+
+    pub(crate) fn attend(&self) {
         self.0.attended.store(self.0.handle.clock().elapsed().as_secs(), Ordering::Relaxed);
         self.0.search.notify_one();
-        result
+    }
+
+    /// The height that the search has come to, as it changes.
+    pub(crate) fn scanned(&self) -> watch::Receiver<u32> {
+        self.0.scanned.subscribe()
     }
 
     /// Waits a moment for the search to reach the newest block. Most calls come just after a block,
@@ -201,15 +209,6 @@ impl Purse {
     /// Waits for the search after a long absence, so that the first order need not be repeated.
     pub(crate) async fn let_search_catch_up(&self) {
         self.await_search(Wallet::signs_from, ORDER_SEARCH_WAIT).await
-    }
-
-    /// Refuses a new key that only the run which gave it out may carry out.
-    pub(crate) async fn admit_key(&self, key: Option<String>) -> Result<(), ApiError> {
-        let Some(given) = key.clone() else { return Ok(()) };
-        let run = self.run();
-        let check =
-            move |wallet: &mut Wallet, _: &dyn Ledger| wallet.require_verifiable_key(&given, run);
-        self.reply_to_order(key, check).await.map(drop)
     }
 
     /// Makes a preview's key one that no other preview has.

@@ -148,8 +148,8 @@ fn an_offer_that_misstates_its_outputs_value_is_in_no_shortlist() {
             let answer = runtime.block_on(handle.ask(Callee::Provider(0), Service::Market, call));
             let list = answer.and_then(|it| decode::<Shortlist>(&it)).ok_or("no answer")?;
             let is_right = list.is_contested
-                && list.listings == offers[1..]
-                && list.unspent == [offers[1].outpoint()];
+                && list.listings == [offers[1].id()]
+                && list.unspent == [offers[1].id()];
             is_right.then_some(()).ok_or(format!("{list:?}"))
         });
         bench.mine(Order::extend(3, LOAD));

@@ -9,6 +9,7 @@ mod keys;
 mod ladder;
 mod orders;
 mod outside;
+mod quote;
 mod shops;
 
 use std::fmt;
@@ -23,6 +24,7 @@ pub use self::keys::*;
 pub use self::ladder::*;
 pub use self::orders::*;
 pub use self::outside::*;
+pub use self::quote::*;
 pub use self::shops::*;
 use crate::amount::excerpt;
 

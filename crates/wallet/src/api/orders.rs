@@ -263,7 +263,7 @@ pub fn unless_bare<'de, D: serde::Deserializer<'de>>(
 
 impl Preview {
     /// For a dry run whose key has already posted these quotes.
-    pub fn of_posted(block: BlockId, quotes: &[Activity]) -> Self {
+    pub(crate) fn of_posted(block: BlockId, quotes: &[Activity]) -> Self {
         let sum = |leg: fn(&Activity) -> Option<Units>| {
             Units(quotes.iter().filter_map(leg).map(|units| units.0).sum())
         };

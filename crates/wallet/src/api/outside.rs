@@ -44,6 +44,8 @@ pub struct UnsignedOrders {
 pub enum Placement {
     Unsigned(UnsignedOrder),
     Done(Box<Outcome>),
+    /// The order has set a ladder, or resumed all quotes.
+    Quotes(super::Rungs),
 }
 
 impl From<Outcome> for Placement {

@@ -6,7 +6,7 @@ use super::series::{Series, Signed};
 use super::{Action, Order, Permit, preview};
 use crate::api::{Outcome, Placement, Preview, Units};
 use crate::naming::Funding;
-use crate::{Error, Ledger, PreviewKey, Wallet};
+use crate::{Error, Ledger, PreviewKey, Quoting, Relisting, Side, Terms, Wallet};
 
 /// All that an order would do, checked and unsigned. It holds the wallet, so nothing can change between
 /// its plan and its signatures, and dropping it leaves the order undone.
@@ -32,6 +32,8 @@ enum Work<'a> {
     Stop(u64),
     /// With the coin that the order's key names, or should.
     New(Series, Option<OutPoint>, Permit<'a>),
+    /// It posts or changes live quotes. A repeat lists nothing.
+    Quotes(&'a Quoting, Option<Relisting>),
 }
 
 impl<'a> Proposal<'a> {
@@ -42,9 +44,14 @@ impl<'a> Proposal<'a> {
         time: u64,
         order: &'a Order,
     ) -> Result<Self, Error> {
-        let work = match Work::found_by_key(wallet, ledger, time, order)? {
-            Some(work) => work,
-            None => Work::planned(wallet, ledger, time, order)?,
+        let work = match &order.action {
+            Action::Quote(quoting) => {
+                Work::Quotes(quoting, quoting.plan(wallet, (ledger, time), order.key.as_deref())?)
+            }
+            _ => match Work::found_by_key(wallet, ledger, time, order)? {
+                Some(work) => work,
+                None => Work::planned(wallet, ledger, time, order)?,
+            },
         };
         Ok(Self { wallet, ledger, time, order, work })
     }
@@ -55,7 +62,16 @@ impl<'a> Proposal<'a> {
 
     /// Whether its key has placed it before.
     pub fn is_repeat(&self) -> bool {
-        matches!(self.work, Work::Repeat(_))
+        matches!(self.work, Work::Repeat(_) | Work::Quotes(_, None))
+    }
+
+    /// What it would change among the wallet's listings, if it makes an offer or a quote.
+    pub fn listed(&self) -> Option<Relisting> {
+        match &self.work {
+            Work::Repeat(_) => None,
+            Work::Quotes(_, listed) => listed.clone(),
+            _ => self.order.listed_offer(self.wallet),
+        }
     }
 
     pub fn preview(&mut self) -> Result<Preview, Error> {
@@ -74,6 +90,11 @@ impl<'a> Proposal<'a> {
                     Outcome::Preview(preview) => Ok(preview),
                     Outcome::Placed(_) => unreachable!("a dry run places nothing"),
                 };
+            }
+            Work::Quotes(quoting, Some(_)) => return quoting.preview(wallet, (ledger, *time)),
+            Work::Quotes(quoting, None) => {
+                let items = quoting.place(wallet, (ledger, *time), key)?;
+                return Ok(Preview::of_posted(ledger.block(), &items));
             }
             Work::Waiting(_, series) => (series, None),
             Work::New(series, coin, _) => (series, *coin),
@@ -108,6 +129,10 @@ impl<'a> Proposal<'a> {
                 wallet.cancel_order(ledger, time, id, order)?;
                 order.bind_key(wallet, id)
             }
+            Work::Quotes(quoting, _) => {
+                let items = quoting.place(wallet, (ledger, time), order.key.as_deref())?;
+                return Ok(quoting.reply(items));
+            }
             Work::New(series, ..) if wallet.vault().is_err() => {
                 let number = wallet.prepare(time, (order, may_cross), &series)?;
                 return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
@@ -125,7 +150,7 @@ impl<'a> Proposal<'a> {
                 let preview = preview::of_series(wallet, *ledger, &order.action.tidied(), series);
                 order.agreed.allows(&preview, is_sweep)
             }
-            Work::Repeat(_) | Work::Taken(_) | Work::Withdrawal(_) | Work::Stop(_) => Ok(()),
+            _ => Ok(()),
         }
     }
 }
@@ -194,6 +219,14 @@ impl<'a> Work<'a> {
     }
 }
 
+impl Order {
+    /// The wallet's listings with the offer that it makes. None also for amounts that will be refused.
+    pub fn listed_offer(&self, wallet: &Wallet) -> Option<Relisting> {
+        let (tokens, price) = self.action.offer()?;
+        Some(wallet.listed_by_adding(Terms::new(Side::Sell, tokens, price).ok()?))
+    }
+}
+
 impl Signed<'_> {
     /// Records it as all that `order` does, whoever has signed it. It gives the first item.
     pub(crate) fn place(self, wallet: &mut Wallet, time: u64, order: &Order) -> u64 {
@@ -223,6 +256,9 @@ impl Wallet {
         time: u64,
         order: &Order,
     ) -> Result<Outcome, Error> {
+        if let Action::Quote(_) = order.action {
+            return Err(Error::BookUnknown);
+        }
         let mut proposal = Proposal::new(self, ledger, time, order)?;
         if order.dry_run {
             return proposal.preview().map(Outcome::Preview);
@@ -233,6 +269,7 @@ impl Wallet {
         match proposal.place(false)? {
             Placement::Done(outcome) => Ok(*outcome),
             Placement::Unsigned(_) => Err(Error::WatchOnly),
+            Placement::Quotes(_) => unreachable!("quotes were refused above"),
         }
     }
 }

@@ -130,6 +130,7 @@ impl Prepared {
             Action::Migrate => ("migrate", "migration".into()),
             Action::Split { .. } => ("split", "split".into()),
             Action::Merge { .. } => ("merge", "merge".into()),
+            Action::Quote(_) => ("quote", "quote".into()),
         };
         let to = if let Item::New { to, .. } = &self.item { to.clone() } else { None };
         let (time, [tokens, coin], fee) = (self.time, self.legs, self.fee.into());

@@ -9,7 +9,7 @@ use crate::postings::{Posted, Quoted, Settings};
 use crate::{Error, Ledger, Offer, Side, Terms, Wallet};
 
 /// All that the wallet will have listed after an order.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Relisting {
     /// What the order newly puts on the book.
     pub added: Vec<Terms>,
@@ -40,7 +40,7 @@ impl Wallet {
     }
 
     /// For resuming the quote of item `id`, or else all.
-    pub fn listed_by_resuming(&self, time: u64, id: Option<u64>) -> Relisting {
+    pub(super) fn listed_by_resuming(&self, time: u64, id: Option<u64>) -> Relisting {
         let is_meant = |quote| id.is_none_or(|id| self.postings.of_item(id) == Some(quote));
         let paused =
             self.quotes(time).filter(|quote| !self.is_active(quote.id) && is_meant(quote.id));

@@ -218,6 +218,7 @@ fn post(
     let shown = world.shown();
     let outcome = match Proposal::new(&mut trader.wallet, &shown, NOW, order)?.place(true)? {
         Placement::Done(outcome) => *outcome,
+        Placement::Quotes(_) => unreachable!("it orders no quotes"),
         Placement::Unsigned(waiting) => {
             let mut psbts = read_psbts(&waiting.psbts.join("\n"))?;
             psbts.iter_mut().try_for_each(|it| signer.unwrap().sign_psbt(&world.network, it))?;

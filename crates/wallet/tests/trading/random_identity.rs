@@ -89,6 +89,7 @@ impl Desk {
         order.agreed.stops = preview(trader, world, order.clone())?.agreed.stops;
         let outcome = match trader.ask(world, order)? {
             Placement::Done(outcome) => *outcome,
+            Placement::Quotes(_) => unreachable!("it orders no quotes"),
             Placement::Unsigned(unsigned) => {
                 let psbts = trader.sign(world, &unsigned);
                 if psbts[0].inputs.iter().all(|input| input.tap_key_sig.is_some()) {

@@ -6,14 +6,13 @@
 use std::time::Duration;
 
 use kestrel_market::api::{Book, RowKind};
-use kestrel_market::limits::ORDER_SEARCH_WAIT;
-use kestrel_market::{BestRows, Clearance, Wait, find_own};
+use kestrel_market::{Clearance, find_own};
 use kestrel_scenario::{Cheat, Move, Placed, Receipt, Seen};
 use kestrel_traders::{Intent, Lot, Mover, all_receipts, cancel_receipts, item_receipt, terms};
 use kestrel_wallet::api::{Activity, Kind, Outcome, Placement, State};
-use kestrel_wallet::{Action, Error, Order, Side, Wallet};
+use kestrel_wallet::{Action, Error, Order, Quoting, Side};
 
-use super::{Client, Desk};
+use super::{Client, Desk, Ended};
 use crate::computer::{Context, Note};
 use crate::engine::{NEVER, Nanos};
 use crate::process::trace;
@@ -57,55 +56,16 @@ struct Call {
     stage: Stage,
     /// The items of the first reply, while the order is being repeated.
     first: Option<Vec<Activity>>,
-    clearing: Option<Clearing>,
-}
-
-/// Does the waits of a node's [`Clearance`].
-struct Clearing {
-    clearance: Clearance,
-    /// The wait that is under way, and when that began.
-    wait: Option<(Wait, Nanos)>,
-}
-
-impl Clearing {
-    fn new(order: Order, context: &Context) -> Self {
-        let mut clearance = Clearance::new(order, false, Default::default());
-        Self { wait: clearance.next_wait().map(|wait| (wait, context.now)), clearance }
-    }
-
-    /// When to call again. None once every wait is over.
-    fn wait(&mut self, desk: &mut Desk, context: &Context) -> Option<Nanos> {
-        let (now, is_synced) = (desk.now.elapsed, desk.ledger.is_synced());
-        loop {
-            let (wait, began) = self.wait?;
-            let lasts = |most: Duration| context.now < began + most.as_nanos() as Nanos;
-            let goes_on = match wait {
-                Wait::Search => desk.wallet.signs_from().is_some() && lasts(ORDER_SEARCH_WAIT),
-                Wait::Book(_) => {
-                    desk.gossip.look(desk.ledger, now) > now && !desk.gossip.knows_best(1, now)
-                }
-                Wait::Pause(pause) => lasts(pause),
-                Wait::Clocks | Wait::Provider => false,
-            };
-            match wait {
-                _ if goes_on => return Some(context.now + POLL),
-                Wait::Book(_) => {
-                    desk.gossip.book_mut().mark_own(desk.wallet);
-                    self.clearance.on_rows(BestRows::read(desk.gossip, now), is_synced, now);
-                }
-                // The model sends no nonce for this, and goes by the last statement.
-                Wait::Provider if is_synced => self.clearance.on_provider(),
-                _ => {}
-            }
-            self.wait = self.clearance.next_wait().map(|wait| (wait, context.now));
-        }
-    }
+    /// The clearance whose waits are over.
+    cleared: Option<Box<Clearance>>,
 }
 
 enum Stage {
     Due(Nanos),
     /// With the number of the order.
     Trading(u64),
+    /// With the number of the clearance.
+    Clearing(u64),
     /// None if it was refused, or there was nothing to do.
     Answered(Option<Vec<Activity>>),
 }
@@ -124,14 +84,14 @@ impl Bot {
             made: now,
             stage,
             first: None,
-            clearing: None,
+            cleared: None,
         });
     }
 
     pub fn on_start(&mut self, node: u32) {
         (self.node, self.has_restarted) = (node, true);
         for call in &mut self.calls {
-            (call.stage, call.began, call.clearing) = (Stage::Due(0), None, None);
+            (call.stage, call.began, call.cleared) = (Stage::Due(0), None, None);
         }
     }
 
@@ -171,7 +131,7 @@ impl Client for Bot {
         }
     }
 
-    fn conclude(&mut self, is_saved: bool, ended: Vec<super::Outcome>, context: &mut Context) {
+    fn conclude(&mut self, is_saved: bool, ended: Vec<Ended>, context: &mut Context) {
         let (node, now) = (self.node, context.now);
         if self.next_double_spend <= now {
             self.next_double_spend = now + DOUBLE_SPEND_GAP;
@@ -186,7 +146,18 @@ impl Client for Bot {
                 .iter_mut()
                 .for_each(|it| (it.stage, it.began) = (Stage::Due(now + RETRY), None));
         }
-        for (order, result) in ended {
+        for ended in ended {
+            let (order, result) = match ended {
+                Ended::Order(order, result) => (order, result),
+                Ended::Waits(waiter, clearance) => {
+                    let is_its =
+                        |it: &&mut Call| matches!(it.stage, Stage::Clearing(its) if its == waiter);
+                    if let Some(call) = self.calls.iter_mut().find(is_its) {
+                        (call.stage, call.cleared) = (Stage::Due(now), Some(clearance));
+                    }
+                    continue;
+                }
+            };
             trace("  ", &result, context);
             let mut calls = self.calls.iter_mut();
             if let Some(call) =
@@ -213,40 +184,33 @@ impl Call {
         if !desk.wallet.takes_bare_keys() {
             let _ = desk.wallet.declare_only_copy(desk.ledger);
         }
-        let placed = match self.intent.clone() {
+        if let Some(clearance) = self.cleared.take() {
+            return answered(clearance.place(desk.wallet, desk.ledger, time), context);
+        }
+        let (action, allows_crossing) = match self.intent.clone() {
             Intent::Pick(side, kind) => return self.pick(side, kind, desk, context),
             Intent::Trade(side, order) => {
                 return Stage::Trading(desk.trading.order(side, order, Some(key)));
             }
             Intent::List { tokens, price } => {
-                let action = Action::Sell { tokens, price, seconds: None };
-                let order = || Order { key: Some(key), ..action.into() };
-                let clearing = self.clearing.get_or_insert_with(|| Clearing::new(order(), context));
-                if let Some(until) = clearing.wait(desk, context) {
-                    return Stage::Due(until);
-                }
-                let Clearing { clearance, .. } = self.clearing.take().expect("it was just made");
-                clearance.place(desk.wallet, desk.ledger, time).map(|placed| match placed {
-                    Placement::Done(outcome) => *outcome,
-                    Placement::Unsigned(_) => unreachable!("the model's wallets have their seeds"),
-                })
+                (Action::Sell { tokens, price, seconds: None }, false)
             }
-            Intent::Quote(quote) => quote.posting().and_then(|posting| {
-                let post = |wallet: &mut Wallet| wallet.quote(desk.ledger, time, &posting);
-                desk.wallet.once(Some(&key), &quote.identity(), post).map(Outcome::Placed)
-            }),
+            Intent::Quote(quote) => {
+                let allows_crossing = quote.allow_crossing;
+                (Action::Quote(Quoting::Post(quote).into()), allows_crossing)
+            }
             Intent::Cancel => {
                 let open = || desk.wallet.history(None, usize::MAX, true).items;
                 self.target = self.target.or_else(|| self.mover.to_cancel(open()));
                 let Some(id) = self.target else { return Stage::Answered(None) };
-                place_as_previewed(desk, Action::Cancel(id), Some(key))
+                let placed = place_as_previewed(desk, Action::Cancel(id), Some(key));
+                return answered(placed.map(Placement::from), context);
             }
         };
-        trace("  ", &placed, context);
-        Stage::Answered(match placed {
-            Ok(Outcome::Placed(item)) => Some(vec![item]),
-            _ => None,
-        })
+        let order = Order { key: Some(key), ..action.into() };
+        desk.trading
+            .clear(self.step as u64, Clearance::new(order, allows_crossing, Default::default()));
+        Stage::Clearing(self.step as u64)
     }
 
     fn pick(&mut self, side: Side, kind: RowKind, desk: &mut Desk, context: &Context) -> Stage {
@@ -255,10 +219,7 @@ impl Call {
             return Stage::Due(context.now + POLL);
         }
         find_own(desk.wallet, desk.ledger, desk.gossip.book_mut());
-        let seed = context.world.draw("vetting", context.id, context.now as u32);
-        let asked =
-            (context.world.keys.len(), u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")));
-        desk.inquiries.unsent.extend(desk.gossip.vet(0..PAGE, asked, desk.ledger, now));
+        desk.trading.vet(0..PAGE);
         let book = Book::read(desk.gossip, desk.ledger, 0..PAGE, now);
         let Some(order) = self.mover.pick(book, side, kind) else { return Stage::Answered(None) };
         // The wait that is measured begins with the order.
@@ -308,6 +269,16 @@ impl Call {
         }
         true
     }
+}
+
+fn answered(placed: Result<Placement, Error>, context: &Context) -> Stage {
+    trace("  ", &placed, context);
+    Stage::Answered(match &placed {
+        Ok(Placement::Done(outcome)) if let Outcome::Placed(item) = &**outcome => {
+            Some(vec![item.clone()])
+        }
+        _ => None,
+    })
 }
 
 /// Agrees to whatever the order's preview says, such as which other items fall with it.

@@ -2,7 +2,6 @@
 //! drives them as the product's node does.
 
 mod bot;
-mod inquiries;
 mod shopper;
 
 use std::collections::BTreeMap;
@@ -10,11 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_market::api::Traded;
-use kestrel_market::limits::BOOK_SLOTS;
+use kestrel_market::limits::{BOOK_SLOTS, HEARING_TIMEOUT};
 use kestrel_market::message::{self, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, Output, ShortlistDraft, Situation, Switchboard,
-    Switched, Trading,
+    Book, Clearance, Effect, Gossip, Id, Listing, OrderError, Output, OwnSwaps, ShortlistDraft,
+    Situation, Switchboard, Switched, Trading,
 };
 use kestrel_messages::{Call, Submitter};
 use kestrel_protocol::{Attendance, Callee, Command, Event, Now, PeerId, Service, Status, Target};
@@ -24,7 +23,6 @@ use kestrel_wallet::{Ledger, Parcel, Wallet};
 use kestrel_worker::wallet::{Shown, WalletFile};
 
 pub use self::bot::{Bot, Sent};
-use self::inquiries::Inquiries;
 pub use self::shopper::Shopper;
 use crate::computer::Context;
 use crate::engine::Nanos;
@@ -37,7 +35,6 @@ const CARRIED_OFFERS: u64 = 2_000_000;
 const SWITCHED_CALL: u64 = 1 << 62;
 const TRADING_CALL: u64 = 1 << 61;
 const SUBMITTED_CALL: u64 = SWITCHED_CALL | TRADING_CALL;
-const VETTING_CALL: u64 = TRADING_CALL | 1 << 60;
 const PART_BITS: u64 = 15 << 60;
 
 /// What a turn takes, and one that signs and syncs the wallet's file.
@@ -88,11 +85,14 @@ pub struct Desk<'a> {
     pub ledger: &'a dyn Ledger,
     pub gossip: &'a mut Gossip,
     pub trading: &'a mut Trading,
-    pub inquiries: &'a mut Inquiries,
     pub now: Now,
 }
 
-pub type Outcome = (u64, Result<Box<Traded>, OrderError>);
+/// What has come to an end in a turn, with its number.
+pub enum Ended {
+    Order(u64, Result<Box<Traded>, OrderError>),
+    Waits(u64, Box<Clearance>),
+}
 
 /// A program that uses a node's market.
 pub trait Client {
@@ -100,7 +100,12 @@ pub trait Client {
     fn act(&mut self, desk: Desk, context: &Context);
 
     /// Takes whether that worked, and the results of the orders that have ended.
-    fn conclude(&mut self, is_saved: bool, ended: Vec<Outcome>, context: &mut Context);
+    fn conclude(&mut self, is_saved: bool, ended: Vec<Ended>, context: &mut Context);
+
+    /// Whether it has a call to make at once.
+    fn is_eager(&self) -> bool {
+        false
+    }
 
     fn cheat(&self) -> Option<Cheat> {
         None
@@ -115,7 +120,10 @@ pub struct Marketplace {
     switchboard: Switchboard,
     trading: Trading,
     submitter: Submitter,
-    inquiries: Inquiries,
+    /// The calls that wait for a provider's new statement, each with when it began.
+    hearings: Vec<(u64, Duration)>,
+    /// The height of the release, below which a node that started from it has no blocks.
+    lacks_below: u32,
     providers: usize,
     is_relay: bool,
     /// Each lasting peer, where it was dialled, and whether it relays.
@@ -132,6 +140,7 @@ pub struct Marketplace {
     /// Whether the wallet, the view, the peers or the book have changed in a way that needs a turn.
     has_news: bool,
     was_synced: bool,
+    wants_hearing: bool,
     /// A trader that stalls says nothing until then.
     silent_until: Duration,
 }
@@ -143,7 +152,8 @@ impl Marketplace {
             switchboard: Switchboard::default(),
             trading: Trading::new(seed),
             submitter: Submitter::default(),
-            inquiries: Inquiries::default(),
+            hearings: Vec::new(),
+            lacks_below: world.coin.genesis_height + 1,
             providers: world.keys.len(),
             is_relay: is_provider,
             peers: BTreeMap::new(),
@@ -156,6 +166,7 @@ impl Marketplace {
             due: Duration::MAX,
             has_news: true,
             was_synced: false,
+            wants_hearing: false,
             silent_until: Duration::ZERO,
         }
     }
@@ -214,12 +225,18 @@ impl Marketplace {
                 match call & PART_BITS {
                     SWITCHED_CALL => self.switchboard.answered(number, body),
                     TRADING_CALL => self.trading.answered(number, body),
-                    VETTING_CALL => self.inquiries.answered(number, body),
                     SUBMITTED_CALL => {
                         self.submitter.answered(number, body.as_deref(), attendance, now)
                     }
                     _ => return Some(event),
                 }
+            }
+            Event::HearingEnded { signed_at } if !self.hearings.is_empty() => {
+                for (call, _) in self.hearings.extract_if(.., |it| signed_at >= Some(it.1)) {
+                    self.trading.answered(call, Some(Vec::new()));
+                }
+                // A hearing that was already under way may end on an older statement.
+                self.wants_hearing = !self.hearings.is_empty();
             }
             other => return Some(other),
         }
@@ -284,6 +301,7 @@ impl Marketplace {
                 context.world.keys.iter().map(|it| it.verifying_key().to_bytes()).collect();
             let (target, current) = (status.target.height, status.attendance.current);
             let situation = Situation {
+                run: Default::default(),
                 now,
                 target,
                 roster,
@@ -292,6 +310,11 @@ impl Marketplace {
                 locks_at: None,
             };
             self.turn(ledger, &situation, client, context, &mut commands);
+        }
+        self.hearings
+            .retain(|(_, began)| ledger.is_synced() && now.elapsed < *began + HEARING_TIMEOUT);
+        if std::mem::take(&mut self.wants_hearing) && !self.hearings.is_empty() {
+            commands.push((0, Command::HearProvider));
         }
         for Call { id, provider, body } in self.submitter.poll(now.elapsed, status.attendance) {
             let (call, to) = (id | SUBMITTED_CALL, Callee::Provider(provider));
@@ -319,7 +342,6 @@ impl Marketplace {
                 .for_each(|it| gossip.receive(peer, it, ledger, now));
         }
         let next = gossip.advance(ledger, now).unwrap_or(Duration::MAX);
-        let next = next.min(self.inquiries.poll(gossip, ledger.block().height, now, commands));
         self.due = next.max(now + Duration::from_millis(1));
         self.has_news |= self.trading.awaits_book() && standing(gossip) != before;
         commands.extend(std::iter::from_fn(|| gossip.poll()).map(|output| match output {
@@ -356,8 +378,15 @@ impl Marketplace {
                     let taken = is_provider.then(|| encode(&self.gossip.taken_offers(salt, now)));
                     commands.push((TURN_TIME, self.reply(caller, taken)));
                 }
-                // No simulated node lacks recent blocks.
-                Switched::Swaps { caller } => commands.push((TURN_TIME, self.reply(caller, None))),
+                // The blocks that simulated nodes lack have no swaps.
+                Switched::Swaps { caller, .. } | Switched::Proofs { caller, .. } => {
+                    let none = is_provider.then(|| encode(&Vec::<Id>::new()));
+                    commands.push((TURN_TIME, self.reply(caller, none)));
+                }
+                Switched::Listings { caller, ids } => {
+                    let listings = is_provider.then(|| encode(&self.gossip.listings(&ids)));
+                    commands.push((TURN_TIME, self.reply(caller, listings)));
+                }
                 Switched::Best { caller } => {
                     let best = is_provider.then(|| self.gossip.providers_best(ledger, now));
                     commands.push((TURN_TIME, self.reply(caller, best.flatten())));
@@ -400,9 +429,9 @@ impl Marketplace {
         let (now, mut parcels, mut has_written) = (situation.now, Vec::new(), false);
         let Some((file, client)) = client else {
             let effects = self.trading.commit(Err(kestrel_wallet::Error::NoWallet));
-            return drop(self.carry_out(effects, 0, commands));
+            return drop(self.carry_out(effects, (0, now.elapsed), commands));
         };
-        let Self { gossip, trading, inquiries, was_synced, .. } = self;
+        let Self { gossip, trading, was_synced, .. } = self;
         let work = |wallet: &mut Wallet| {
             let before = wallet.last_event();
             // What was sent before a sleep or an outage may have reached nobody.
@@ -410,7 +439,7 @@ impl Marketplace {
                 wallet.resend();
             }
             wallet.take_verdicts(verdicts);
-            client.act(Desk { wallet, ledger, gossip, trading, inquiries, now }, context);
+            client.act(Desk { wallet, ledger, gossip, trading, now }, context);
             trading.turn(wallet, ledger, gossip, situation);
             has_written = wallet.last_event() > before;
             Ok(())
@@ -427,9 +456,10 @@ impl Marketplace {
             _ => {}
         }
         self.send(parcels, now.elapsed);
-        let ended =
-            self.carry_out(effects, if has_written { SAVE_TIME } else { TURN_TIME }, commands);
+        let delay = if has_written { SAVE_TIME } else { TURN_TIME };
+        let ended = self.carry_out(effects, (delay, now.elapsed), commands);
         client.conclude(is_saved, ended, context);
+        self.has_news |= client.is_eager();
         // The turn may have given the book something to publish or to ask for.
         self.spread(ledger, now.elapsed, commands);
         self.due = self.due.min(self.switchboard.advance(now.elapsed).unwrap_or(Duration::MAX));
@@ -449,9 +479,9 @@ impl Marketplace {
     fn carry_out(
         &mut self,
         effects: Vec<Effect>,
-        delay: Nanos,
+        (delay, now): (Nanos, Duration),
         commands: &mut Commands,
-    ) -> Vec<Outcome> {
+    ) -> Vec<Ended> {
         let mut ended = Vec::new();
         for effect in effects {
             match effect {
@@ -462,7 +492,17 @@ impl Marketplace {
                 Effect::Reply { caller, body } => commands.push((delay, self.reply(caller, body))),
                 Effect::WantHost => commands.push((delay, Command::WantHost)),
                 Effect::Publish(listing) => self.listings.push(listing),
-                Effect::Traded { order, result } => ended.push((order, result)),
+                Effect::HearProvider(call) => {
+                    self.hearings.push((call, now));
+                    self.wants_hearing = true;
+                }
+                Effect::ReadSwaps(call) => {
+                    let own = OwnSwaps { lacks: Some(0..self.lacks_below), ..OwnSwaps::default() };
+                    self.trading.answered(call, Some(encode(&own)));
+                }
+                Effect::Cleared { waiter } => ended
+                    .extend(self.trading.cleared(waiter).map(|it| Ended::Waits(waiter, it.into()))),
+                Effect::Traded { order, result } => ended.push(Ended::Order(order, result)),
                 Effect::Cancelled { .. } | Effect::CompareClocks | Effect::Drained { .. } => {}
             }
         }

@@ -7,13 +7,14 @@
 use std::sync::Arc;
 
 use bitcoin::ScriptBuf;
+use kestrel_market::api::Order;
 use kestrel_store::MemoryDisk;
 use kestrel_traders::{Stock, purchased};
 use kestrel_traffic::Payment;
 use kestrel_wallet::{Network, Origin, Side, Wallet};
 use kestrel_worker::wallet::WalletFile;
 
-use super::{Client, Desk, Outcome};
+use super::{Client, Desk, Ended};
 use crate::computer::{Context, Note};
 use crate::trader::{search, wallet_of};
 use crate::world::World;
@@ -22,7 +23,9 @@ pub struct Shopper {
     step: usize,
     /// The height of the block that paid it.
     paid_at: u32,
-    has_ordered: bool,
+    /// The order to place next, with its key. The first is a dry run, as for the command and the page.
+    next: Option<(Order, Option<String>)>,
+    is_previewed: bool,
     pub is_done: bool,
 }
 
@@ -42,7 +45,8 @@ fn wallet(step: usize, born: u32, world: &World) -> (Wallet, ScriptBuf) {
 
 impl Shopper {
     pub fn new(step: usize, paid_at: u32) -> Self {
-        Self { step, paid_at, has_ordered: false, is_done: false }
+        let next = Some((Order { dry_run: true, ..Stock::order() }, None));
+        Self { step, paid_at, next, is_previewed: false, is_done: false }
     }
 
     /// What the faucet must pay for a step.
@@ -70,17 +74,31 @@ impl Shopper {
 impl Client for Shopper {
     fn act(&mut self, desk: Desk, context: &Context) {
         search(desk.wallet, desk.ledger, context.world, |block| block.height == self.paid_at);
-        if !std::mem::replace(&mut self.has_ordered, true) {
-            desk.trading.order(Side::Buy, Stock::order(), None);
+        if let Some((order, key)) = self.next.take() {
+            desk.trading.order(Side::Buy, order, key);
         }
     }
 
-    fn conclude(&mut self, _: bool, ended: Vec<Outcome>, context: &mut Context) {
-        for (_, result) in ended {
+    fn conclude(&mut self, _: bool, ended: Vec<Ended>, context: &mut Context) {
+        for ended in ended {
+            let Ended::Order(_, result) = ended else { continue };
             crate::process::trace("  ", &result, context);
             let result = result.as_deref().map_err(ToString::to_string);
-            context.note(Note::Seen(purchased(self.step, result)));
-            self.is_done = true;
+            match result {
+                Ok(preview) if !std::mem::replace(&mut self.is_previewed, true) => {
+                    let key =
+                        preview.key.map(|key| key.issued(Default::default(), Default::default()));
+                    self.next = Some((Stock::order(), key.map(String::from)));
+                }
+                result => {
+                    context.note(Note::Seen(purchased(self.step, result)));
+                    self.is_done = true;
+                }
+            }
         }
+    }
+
+    fn is_eager(&self) -> bool {
+        self.next.is_some()
     }
 }

@@ -8,7 +8,7 @@ use kestrel_market::api::{Order, Traded};
 use kestrel_market::channel::Key;
 use kestrel_market::message::{Call, Note, Reply, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, Situation, Switchboard, Switched, Trading,
+    Book, Effect, Gossip, Listing, OrderError, OwnSwaps, Situation, Switchboard, Switched, Trading,
 };
 use kestrel_messages::outspend::Outspend;
 use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
@@ -208,6 +208,7 @@ impl Floor {
             .map(|port| (PeerId(port.into()), Target::Relay(([0x2001; 8], port).into())));
         let now = Now { elapsed: self.now, unix: self.now + *lead };
         let situation = Situation {
+            run: Default::default(),
             current: *current,
             now,
             target: 0,
@@ -320,6 +321,11 @@ impl Floor {
                     .answered(call, shortlist.map(|it| encode(&it.finish(None))));
             }
             Effect::Ask { call, service: Service::Market, body, .. }
+                if let Some(Call::Listings(ids)) = decode(&body) =>
+            {
+                self.nodes[index].trading.answered(call, Some(encode(&self.sheets.listings(&ids))));
+            }
+            Effect::Ask { call, service: Service::Market, body, .. }
                 if self.gives_shortlists && matches!(decode(&body), Some(Call::Best)) =>
             {
                 let best = self.sheets.providers_best(&self.world.shown(), self.now);
@@ -400,7 +406,17 @@ impl Floor {
                     self.turn(index);
                 }
             }
-            Effect::Cancelled { .. } | Effect::CompareClocks => {}
+            Effect::HearProvider(call) => {
+                let Node { providers, current, trading, .. } = &mut self.nodes[index];
+                let is_heard = (0..)
+                    .zip(providers)
+                    .any(|(id, habit)| current.contains(id) && *habit != Habit::Silent);
+                trading.answered(call, is_heard.then(Vec::new));
+            }
+            Effect::ReadSwaps(call) => {
+                self.nodes[index].trading.answered(call, Some(encode(&OwnSwaps::default())))
+            }
+            Effect::Cancelled { .. } | Effect::CompareClocks | Effect::Cleared { .. } => {}
         }
     }
 

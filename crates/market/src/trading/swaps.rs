@@ -1,0 +1,157 @@
+//! The prices of the latest swaps, against which a preview is weighed.
+//!
+//! A node that has started from a release lacks their blocks, and gets the swaps with their Merkle proofs.
+//! A liar can only leave some out, so the node asks every provider.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::task::{Poll, ready};
+
+use kestrel_ledger::SpendProof;
+use kestrel_poll::{ProviderId, ProviderSet};
+use serde::{Deserialize, Serialize};
+
+use super::gathering::{Gathering, Items};
+use super::{Effect, Turn};
+use crate::limits::{LATEST_SWAPS, MAX_NOTE_BYTES, VETTING_TIMEOUT};
+use crate::message::{Call, decode};
+use crate::price::Prices;
+use crate::{Id, Trade};
+
+/// What a node's own bundles show of the latest swaps. Encoded, it answers [`Effect::ReadSwaps`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct OwnSwaps {
+    /// Base units for one token, newest first.
+    pub prices: Vec<f64>,
+    /// The recent blocks that the node lacks, if those could have further swaps that count.
+    pub lacks: Option<Range<u32>>,
+    /// Whether it had no time to read all that it has.
+    pub is_cut_short: bool,
+}
+
+#[derive(Default)]
+pub(super) struct SwapsWait {
+    call: Option<u64>,
+    own: Option<OwnSwaps>,
+    has_asked: bool,
+}
+
+impl SwapsWait {
+    pub fn poll(&mut self, turn: &mut Turn) -> Poll<Prices> {
+        let own = match &self.own {
+            Some(own) => own,
+            None => {
+                let call = *self.call.get_or_insert_with(|| turn.request(Effect::ReadSwaps));
+                let own = ready!(turn.answer(call)).and_then(|body| decode(&body));
+                self.own
+                    .insert(own.unwrap_or(OwnSwaps { is_cut_short: true, ..OwnSwaps::default() }))
+            }
+        };
+        let mut prices = Prices { latest: own.prices.clone(), is_partial: own.is_cut_short };
+        if let Some(lacks) = &own.lacks {
+            let mut older = std::mem::take(&mut turn.agenda.older_swaps);
+            if !std::mem::replace(&mut self.has_asked, true) {
+                older.ask(turn, lacks.end);
+            }
+            let proven = older.prices(turn, lacks);
+            turn.agenda.older_swaps = older;
+            match ready!(proven) {
+                Some(older) => prices.latest.extend(older),
+                None => prices.is_partial = true,
+            }
+            prices.latest.truncate(LATEST_SWAPS);
+        }
+        Poll::Ready(prices)
+    }
+}
+
+/// What providers have proven of the blocks that the node lacks. All previews share it.
+#[derive(Default)]
+pub(super) struct OlderSwaps {
+    /// The height below which the node lacks the blocks, and the roster that it has asked about those.
+    subject: (u32, Vec<[u8; 32]>),
+    /// The node's tip when it last asked.
+    asked_at: u32,
+    answered: ProviderSet,
+    proofs: Proofs,
+    open: Option<Gathering<Proofs>>,
+}
+
+impl OlderSwaps {
+    /// Asks those that have not answered, since the only honest provider may be among them. Once most have
+    /// answered, that happens once for each block.
+    fn ask(&mut self, turn: &mut Turn, below: u32) {
+        if (self.subject.0, &self.subject.1) != (below, &turn.situation.roster) {
+            *self = Self { subject: (below, turn.situation.roster.clone()), ..Self::default() };
+        }
+        let unheard = ProviderSet::from_iter(turn.situation.providers()).without(self.answered);
+        let stands = unheard.is_empty() || self.is_of_most() && self.asked_at == turn.height();
+        if self.open.is_none() && !stands {
+            let (call, proofs) = ((&Call::Swaps(below), VETTING_TIMEOUT), self.proofs.clone());
+            self.open = Some(Gathering::begin(turn, unheard, call, proofs));
+            self.asked_at = turn.height();
+        }
+    }
+
+    fn is_of_most(&self) -> bool {
+        2 * self.answered.len() > self.subject.1.len()
+    }
+
+    /// Call this in every turn. Once most have answered, it waits only for providers that are current.
+    pub fn poll(&mut self, turn: &mut Turn) {
+        let Some(open) = &mut self.open else { return };
+        open.advance(turn);
+        open.poll().answers().for_each(|provider| self.answered.insert(*provider));
+        let awaits_current =
+            open.poll().awaited().iter().any(|provider| turn.situation.current.contains(provider));
+        let is_of_most = 2 * self.answered.len() > self.subject.1.len();
+        if is_of_most && !awaits_current && !open.is_fetching() || open.is_over(turn) {
+            self.proofs = self.open.take().map(|open| open.items).unwrap_or_default();
+        } else {
+            open.fetch(turn);
+        }
+    }
+
+    /// The prices in those blocks, newest first. None if most providers are silent, and the others prove none.
+    fn prices(&mut self, turn: &mut Turn, heights: &Range<u32>) -> Poll<Option<Vec<f64>>> {
+        self.poll(turn);
+        if self.open.is_some() {
+            return Poll::Pending;
+        }
+        let proofs = self.proofs.0.values().filter(|proof| heights.contains(&proof.height));
+        let trades = proofs.filter_map(|proof| {
+            let trade = Trade::proven(proof, turn.ledger, turn.wallet.network())?;
+            Some(((proof.height, proof.position), trade.price as f64 / trade.tokens.0 as f64))
+        });
+        let prices = Vec::from_iter(BTreeMap::from_iter(trades).into_values().rev());
+        Poll::Ready((self.is_of_most() || !prices.is_empty()).then_some(prices))
+    }
+}
+
+/// They are checked at each use, since a fork may have taken their blocks.
+#[derive(Clone, Default)]
+struct Proofs(BTreeMap<Id, SpendProof>);
+
+impl Items for Proofs {
+    type Answer = ProviderId;
+
+    fn read(&self, _: &Turn, from: ProviderId, body: &[u8]) -> Option<(ProviderId, Vec<Id>)> {
+        Some((from, decode(body).filter(|ids: &Vec<Id>| ids.len() <= LATEST_SWAPS)?))
+    }
+
+    fn has(&mut self, _: &Turn, id: &Id) -> bool {
+        self.0.contains_key(id)
+    }
+
+    fn ask_for(ids: Vec<Id>) -> Call {
+        Call::Proofs(ids)
+    }
+
+    fn learn(&mut self, _: &mut Turn, asked: &[Id], body: &[u8]) -> bool {
+        let proofs = (body.len() <= MAX_NOTE_BYTES).then(|| decode::<Vec<SpendProof>>(body));
+        let Some(proofs) = proofs.flatten() else { return false };
+        let named = proofs.into_iter().map(|proof| (Id::of(&proof), proof));
+        self.0.extend(named.filter(|(id, _)| asked.contains(id)));
+        true
+    }
+}
