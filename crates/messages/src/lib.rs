@@ -29,7 +29,7 @@ pub use archive::Archive;
 pub use digest::{Annex, Digest, Excerpt};
 pub use ending::Ending;
 pub use submission::{Mempool, RelayedTags, Replaces, Submission};
-pub use submitter::{Call, Submitter};
+pub use submitter::{Call, Pace, Submitter};
 pub use tags::Tagged;
 pub use verdict::{Cause, Refusal, Verdict};
 pub use waste::Waste;

@@ -40,6 +40,13 @@ pub(crate) const SUBMISSIONS_AT_ONCE: usize = 8;
 /// The pause before each further try to hand a provider a transaction.
 pub(crate) const SUBMIT_PAUSES: [Duration; 3] =
     [Duration::from_millis(500), Duration::from_secs(3), Duration::from_secs(10)];
+/// The busy providers that get a transaction at once. That is one more than are bad on an ordinary day.
+pub(crate) const BUSY_PROVIDERS_ASKED: usize = 5;
+/// How long the others may still get it, and how often a node looks whether they have recovered.
+pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(60);
+pub(crate) const BUSY_POLL: Duration = Duration::from_secs(1);
+/// The providers that are asked whether an accepted swap still stands.
+pub(crate) const RECHECKED_PROVIDERS: usize = 2;
 /// How long a refusal by the first providers to answer waits for the others.
 pub(crate) const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 

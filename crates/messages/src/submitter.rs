@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::Txid;
+use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use kestrel_poll::{Attendance, Poll, ProviderId, ProviderSet, Rule};
 
-use crate::limits::{MAX_REASON_CHARS, REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
+use crate::limits::{
+    BUSY_POLL, BUSY_PROVIDERS_ASKED, BUSY_WAIT, MAX_REASON_CHARS, RECHECKED_PROVIDERS,
+    REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES,
+};
 use crate::query::{self, Answer, Query};
 use crate::{Refusal, Verdict};
 
@@ -19,12 +23,25 @@ pub struct Call {
     pub body: Bytes,
 }
 
+/// Which providers get a transaction at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// All of them. It is for a cancellation, and for what has been accepted before and has missed a block.
+    Urgent,
+    /// All but some of the busy ones, which get it as they recover.
+    Usual,
+    /// A few, which are others each time. The rest get it only if one of those does not accept it.
+    Recheck,
+}
+
 #[derive(Default)]
 pub struct Submitter {
     /// Oldest first, so that parents go before their children.
     deliveries: Vec<Delivery>,
     calls: BTreeMap<u64, (Txid, ProviderId)>,
     last_call: u64,
+    /// How many of the deliveries so far have been rechecks.
+    rechecks: usize,
     polled_at: Duration,
     verdicts: Vec<(Txid, Verdict)>,
 }
@@ -35,7 +52,14 @@ struct Delivery {
     body: Bytes,
     /// For each provider, how far its call has come and how many tries have failed.
     attempts: Vec<(Attempt, usize)>,
+    /// Those that have been asked.
     poll: Poll<Result<(), Refusal>>,
+    pace: Pace,
+    /// Where in the roster its choice of providers begins.
+    first: usize,
+    start: Duration,
+    /// When it last let a provider through.
+    released: Duration,
     told: Option<Verdict>,
 }
 
@@ -47,21 +71,49 @@ enum Attempt {
     /// The provider has too many calls open. It holds up no other provider.
     Queued,
     Asked,
+    /// Its [`Pace`] has yet to let it through.
+    Held,
+    Accepted,
+    /// The provider has refused the transaction, or has had all of its tries.
+    Failed,
 }
 
 impl Submitter {
     /// Sends `query` from the elapsed time `start` on. A provider that has yet to answer for the same
     /// transaction gets no repeat.
-    pub fn add(&mut self, txid: Txid, query: &Query, providers: usize, start: Duration) {
-        let mut attempts = vec![(Attempt::Paused { until: start }, 0); providers];
-        for (_, provider) in self.calls.values().filter(|(asked, _)| *asked == txid) {
-            if let Some((attempt, _)) = attempts.get_mut(usize::from(*provider)) {
+    pub fn add(
+        &mut self,
+        (txid, query): (Txid, &Query),
+        pace: Pace,
+        providers: usize,
+        start: Duration,
+    ) {
+        if pace == Pace::Recheck && self.deliveries.iter().any(|it| it.txid == txid && it.is_open())
+        {
+            return;
+        }
+        let mut attempts = vec![(Attempt::Held, 0); providers];
+        let mut poll = Poll::new(ProviderSet::default(), start, REFUSAL_PATIENCE);
+        for &(_, provider) in self.calls.values().filter(|(asked, _)| *asked == txid) {
+            if let Some((attempt, _)) = attempts.get_mut(usize::from(provider)) {
                 *attempt = Attempt::Asked;
+                poll.ask(provider);
             }
         }
-        let poll = Poll::new(ProviderSet::all(providers), start, REFUSAL_PATIENCE);
+        self.rechecks += usize::from(pace == Pace::Recheck);
+        let first = usize::from(txid.as_byte_array()[31]) + self.rechecks * RECHECKED_PROVIDERS;
         let body = query::encode(query).into();
-        let delivery = Delivery { txid, body, attempts, poll, told: None };
+        let delivery = Delivery {
+            txid,
+            body,
+            attempts,
+            poll,
+            pace,
+            first,
+            start,
+            released: start,
+            told: None,
+        };
         match self.deliveries.iter_mut().find(|earlier| earlier.txid == txid) {
             Some(earlier) => *earlier = delivery,
             None => self.deliveries.push(delivery),
@@ -83,8 +135,12 @@ impl Submitter {
         let Some((attempt, failures)) = attempts.get_mut(usize::from(provider)) else { return };
         poll.timer.follow(attendance.online_since);
         match body.and_then(query::decode) {
-            Some(Answer::Accepted) => poll.on_answer(now, provider, Ok(())),
+            Some(Answer::Accepted) => {
+                *attempt = Attempt::Accepted;
+                poll.on_answer(now, provider, Ok(()))
+            }
             Some(Answer::Rejected(refusal)) if attendance.current.contains(provider) => {
+                *attempt = Attempt::Failed;
                 let reason = refusal.reason.chars().take(MAX_REASON_CHARS).collect();
                 poll.on_answer(now, provider, Err(Refusal { reason, ..refusal }))
             }
@@ -92,7 +148,10 @@ impl Submitter {
                 Some(&pause) => {
                     (*attempt, *failures) = (Attempt::Paused { until: now + pause }, *failures + 1)
                 }
-                None => poll.give_up_on(provider),
+                None => {
+                    *attempt = Attempt::Failed;
+                    poll.give_up_on(provider)
+                }
             },
         }
     }
@@ -102,6 +161,7 @@ impl Submitter {
         let (mut calls, mut open) = (Vec::new(), [0; 1 << u8::BITS]);
         self.calls.values().for_each(|&(_, provider)| open[usize::from(provider)] += 1);
         for delivery in &mut self.deliveries {
+            delivery.release(now, attendance);
             for (provider, (attempt, _)) in (0..=u8::MAX).zip(&mut delivery.attempts) {
                 if matches!(*attempt, Attempt::Paused { until } if until <= now) {
                     *attempt = Attempt::Queued;
@@ -120,7 +180,7 @@ impl Submitter {
                 self.verdicts.push((delivery.txid, delivery.told.insert(verdict).clone()));
             }
         }
-        self.deliveries.retain(|delivery| !delivery.poll.awaited().is_empty());
+        self.deliveries.retain(|delivery| delivery.is_open() || delivery.holds_back(now));
         self.polled_at = now;
         calls
     }
@@ -133,13 +193,22 @@ impl Submitter {
             _ => None,
         });
         let polls = self.deliveries.iter().filter_map(|delivery| delivery.poll.timer.deadline());
-        pauses.chain(polls.filter(|deadline| *deadline > self.polled_at)).min()
+        // No input tells when a provider has recovered.
+        let is_held = |it: &Delivery| it.attempts.iter().any(|(it, _)| *it == Attempt::Held);
+        let held = self.deliveries.iter().any(is_held).then_some(self.polled_at + BUSY_POLL);
+        pauses.chain(held).chain(polls.filter(|deadline| *deadline > self.polled_at)).min()
     }
 
     /// Whether any of these providers has yet to answer for a transaction.
     pub fn awaits(&self, providers: ProviderSet) -> bool {
-        let mut awaited = self.deliveries.iter().flat_map(|it| it.poll.awaited().iter());
-        awaited.any(|provider| providers.contains(provider))
+        self.deliveries.iter().any(|delivery| {
+            let is_due =
+                |attempt: &Attempt| *attempt == Attempt::Held && delivery.pace != Pace::Recheck;
+            let held = (0..).zip(&delivery.attempts).filter(|(_, (attempt, _))| is_due(attempt));
+            let mut awaited =
+                delivery.poll.awaited().iter().chain(held.map(|(provider, _)| provider));
+            awaited.any(|provider| providers.contains(provider))
+        })
     }
 
     pub fn has_verdicts(&self) -> bool {
@@ -153,6 +222,54 @@ impl Submitter {
 }
 
 impl Delivery {
+    fn is_open(&self) -> bool {
+        !self.poll.awaited().is_empty()
+    }
+
+    /// Whether a busy provider may yet get it. By the end of that time, a block has mined it or has made
+    /// the wallet send it to all.
+    fn holds_back(&self, now: Duration) -> bool {
+        self.pace == Pace::Usual
+            && now < self.start + BUSY_WAIT
+            && self.attempts.iter().any(|(attempt, _)| *attempt == Attempt::Held)
+    }
+
+    /// Lets through the providers whose turn it is. One that fails or is slow makes room for another.
+    fn release(&mut self, now: Duration, Attendance { current, busy, .. }: Attendance) {
+        let count = self.attempts.len();
+        let is_late = now >= self.released + REFUSAL_PATIENCE;
+        let is_sound = |(attempt, failures): &(Attempt, usize)| match attempt {
+            Attempt::Accepted => true,
+            Attempt::Held | Attempt::Failed => false,
+            _ => *failures == 0 && !is_late,
+        };
+        let is_asked = |it: &&(Attempt, usize)| it.0 != Attempt::Held;
+        if self.pace == Pace::Recheck && !self.attempts.iter().filter(is_asked).all(is_sound) {
+            self.pace = Pace::Usual;
+        }
+        let (spared, wanted) = match self.pace {
+            Pace::Urgent => (ProviderSet::default(), 0),
+            Pace::Usual => (busy, BUSY_PROVIDERS_ASKED),
+            Pace::Recheck => (ProviderSet::all(count), RECHECKED_PROVIDERS),
+        };
+        let mut turns =
+            Vec::from_iter((0..count).map(|at| ((self.first + at) % count) as ProviderId));
+        turns.sort_by_key(|provider| !current.contains(*provider));
+        let counts = |provider: &&ProviderId| {
+            spared.contains(**provider) && is_sound(&self.attempts[usize::from(**provider)])
+        };
+        let mut asked = turns.iter().filter(counts).count();
+        for provider in turns {
+            let (attempt, _) = &mut self.attempts[usize::from(provider)];
+            if *attempt == Attempt::Held && (!spared.contains(provider) || asked < wanted) {
+                asked += usize::from(spared.contains(provider));
+                *attempt = Attempt::Paused { until: self.start };
+                self.released = now.max(self.start);
+                self.poll.ask(provider);
+            }
+        }
+    }
+
     fn verdict(&self, now: Duration) -> Option<Verdict> {
         let refusals =
             Vec::from_iter(self.poll.answers().filter_map(|answer| answer.as_ref().err()));
@@ -179,8 +296,6 @@ impl Delivery {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::hashes::Hash;
-
     use super::*;
 
     const START: Duration = Duration::ZERO;
@@ -191,7 +306,7 @@ mod tests {
 
     fn sending(providers: usize) -> (Submitter, Vec<Call>) {
         let mut submitter = Submitter::default();
-        submitter.add(txid(0), &Query::Submit(Default::default()), providers, START);
+        submitter.add((txid(0), &Query::Submit(Default::default())), Pace::Usual, providers, START);
         let calls = submitter.poll(START, Attendance::default());
         (submitter, calls)
     }
@@ -199,7 +314,7 @@ mod tests {
     fn reply(submitter: &mut Submitter, call: &Call, error: Option<&str>, is_current: bool) {
         let answer = error.map_or(Answer::Accepted, |error| Answer::Rejected(error.into()));
         let current = is_current.then_some(call.provider).into_iter().collect();
-        let attendance = Attendance { current, online_since: START };
+        let attendance = Attendance { current, ..Attendance::default() };
         submitter.answered(call.id, Some(&query::encode(&answer)), attendance, START);
     }
 
@@ -302,7 +417,12 @@ mod tests {
     fn a_silent_provider_holds_up_nobody_and_gets_no_repeats() {
         let (mut submitter, mut asked) = (Submitter::default(), [0; 2]);
         for number in [0, 0, 0].into_iter().chain(1..20) {
-            submitter.add(txid(number), &Query::Submit(Default::default()), 2, START);
+            submitter.add(
+                (txid(number), &Query::Submit(Default::default())),
+                Pace::Usual,
+                2,
+                START,
+            );
             for call in submitter.poll(START, Attendance::default()) {
                 asked[usize::from(call.provider)] += 1;
                 if call.provider == 1 {
@@ -312,5 +432,66 @@ mod tests {
             assert_eq!(asked[0], SUBMISSIONS_AT_ONCE.min(usize::from(number) + 1));
         }
         assert_eq!(asked[1], 22);
+    }
+
+    fn paced(submitter: &mut Submitter, pace: Pace, busy: usize, now: Duration) -> Vec<Call> {
+        submitter.add((txid(7), &Query::Submit(Default::default())), pace, 14, now);
+        due(submitter, busy, now)
+    }
+
+    /// The calls while the first providers are `busy`.
+    fn due(submitter: &mut Submitter, busy: usize, now: Duration) -> Vec<Call> {
+        let (current, busy) = (ProviderSet::all(14), ProviderSet::all(busy));
+        submitter.poll(now, Attendance { current, busy, online_since: START })
+    }
+
+    #[test]
+    fn five_busy_providers_get_a_transaction_at_once_and_the_rest_as_they_recover() {
+        let mut submitter = Submitter::default();
+        let calls = paced(&mut submitter, Pace::Usual, 12, START);
+        assert_eq!((calls.len(), calls.iter().filter(|it| it.provider < 12).count()), (7, 5));
+        calls.iter().for_each(|call| reply(&mut submitter, call, None, true));
+        assert!(due(&mut submitter, 12, START).is_empty());
+        assert_eq!(submitter.take_verdicts(), [(txid(7), Verdict::Accepted)]);
+        assert!(submitter.awaits(ProviderSet::all(14)), "a clean stop waits for the rest");
+        assert!(due(&mut submitter, 12, BUSY_WAIT / 2).is_empty());
+        assert_eq!(due(&mut submitter, 0, BUSY_WAIT / 2).len(), 7);
+    }
+
+    #[test]
+    fn a_cancellation_waits_for_no_busy_provider() {
+        assert_eq!(paced(&mut Submitter::default(), Pace::Urgent, 14, START).len(), 14);
+    }
+
+    #[test]
+    fn busy_providers_that_refuse_or_are_silent_make_room_for_others() {
+        let mut submitter = Submitter::default();
+        let calls = paced(&mut submitter, Pace::Usual, 14, START);
+        calls[..4].iter().for_each(|call| reply(&mut submitter, call, Some("lie"), true));
+        let others = due(&mut submitter, 14, START);
+        assert_eq!(others.len(), 4);
+        assert!(!submitter.has_verdicts(), "four liars are not most of those asked");
+        others.iter().for_each(|call| reply(&mut submitter, call, None, true));
+        assert_eq!(due(&mut submitter, 14, REFUSAL_PATIENCE).len(), 1);
+    }
+
+    #[test]
+    fn a_recheck_asks_two_providers_in_turn_and_all_once_one_refuses() {
+        let (mut submitter, mut asked) = (Submitter::default(), ProviderSet::default());
+        for _ in 0..7 {
+            let calls = paced(&mut submitter, Pace::Recheck, 0, START);
+            assert_eq!(calls.len(), 2);
+            calls.iter().for_each(|call| asked.insert(call.provider));
+            calls.iter().for_each(|call| reply(&mut submitter, call, None, true));
+            assert!(due(&mut submitter, 0, START).is_empty() && submitter.deadline().is_none());
+        }
+        assert_eq!(asked, ProviderSet::all(14));
+        submitter.take_verdicts();
+        let calls = paced(&mut submitter, Pace::Recheck, 0, START);
+        calls.iter().for_each(|call| reply(&mut submitter, call, Some("outbid"), true));
+        let others = due(&mut submitter, 0, START);
+        assert_eq!((others.len(), submitter.has_verdicts()), (12, false));
+        others.iter().for_each(|call| reply(&mut submitter, call, Some("outbid"), true));
+        assert_eq!(told(&mut submitter, START), [Some("outbid").into()]);
     }
 }

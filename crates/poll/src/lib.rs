@@ -24,6 +24,8 @@ pub const MAX_PROVIDERS: usize = 64;
 pub struct Attendance {
     /// The providers whose word on the chain and the mempool counts.
     pub current: ProviderSet,
+    /// Those that say that their lines are nearly full. It excuses none of them.
+    pub busy: ProviderSet,
     /// When the node last started, woke, or came back from an outage of its own.
     pub online_since: Duration,
 }

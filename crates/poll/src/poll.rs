@@ -29,6 +29,11 @@ impl<T> Poll<T> {
         Self { awaited: asked, answers: Vec::new(), timer: Timer::new(now, patience) }
     }
 
+    /// Awaits one more provider, which has not been asked before.
+    pub fn ask(&mut self, provider: ProviderId) {
+        self.awaited.insert(provider);
+    }
+
     /// Takes the answer to a call, which also shows that the node is online.
     pub fn on_answer(&mut self, now: Duration, provider: ProviderId, answer: T) {
         self.timer.on_heard(now, now);

@@ -292,7 +292,11 @@ impl Machine {
         {
             current.insert(signer.id);
         }
-        Attendance { current, online_since: self.check.online_since() }
+        Attendance {
+            current,
+            busy: table::busy(roster, self.out.now),
+            online_since: self.check.online_since(),
+        }
     }
 
     /// The table of providers, in the roster's order.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use kestrel_messages::{Replaces, Submission, Verdict};
+use kestrel_messages::{Pace, Replaces, Submission, Verdict};
 
 use crate::Wallet;
 use crate::activity::{Activity, Role};
@@ -25,6 +25,7 @@ pub struct Parcel {
     pub txid: Txid,
     pub transactions: Vec<Transaction>,
     pub replaces: Replaces,
+    pub pace: Pace,
 }
 
 impl Parcel {
@@ -39,6 +40,8 @@ impl Parcel {
 pub(crate) struct Outbox {
     queue: VecDeque<Txid>,
     queued: BTreeSet<Txid>,
+    /// Those that are queued only to learn whether a rival has outbid them.
+    rechecks: BTreeSet<Txid>,
     /// Those with a longer [backlog](crate::view::Prospect::backlog) than a parcel holds, which no full
     /// node could take yet. A fork may undo thousands of swaps that rest on each other.
     held: Vec<Txid>,
@@ -47,7 +50,15 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    pub fn recheck(&mut self, txid: Txid) {
+        if !self.queued.contains(&txid) {
+            self.push(txid);
+            self.rechecks.insert(txid);
+        }
+    }
+
     pub fn push(&mut self, txid: Txid) {
+        self.rechecks.remove(&txid);
         if self.queued.insert(txid) {
             self.queue.push_back(txid);
         }
@@ -107,7 +118,14 @@ impl Wallet {
         let transactions = transactions?;
         let (txid, replaces) =
             (transactions.last()?.compute_txid(), self.replaced_by(&transactions));
-        Some(Parcel { txid, transactions, replaces })
+        let item = self.graph.txs.get(&txid).and_then(|it| self.activities.get(it.activity?).ok());
+        let is_order = item.is_some_and(|item| !item.txs.contains(&(txid, Role::Cancel)));
+        let pace = match () {
+            _ if self.outbox.rechecks.remove(&txid) => Pace::Recheck,
+            _ if is_order && !self.verdicts.is_accepted(txid) => Pace::Usual,
+            _ => Pace::Urgent,
+        };
+        Some(Parcel { txid, transactions, replaces, pace })
     }
 
     /// What a parcel may evict. On a coin that only this wallet can spend, that is no order of another copy.

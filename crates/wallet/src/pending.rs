@@ -107,6 +107,8 @@ impl Wallet {
 
     /// Queues those again, since only a new verdict tells of a rival before the next block.
     pub fn recheck_swaps(&mut self) {
-        Vec::from_iter(self.contested_swaps()).into_iter().for_each(|txid| self.outbox.push(txid));
+        Vec::from_iter(self.contested_swaps())
+            .into_iter()
+            .for_each(|txid| self.outbox.recheck(txid));
     }
 }

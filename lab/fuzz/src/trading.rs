@@ -127,7 +127,6 @@ pub const WALLET_QUERY: Target = Target {
             // The chain is too short for a lookup, unless the node seems to be catching up.
             let ledger = Shown { is_synced: from > 0 || seconds > 2, ..TRADERS.shown.clone() };
             let situation = Situation {
-                run: Default::default(),
                 now,
                 attended_at: now,
                 online_since: Duration::ZERO,

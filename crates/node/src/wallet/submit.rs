@@ -1,7 +1,7 @@
 //! Carries a [`Submitter`]'s calls to the providers, and its verdicts to the wallet.
 
 use kestrel_messages::Submitter;
-use kestrel_protocol::{Callee, Service};
+use kestrel_protocol::{Attendance, Callee, Service};
 use kestrel_wallet::Parcel;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -21,7 +21,11 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
     // One task at a time keeps the verdicts in order, and a busy wallet holds up no call.
     let mut telling = JoinSet::new();
     let now = || purse.0.handle.clock().elapsed();
-    let attendance = || purse.0.handle.view().attendance;
+    // A node that is stopping can't wait for a provider to recover.
+    let attendance = || match purse.0.handle.view().attendance {
+        attendance if !purse.0.handle.is_closing() => attendance,
+        attendance => Attendance { busy: Default::default(), ..attendance },
+    };
     loop {
         for call in submitter.poll(now(), attendance()) {
             let purse = purse.clone();
@@ -47,7 +51,8 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
         tokio::select! {
             parcel = parcels.recv() => {
                 let Some(parcel) = parcel else { return };
-                submitter.add(parcel.txid, &parcel.query(), purse.providers().len(), now());
+                let (query, providers) = (parcel.query(), purse.providers().len());
+                submitter.add((parcel.txid, &query), parcel.pace, providers, now());
             }
             Some(Ok((call, body))) = calls.join_next() => {
                 submitter.answered(call, body.as_deref(), attendance(), now());

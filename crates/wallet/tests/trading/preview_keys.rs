@@ -534,7 +534,7 @@ fn a_copy_previews_no_fee_for_a_purchase_whose_fee_it_does_not_know() {
     let mut copy = buyer.restored(&mut world, 0);
     assert_eq!(copy.place(&mut world, order.clone()).fee, None);
     let refusal = preview(&mut copy, &world, order);
-    assert!(matches!(refusal, Err(Error::WrongState(_))), "{refusal:?}");
+    assert!(matches!(refusal, Err(Error::AlreadyPlaced(_))), "{refusal:?}");
 }
 
 #[test]

@@ -278,8 +278,8 @@ impl Marketplace {
     fn send(&mut self, parcels: Vec<Parcel>, now: Duration) {
         for parcel in parcels {
             self.submitter.add(
-                parcel.txid,
-                &parcel.query(),
+                (parcel.txid, &parcel.query()),
+                parcel.pace,
                 self.providers,
                 now.max(self.silent_until),
             );
