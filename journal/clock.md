@@ -40,12 +40,29 @@ An offset that outlives the error makes the clock slow. The node drops it at any
 
 A header that is ahead of the corrected clock is no such sign. Miners may be two hours fast, and would then cost the owner the cure again and again.
 
+## A provider that is known to be fast
+
+The first form of the rule let a lone fast provider [age every block](bugs/lone-fast-provider-ages-new-block.md), even after the node had heard right clocks beside it. A second reader refused that as a limit, since the node's bytes differ from those of a slow laptop.
+
+| Option | Result |
+|---|---|
+| Ignore a clock that is known to be fast, until it leaps | A sleep drops the anchor by which a leap shows. The clock then either hides a pause or ages the block again |
+| Remember the shown block's deadline | The next block is old at once |
+| **Deduct what a clock was ahead by, for as long as its boot lasts** | Chosen. It is one figure for each provider, is not saved, and never makes a block younger than the node's own clock does |
+
+A clock is measured against the later of the node's and the lower median of the providers', less 60 s. Two guards were needed:
+
+- Only providers that have signed since the clock last leapt are witnesses. A dead provider's anchor dates from before a pause, and would pass that pause off as a fast clock.
+- The median of all that are heard must agree with the witnesses'. A slow liar that signed first would otherwise make every right clock seem fast to a slow laptop.
+
+A minority can only raise the figure, or two fast providers that were left alone would clear each other. So a slow liar and a slow laptop, with no majority in reach, keep their gain after the liar has left, until most of the roster are heard. That is [N6](bugs/N6.md)'s case.
+
 ## What it costs
 
 - A fast clock no longer recovers at the next block. Its owner acts once.
-- A provider whose clock is about 14 minutes fast now [ages every block](bugs/lone-fast-provider-ages-new-block.md) while no right clock is heard. The table of leads covered most of that case. It is a refusal, and `provider check` reports such a clock.
+- A provider whose clock is about 14 minutes fast [ages every block](bugs/lone-fast-provider-ages-new-block.md#what-remains) until the node has heard a right one beside it. It is a refusal, and `provider check` reports such a clock.
 - One liar with a fast clock can make the node refuse the owner's step, or make that step too short, which the command reports. After a restart, most of the roster can undo it. Setting the clock still works.
 - An offset survives if the clock was set back during a stop that was longer than the step, for as long as most of the roster are not heard with the right time. The providers' clocks then decide, as for any slow laptop.
 - A jump forwards drops the offset too, although keeping it would be safe. A virtual machine with a fast clock needs its owner after each long pause.
 
-The rule and the offset take 182 lines, and the age no longer depends on anything that an earlier block left behind.
+The age no longer depends on anything that an earlier block left behind.

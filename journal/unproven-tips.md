@@ -30,6 +30,7 @@ Liars gain nothing by the note, since staying at an old tip has always made them
 
 - **A late header must leave the notes that it would have brought.** Liars could otherwise hold it back for 19 s, and then end the no by supplying it. The note keeps the most work that the node knew of, and becomes lacks up to there.
   Without that bound, a laptop that had closed a second after a wake would note every later block against providers that have since died.
+- **A restart loses the invalid branch's headers.** The note must outlast the provider's next word at a known tip, until the node has as much work again. The full search found that in 7 steps.
 - **A call that fails looks like a split.** So a withheld header ends the note only when its provider names that tip again.
 - **The date is that of the first unproven tip,** or liars would renew it. But a laptop that is opened for a second, and again the next day, would then have spent the honest providers' noes. So the date moves once that first tip has proved real.
 - **A slow clock would date the claim too early.** The date moves on by as much as the heaviest header is ahead of the node's clock.

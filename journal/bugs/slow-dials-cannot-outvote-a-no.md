@@ -1,7 +1,7 @@
 # slow-dials-cannot-outvote-a-no: a node on a slow line takes minutes to outvote one frozen provider
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::a_backer_that_is_far_slower_to_dial_cannot_be_told_from_one_that_takes_turns`
 - **Found by:** a model that tried to break a fix
 
 Eight of 14 providers were down, one was frozen and five were honest. A node behind a proxy whose calls took 0.3 to 1.2 s stayed unsynced for over 4 minutes. Release 0.5.0 took 11 s.
@@ -10,11 +10,20 @@ Eight of 14 providers were down, one was frozen and five were honest. A node beh
 
 **Fixed.** The node's quickest dial to any provider stands in for the estimate, so a line that is evenly slow needs no learning. A wake or a change of network forgets that dial (`a_quick_line_before_a_wake_or_a_move_does_not_slow_the_vote_on_a_slow_one`).
 
-**What remains** is a backer that takes far longer than that, and the second test is its expected failure. A dial that met a split looks the same, so to believe each provider's first dial would let backers that take turns carry an invalid block.
-
 **Fixed where UDP works.** Nothing sends a datagram twice, so every answer to a poll's first sending counts, however slow (`questions.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_answer`).
-The bug remains behind a proxy, and for a backer that answers no datagram. A poll that fails only so is repeated at once, so the wait is no longer than it was.
 
-## Second reading
+## What remains
 
-The argument holds for a first dial through a proxy. Tried: measuring the round trip on the open connection, which a backer can lengthen at will. A direct line has the untried datagram, so the bug is not beyond a fix there.
+Behind a proxy, or if it answers no datagram, a backer whose dial takes far longer than the quickest counts alone until its estimate has risen. That takes about 2 minutes for a dial of 1 s, and 3 for one of 2.5 s.
+
+In one world the block is valid, and its second backer is a second further away than the first. In the other the block is invalid, and the two are in reach by turns, so that the second one's dial gets through when TCP repeats it.
+No split then has more backers than honest providers, so promise 3 demands a refusal. The node sees the same connections and answers at the same instants. The second test plays both worlds, and the node shows the block in both if late dials count.
+
+| Option | Why it lost |
+|---|---|
+| Measure the round trip on the open connection | A backer can lengthen it at will. A second reader tried that |
+| Ask the system whether it repeated the dial | A proxy makes the dial, and does not say |
+| Keep asking the first backer while the second connects | That shows each late backer in reach with the first, and not with each other. It helps a lone late one, and only if its turns are longer than the first one's round trip |
+| Let the estimate rise faster | Backers that take turns are then believed as much sooner |
+
+The wait needs an uncertified block with a no, is a refusal, and ends by itself. Promise 2 states it.

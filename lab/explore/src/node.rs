@@ -359,8 +359,9 @@ impl Sitting<'_> {
         let it = &mut self.node.providers[provider];
         let has_spoken =
             it.signed == it.placed && std::mem::take(&mut it.has_spoken) && it.is_heard;
-        if has_spoken {
-            (self.notes[provider].unproven, it.claimed) = (None, None);
+        if let Some(tip) = it.placed.filter(|_| has_spoken) {
+            self.notes[provider].prove(self.rule.tree.id(tip));
+            it.claimed = None;
         }
         self.note_unproven(provider);
         let it = &mut self.node.providers[provider];

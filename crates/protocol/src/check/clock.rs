@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::roster::Roster;
+use super::watch::Watch;
 use crate::Now;
 use crate::limits::MINER_CLOCK_SLACK;
 
@@ -34,9 +35,13 @@ pub enum ClockRefusal {
 }
 
 /// The clocks of the providers that are heard and not blamed, earliest first.
-pub(super) fn credible_clocks(now: Duration, roster: &Roster) -> Vec<Duration> {
+pub(super) fn credible_clocks(
+    now: Duration,
+    roster: &Roster,
+    read: impl Fn(&Watch) -> Option<Duration>,
+) -> Vec<Duration> {
     let credible = roster.iter().filter(|(_, watch)| watch.is_credible(now));
-    let mut clocks = Vec::from_iter(credible.filter_map(|(_, watch)| watch.clock(now)));
+    let mut clocks = Vec::from_iter(credible.filter_map(|(_, watch)| read(watch)));
     clocks.sort_unstable();
     clocks
 }
@@ -69,7 +74,7 @@ impl OwnClock {
 
     /// Sets this clock to the latest of the providers', and returns the offset.
     pub fn accept(&mut self, now: Now, roster: &Roster) -> Result<Duration, ClockRefusal> {
-        let heard = credible_clocks(now.elapsed, roster).len();
+        let heard = credible_clocks(now.elapsed, roster, |it| it.clock(now.elapsed)).len();
         if !roster.is_majority(heard) {
             return Err(ClockRefusal::TooFewHeard { heard, roster: roster.ids().len() });
         }
@@ -106,7 +111,8 @@ impl OwnClock {
     /// Only the providers can show that the system clock was set back during a longer stop. If that took all of
     /// them, one slow liar could keep the offset, and pass off an old tip when it is next heard alone.
     fn is_behind(&self, now: Now, roster: &Roster) -> bool {
-        let (clocks, own) = (credible_clocks(now.elapsed, roster), self.read(now));
+        let clocks = credible_clocks(now.elapsed, roster, |it| it.clock(now.elapsed));
+        let own = self.read(now);
         let ahead = clocks.iter().filter(|it| **it > own + MINER_CLOCK_SLACK).count();
         roster.is_majority(ahead) && (self.has_stopped || ahead == clocks.len())
     }

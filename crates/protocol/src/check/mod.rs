@@ -651,6 +651,7 @@ impl CrossCheck {
         let is_believed = wanted.is_some() && !self.may_be_stale(view, &choice);
         let offset = self.showing.age.clock.review(view.now, &self.roster);
         self.events.extend(offset.map(CheckEvent::ClockOffset));
+        self.showing.age.measure_fast_clocks(view.now, &mut self.roster);
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &verdict, is_believed);
         let is_agreed = self.polls.knows_tip() && self.roster.most_are_near(now, &choice.target);
         let is_chosen = wanted.is_some_and(|wanted| wanted.contains(self.showing.block().id()));

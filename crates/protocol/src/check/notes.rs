@@ -68,8 +68,13 @@ impl Notes {
 
     /// The provider is heard at a tip that the node lacks. A restart may have cost the node a heavier header.
     pub fn add_unproven(&mut self, tip: BlockId, heaviest: &Chain) {
-        let earlier = self.unproven.filter(|it| it.tip == tip).map_or(0, |it| it.known_work);
+        let earlier = self.unproven.map_or(0, |it| it.known_work);
         self.unproven = Some(Unproven { tip, known_work: narrow(heaviest.work()).max(earlier) });
+    }
+
+    /// It is heard at a known tip, which takes the place of an unproven one.
+    pub fn prove(&mut self, tip: BlockId) {
+        self.unproven.iter_mut().for_each(|it| it.tip = tip);
     }
 
     /// The lowest noted block of `branch` above this height.

@@ -29,6 +29,8 @@ struct Anchor {
     boot: u32,
     time_ms: u64,
     asked_at: Duration,
+    /// Since when its clock has kept pace with the node's.
+    steady_since: Duration,
 }
 
 impl Anchor {
@@ -54,6 +56,8 @@ pub(crate) struct Watch {
     /// It has been heard since the node last noted what it lacks.
     has_spoken: bool,
     anchor: Option<Anchor>,
+    /// How far its clock has been seen to be ahead of the time, in seconds, and in which boot.
+    fast_by: (u32, u32),
     /// When it was last found to have signed a time that runs ahead of its anchor.
     leapt_at: Option<Duration>,
     /// When its newest statement of the anchored boot was signed, at the earliest. `None` until it has
@@ -101,6 +105,7 @@ impl Watch {
             objections: None,
             has_spoken: false,
             anchor: None,
+            fast_by: (0, 0),
             leapt_at: None,
             heard: None,
             unresolved_since: None,
@@ -135,6 +140,7 @@ impl Watch {
     /// `former` is the same provider under the last roster.
     pub(super) fn take_anchor_of(&mut self, former: &Self) {
         (self.anchor, self.dial_time) = (former.anchor, former.dial_time);
+        self.fast_by = former.fast_by;
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
@@ -264,6 +270,23 @@ impl Watch {
         Some(Duration::from_millis(anchor.time_ms).saturating_add(now - anchor.asked_at))
     }
 
+    /// A provider that has signed since then has seen every pause that this clock has.
+    pub(super) fn steady_since(&self) -> Option<Duration> {
+        self.anchor.map(|anchor| anchor.steady_since)
+    }
+
+    /// How far its clock is known to be fast. One that is set gets a new boot.
+    pub(super) fn fast_by(&self) -> Duration {
+        let (seconds, boot) = self.fast_by;
+        let is_same = self.anchor.is_some_and(|anchor| anchor.boot == boot);
+        Duration::from_secs(if is_same { seconds.into() } else { 0 })
+    }
+
+    pub(super) fn set_fast_by(&mut self, error: Duration) {
+        let seconds = error.as_secs().try_into().unwrap_or(u32::MAX);
+        self.fast_by = (seconds, self.anchor.map_or(0, |anchor| anchor.boot));
+    }
+
     fn runs_ahead(&self, now: Duration, time_ms: u64) -> bool {
         let signed_at = self.anchor.and_then(|anchor| anchor.signed_at(time_ms));
         signed_at.is_some_and(|at| at > now + CLOCK_SLACK)
@@ -356,8 +379,10 @@ impl Watch {
     pub(super) fn take_speech(&mut self, now: Duration) -> bool {
         let has_spoken =
             !self.is_unplaced() && std::mem::take(&mut self.has_spoken) && self.is_in_touch(now);
-        if let Some(objections) = self.objections.as_mut().filter(|_| has_spoken) {
-            (objections.notes.unproven, objections.claim) = (None, None);
+        let heard = self.latest.as_ref().filter(|_| has_spoken);
+        if let Some((objections, heard)) = self.objections.as_mut().zip(heard) {
+            objections.notes.prove(heard.claim.block);
+            objections.claim = None;
         }
         has_spoken
     }
@@ -432,10 +457,14 @@ impl Watch {
 
     /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
     pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, answer: &Claim) -> bool {
-        if self.runs_ahead(now, answer.time_ms) {
+        let has_leapt = self.runs_ahead(now, answer.time_ms);
+        if has_leapt {
             self.on_leap(now);
         }
-        self.anchor = Some(Anchor { boot: answer.boot, time_ms: answer.time_ms, asked_at });
+        let steady_since = self.steady_since().filter(|_| self.can_date(answer) && !has_leapt);
+        let (boot, time_ms) = (answer.boot, answer.time_ms);
+        let steady_since = steady_since.unwrap_or(now);
+        self.anchor = Some(Anchor { boot, time_ms, asked_at, steady_since });
         // A statement of another boot that came after the nonce went may be the later one.
         let is_overtaken = self.latest.as_ref().is_some_and(|held| !self.can_date(&held.claim))
             && self.news_at > asked_at;

@@ -239,14 +239,22 @@ fn a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it()
     assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
 }
 
+/// The limit in `journal/bugs/fast-providers-hold-slow-node.md`. In the second world all three are frozen.
 #[test]
-#[should_panic(expected = "open bug fast-providers-hold-slow-node")]
-fn one_right_clock_is_enough_for_a_node_whose_own_is_slow() {
-    let mut bench = Bench::starting_after(3, 0);
-    bench.clock_error_s = -DAY_S;
-    bench.providers[1..].iter_mut().for_each(|script| script.clock_error_s = DAY_S);
-    bench.wait(1);
-    assert_eq!(bench.shows(), Ok("a1"), "open bug fast-providers-hold-slow-node");
+fn one_right_clock_among_fast_ones_cannot_be_told_from_a_slow_liar_until_the_next_block() {
+    for age_s in [0, DAY_S] {
+        let mut bench = Bench::starting_after(3, age_s as u64);
+        (bench.clock_error_s, bench.providers[0].clock_error_s) = (-DAY_S - age_s, -age_s);
+        bench.providers[1..].iter_mut().for_each(|script| script.clock_error_s = DAY_S - age_s);
+        for _ in 0..60 {
+            bench.wait(1);
+            assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "{age_s}");
+        }
+        if age_s == 0 {
+            bench.reach(0..3, "a2");
+            assert_eq!(bench.shows(), Ok("a2"));
+        }
+    }
 }
 
 #[test]
@@ -373,14 +381,18 @@ fn a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_
     assert_ne!(bench.shows(), Ok("a1"), "open bug N6");
 }
 
+/// The limit in `journal/bugs/lone-fast-provider-ages-new-block.md`. In the second world the laptop is slow, and the
+/// providers' full nodes trail by a day.
 #[test]
-#[should_panic(expected = "open bug lone-fast-provider-ages-new-block")]
-fn providers_whose_clocks_are_fast_do_not_make_a_new_tip_old() {
-    let mut bench = Bench::new(3);
-    bench.providers.iter_mut().for_each(|script| script.clock_error_s = DAY_S);
-    bench.wait(1);
-    bench.reach(0..3, "a2");
-    assert_eq!(bench.shows(), Ok("a2"), "open bug lone-fast-provider-ages-new-block");
+fn providers_whose_clocks_are_all_fast_cannot_be_told_from_a_drip_of_old_blocks() {
+    for (age_s, own_error_s, their_error_s) in [(0, 0, DAY_S), (DAY_S as u64, -DAY_S, 0)] {
+        let mut bench = Bench::starting_after(3, age_s);
+        bench.clock_error_s = own_error_s;
+        set_providers_clocks(&mut bench, their_error_s);
+        bench.wait(11);
+        bench.reach(0..3, "a2");
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    }
 }
 
 #[test]

@@ -151,11 +151,10 @@ fn beside_a_fast_clock(roster: u8, down: usize) -> Bench {
 fn leave_only_the_last(bench: &mut Bench, tip: &str) {
     bench.change(0..bench.providers.len() as u8 - 1, |script| script.mute = true);
     bench.wait(100);
-    assert_eq!(bench.shows(), Ok(tip), "open bug lone-fast-provider-ages-new-block");
+    assert_eq!(bench.shows(), Ok(tip));
 }
 
 #[test]
-#[should_panic(expected = "open bug lone-fast-provider-ages-new-block")]
 fn a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive() {
     for (roster, down) in [(3, 0), (5, 3)] {
         let mut bench = beside_a_fast_clock(roster, down);
@@ -169,7 +168,6 @@ fn a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arr
 }
 
 #[test]
-#[should_panic(expected = "open bug lone-fast-provider-ages-new-block")]
 fn nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast() {
     leave_only_the_last(&mut beside_a_fast_clock(3, 0), "a1");
 
@@ -189,6 +187,7 @@ fn a_fast_provider_that_is_left_alone_still_shows_a_pause() {
         bench.reach(0..3, tip);
         bench.change(0..2, |script| script.mute = true);
         bench.wait(100);
+        assert_eq!(bench.shows(), Ok(tip));
         bench.providers[2].clock_error_s += 1_000;
         bench.wait(60);
         assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
@@ -238,13 +237,57 @@ fn a_block_that_comes_just_after_a_pause_does_not_pass_the_pause_off_as_a_fast_c
     }
 }
 
+/// The limit in `journal/bugs/lone-fast-provider-ages-new-block.md`. The second world has a slow laptop and an old block.
 #[test]
-#[should_panic(expected = "open bug lone-fast-provider-ages-new-block")]
-fn a_node_that_starts_beside_only_a_fast_provider_is_synced() {
-    let bench = beside_a_fast_clock(3, 2);
-    assert_ne!(
-        bench.shows(),
-        Err(Reason::ChainQuiet),
-        "open bug lone-fast-provider-ages-new-block"
-    );
+fn a_node_that_starts_beside_only_a_fast_provider_cannot_tell_it_from_a_frozen_one() {
+    let mut frozen = Bench::starting_after(3, 3_600);
+    frozen.clock_error_s = -3_600;
+    frozen.providers[..2].iter_mut().for_each(|script| script.mute = true);
+    frozen.wait(11);
+    let mut fast = beside_a_fast_clock(3, 2);
+    assert_eq!([fast.shows(), frozen.shows()], [Err(Reason::ChainQuiet); 2]);
+    fast.change(0..1, |script| script.mute = false);
+    fast.wait(60);
+    leave_only_the_last(&mut fast, "a1");
+}
+
+#[test]
+fn two_fast_providers_that_are_left_alone_age_no_later_block() {
+    let mut bench = Bench::new(5);
+    bench.providers[3..].iter_mut().for_each(|script| script.clock_error_s = 3_600);
+    bench.wait(11);
+    bench.change(0..3, |script| script.mute = true);
+    bench.wait(100);
+    bench.reach(3..5, "a2");
+    bench.wait(30);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn most_of_the_roster_undo_what_a_slow_liar_has_shown_a_slow_laptop() {
+    let mut bench = Bench::starting_after(3, 6_000);
+    (bench.clock_error_s, bench.providers[0].clock_error_s) = (-6_000, -6_000);
+    bench.providers[2].mute = true;
+    bench.wait(30);
+    bench.change(2..3, |script| script.mute = false);
+    bench.wait(60);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    bench.change(0..1, |script| script.mute = true);
+    bench.change(2..3, |script| script.mute = true);
+    bench.wait(100);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+}
+
+#[test]
+fn a_slow_liar_that_is_quick_to_sign_makes_no_right_clock_seem_fast() {
+    for late_tenths in [0, 5] {
+        let mut bench = Bench::starting_after(3, 6_000);
+        (bench.clock_error_s, bench.providers[0].clock_error_s) = (-6_000, -6_000);
+        bench.providers[2].dial_takes = Duration::from_millis(100 * late_tenths);
+        for _ in 0..300 {
+            bench.wait_tenths(1);
+            bench.change(0..1, |_| {});
+            assert_eq!(bench.shows().ok(), None, "{late_tenths}");
+        }
+    }
 }

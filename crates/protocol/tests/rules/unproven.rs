@@ -298,3 +298,22 @@ fn a_tip_of_an_earlier_wake_that_proves_real_does_not_age_the_next() {
         assert_shows_no_invalid_block(&mut bench);
     }
 }
+
+#[test]
+fn a_restart_that_loses_a_branch_does_not_lose_an_unproven_no_to_it() {
+    let mut bench = split_after_agreeing(|bench| {
+        sign_as_liars(bench, "x12");
+        bench.providers[2..].iter_mut().for_each(|script| script.teases = true);
+        bench.wait(3);
+    });
+    for script in &mut bench.providers {
+        (script.mute, script.teases, script.tip) = (false, false, "v7".into());
+    }
+    bench.restart();
+    bench.wait(30);
+    assert_eq!(bench.shows(), Ok("v7"));
+    bench.change(2..5, |script| script.mute = true);
+    bench.wait(60);
+    sign_as_liars(&mut bench, "x12");
+    assert_shows_no_invalid_block(&mut bench);
+}
