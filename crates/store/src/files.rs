@@ -1,6 +1,7 @@
 //! The store's folder: what its files are called, and how each comes to be.
 
 use std::cmp::Ordering;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -42,6 +43,11 @@ pub fn is_release_file(name: &str) -> bool {
 pub fn snapshot_height(name: &str) -> Option<u32> {
     let (height, rest) = name.strip_suffix(SNAPSHOT_SUFFIX)?.split_once('-')?;
     rest.split_once('-')?.0.parse::<BlockHash>().ok().and(height.parse().ok())
+}
+
+/// The height that such a table starts from, unless it holds a whole ledger.
+fn base_height(name: &str) -> Option<u32> {
+    name.strip_suffix(SNAPSHOT_SUFFIX)?.rsplit_once('-')?.1.parse().ok()
 }
 
 /// What the durable table with this span is called.
@@ -96,23 +102,32 @@ impl Files {
     pub fn write_snapshot(&self, layers: &[Arc<Layer>]) -> Result<Table> {
         let (span, source) = combine(layers)?;
         let name = snapshot_name(&span);
-        self.retire_rivals(span.to.id);
+        self.retire_rivals(span.to.id)?;
         Draft::new(SumKind::Fast, span, source).save(&*self.disk, &self.scratch_name(), &name)?;
         self.open_just_written(&name)
     }
 
     /// Removes the durable tables that have another block in the place of `block`. One that was kept
     /// for a missing or unreadable file is a snapshot again once a replay has rebuilt what it stands
-    /// on, and could win the next start. A table that can't be read just now stays, unless its name tells.
-    fn retire_rivals(&self, block: BlockId) {
+    /// on, and could win the next start. So one that can't be read just now goes too, which costs only a replay.
+    fn retire_rivals(&self, block: BlockId) -> Result<()> {
         let hash = block.hash.to_string();
-        self.retire_if(|height, name| match height.cmp(&block.height) {
-            Ordering::Less => false,
-            Ordering::Equal => !name.contains(&hash),
-            Ordering::Greater => (self.open(name))
-                .and_then(|table| read_headers(&[Layer::of_table(table)], block.height, 1))
-                .is_ok_and(|headers| headers.iter().any(|it| it.block_hash() != block.hash)),
-        });
+        for file in self.disk.list().during("list", "the ledger's folder")? {
+            let name = file.name.as_str();
+            let is_rival = match snapshot_height(name).map(|height| height.cmp(&block.height)) {
+                None | Some(Ordering::Less) => false,
+                Some(Ordering::Equal) => !name.contains(&hash),
+                Some(Ordering::Greater) if base_height(name) >= Some(block.height) => false,
+                Some(Ordering::Greater) => !(self.open(name))
+                    .and_then(|table| read_headers(&[Layer::of_table(table)], block.height, 1))
+                    .is_ok_and(|headers| headers.iter().all(|it| it.block_hash() == block.hash)),
+            };
+            match is_rival.then(|| self.disk.remove(name)) {
+                Some(Err(error)) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed.unwrap_or(Ok(())).during("remove", name)?,
+            }
+        }
+        Ok(())
     }
 
     /// Removes a durable table that is no longer needed. The pinned release stays, for peers.

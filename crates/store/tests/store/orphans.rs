@@ -36,8 +36,8 @@ fn without_release() -> (World, MemoryDisk, Chain, impl Fn(&MemoryDisk)) {
     (world, disk, branch, move |disk: &MemoryDisk| replace_file(disk, &name, &bytes).unwrap())
 }
 
-#[test]
-fn a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it() {
+/// A folder with snapshots up to 60 that has lost its lowest table, and a short branch that forks just above that.
+fn with_a_lost_table() -> (World, MemoryDisk, Chain) {
     let (mut world, disk) = (World::new(1, SMALL), MemoryDisk::new());
     let old = heavy_start(&mut world);
     world.options.pin = Some(world.release(old.ancestor(3).unwrap()).0);
@@ -48,6 +48,12 @@ fn a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it()
     disk.remove(&lowest).unwrap();
 
     let new = world.grow(old.ancestor(lost + 1).unwrap(), 4);
+    (world, disk, new)
+}
+
+#[test]
+fn a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it() {
+    let (world, disk, new) = with_a_lost_table();
     let mut store = replay(&world, &disk, &new);
     store.run_tasks().unwrap();
     assert_eq!(store.snapshots().last(), Some(&new.id()));
@@ -56,6 +62,26 @@ fn a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it()
     let store = world.open(&disk);
     assert_eq!(store.chain().id(), new.id());
     world.check(store.view()).unwrap();
+}
+
+#[test]
+fn nor_does_a_disk_that_fails_while_the_new_snapshot_is_written() {
+    const EIO: i32 = 5;
+    let (world, folder, new) = with_a_lost_table();
+    let mut written = 0;
+    for (first, count) in (0..20).flat_map(|first| [(first, 1), (first, 3)]) {
+        let disk = folder.fork();
+        let mut store = replay(&world, &disk, &new);
+        disk.fail_calls(first..first + count, EIO);
+        let _ = store.run_tasks();
+        disk.fail_calls(0..0, EIO);
+        if store.snapshots().last() == Some(&new.id()) {
+            written += 1;
+            drop(store);
+            assert_eq!(world.open(&disk).chain().id(), new.id(), "{count} calls from {first}");
+        }
+    }
+    assert!(written > 0);
 }
 
 #[test]
