@@ -8,6 +8,7 @@ mod completions;
 #[cfg(feature = "lab")]
 mod demo;
 mod inspect;
+mod keys;
 #[cfg(feature = "lab")]
 mod lab;
 mod launch;
@@ -113,6 +114,9 @@ enum Command {
     /// Change the list of providers and monitors, as the maintainer
     #[command(subcommand)]
     Roster(roster::Command),
+    /// Set up the maintainer's root keys, or replace a stolen or lost key
+    #[command(subcommand)]
+    Keys(keys::Command),
     /// Check a download, or sign and announce a release
     #[command(subcommand)]
     Release(release::Command),
@@ -150,6 +154,7 @@ fn main() -> ExitCode {
         Command::Node(settings) => node::run(*settings, &context),
         Command::Status(args) => status::run(args, &context),
         Command::Roster(command) => roster::run(command, &context),
+        Command::Keys(command) => keys::run(command, &context),
         Command::Release(command) => release::run(command, &context),
         Command::Clock(command) => clock::run(command, &context),
         Command::Providers => providers::run(&context),

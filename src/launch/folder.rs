@@ -6,7 +6,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::{OutPoint, ScriptBuf};
 use kestrel_chain::Params;
 use kestrel_ledger::Tokens;
-use kestrel_network::{PublicKey, generate_key, read_key, read_toml, write_key, write_private};
+use kestrel_network::{read_toml, write_private};
 use kestrel_wallet::Seed;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,6 @@ const VERSION: u32 = 1;
 const TERMS_FILE: &str = "issue.toml";
 const DEPOSIT_FILE: &str = "genesis.deposit";
 const WORDS_FILE: &str = "issuer.words";
-const KEY_FILE: &str = "maintainer.key";
 const NETWORK_FILE: &str = "network.toml";
 
 /// What is being issued, and where. How far the issue has got is always read from the chain, so a
@@ -46,7 +45,7 @@ impl Folder {
     }
 
     pub fn key_file(&self) -> PathBuf {
-        self.0.join(KEY_FILE)
+        self.0.join(crate::maintainer::ROSTER_KEY_FILE)
     }
 
     pub fn network_file(&self) -> PathBuf {
@@ -109,13 +108,5 @@ impl Folder {
             write_private(&self.words_file(), &Seed::from_entropy(entropy).words(), false)?;
         }
         Ok(())
-    }
-
-    /// The key that signs later rosters, made now unless the folder has one.
-    pub fn maintainer(&self) -> anyhow::Result<PublicKey> {
-        if !self.key_file().try_exists()? {
-            write_key(&self.key_file(), &generate_key()?)?;
-        }
-        Ok((&read_key(&self.key_file())?).into())
     }
 }

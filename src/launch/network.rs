@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::Common;
 use super::base::{BaseChain, Progress, checkpoint, progress};
 use crate::cli::Context;
+use crate::keys::Holders;
 use crate::roster::listed_host;
 
 #[derive(clap::Subcommand)]
@@ -33,6 +34,8 @@ pub struct Args {
     /// Blocks needed on top of the genesis. A network does not survive the loss of that block
     #[arg(long, value_name = "N", default_value_t = 100)]
     min_depth: u32,
+    #[command(flatten)]
+    holders: Holders,
     #[command(flatten)]
     common: Common,
 }
@@ -71,7 +74,8 @@ pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()>
         mark: terms.mark,
         coin_prefix: chain.coin_prefix.into(),
         private_addresses: args.private_addresses,
-        maintainer: Some(folder.maintainer()?),
+        maintainer: None,
+        keys: Some(args.holders.keys(&folder.network_file(), &roster)?),
         revoked: Vec::new(),
         signatures: Vec::new(),
         release: None,
@@ -92,8 +96,11 @@ pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()>
     context.show(&made, |made| {
         format!(
             "Wrote {}, for network {}.\nGive that file to providers and traders.\n\
-             Keep {} secret, and keep a copy: it signs releases and changes to the roster.",
-            made.network_file, made.id, made.maintainer_key_file
+             Keep {} and release.key secret: they sign rosters and releases.{}",
+            made.network_file,
+            made.id,
+            made.maintainer_key_file,
+            args.holders.advice()
         )
     })
 }

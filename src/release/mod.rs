@@ -5,12 +5,15 @@ mod verify;
 
 use std::path::PathBuf;
 
+use anyhow::Context as _;
 use kestrel_network::{Announcement, Network, Signed, allowed_signer, program_version};
 use kestrel_node::api::PublishedNotice;
+use kestrel_node::stored_book;
 use serde_json::json;
 
 use crate::cli::{Context, parse};
-use crate::{maintainer, shipped};
+use crate::maintainer::NO_MAINTAINER;
+use crate::shipped;
 
 const NOTICE_FILE: &str = "notice.toml";
 
@@ -20,7 +23,7 @@ pub enum Command {
     Verify(verify::Args),
     /// Print the number of the release that you have: the program's version, and its snapshot's height
     Version(Trusted),
-    /// Print the maintainer's public key, in the form that `ssh-keygen` takes
+    /// Print the key that signs releases, in the form that `ssh-keygen` takes
     Key(Trusted),
     /// Sign a folder of packages, and a notice of the release. This needs no node, so the key can stay offline
     Sign(sign::Args),
@@ -54,7 +57,8 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             context.show(&json!({ "version": version }), |_| version.to_string())
         }
         Command::Key(trusted) => {
-            let line = allowed_signer(&maintainer::public_key(&trusted.read(context)?)?);
+            let book = stored_book(&context.folder()?, trusted.read(context)?.into())?;
+            let line = allowed_signer(&book.release_key().context(NO_MAINTAINER)?);
             context.show(&json!({ "allowed_signer": line }), |_| line.clone())
         }
         Command::Publish { notice } => {

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::NOTICE_FILE;
 use crate::cli::{Context, parse};
-use crate::maintainer::{Files, signing_key};
+use crate::maintainer::Files;
 
 /// How the installer's name and the names of Rust's targets begin.
 const PLATFORMS: [&str; 9] =
@@ -38,7 +38,7 @@ pub struct Args {
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let Args { folder, text, program, serial, files } = args;
     let network = Network::read(&files.network)?;
-    let key = signing_key(&network, &files.key())?;
+    let key = files.release_key(&network)?;
     crate::snapshot::warn_if_unsigned(&network);
     let version = network.release_version(program);
     let serial = serial.unwrap_or(UNIX_EPOCH.elapsed()?.as_millis().try_into()?);

@@ -6,13 +6,13 @@ use anyhow::{Context as _, ensure};
 use kestrel_network::{Network, Sums, hash_file, program_version};
 use kestrel_node::api::{NewestNotice, NoticePoll, StatusReply};
 use kestrel_node::folder::{NETWORK_FILE, is_in_use};
-use kestrel_node::{stored_announcement, unsaved_serial};
+use kestrel_node::{stored_book, unsaved_serial};
 use kestrel_protocol::Reason;
 use serde_json::json;
 
 use super::Trusted;
 use crate::cli::{Context, parse};
-use crate::maintainer;
+use crate::maintainer::NO_MAINTAINER;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,8 +27,25 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
     let (network, shown) = (trusted.read(context)?, file.display());
     ensure!(file.is_file(), "{shown} is not a file; name the package that you downloaded");
     let (sha256, folder) = (hash_file(&file)?, file.parent().unwrap_or(Path::new("")));
-    let Sums { version, serial, packages, .. } =
-        Sums::read(folder, &maintainer::public_key(&network)?, &network.id())?;
+    let data = context.folder()?;
+    let kept = Network::read(&data.join(NETWORK_FILE));
+    let roots = |network: &Network| network.keys.as_ref().map(|keys| keys.roots);
+    let shares_roots =
+        kept.as_ref().is_ok_and(|it| roots(it).is_some() && roots(it) == roots(&network));
+    let has_node = match kept {
+        Ok(kept) => kept.id() == network.id(),
+        Err(error) => !error.is_missing() || is_in_use(&data),
+    };
+    let is_running = has_node && is_in_use(&data);
+    let heard = is_running.then(|| context.client()?.get::<NewestNotice>("/v1/notice", &[]));
+    let heard = heard.transpose().context("cannot ask the node whether it has been withdrawn")?;
+    // The node has just asked every provider, so it knows whether the key has been replaced.
+    let book = stored_book(&data, network.clone().into())?;
+    let key = match heard.as_ref().and_then(|it| it.release_key.as_ref()) {
+        Some(key) if shares_roots => key.parse()?,
+        _ => book.release_key().context(NO_MAINTAINER)?,
+    };
+    let Sums { version, serial, packages, .. } = Sums::read(folder, &key, &network.id())?;
     // Browsers rename files, so only the bytes count.
     let package = packages.iter().find(|package| package.sha256 == sha256).with_context(|| {
         format!(
@@ -43,17 +60,9 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
         version >= installed,
         "{shown} is the maintainer's release {version}, which is older than your {installed}"
     );
-    let data = context.folder()?;
-    let has_node = match Network::read(&data.join(NETWORK_FILE)) {
-        Ok(kept) => kept.id() == network.id(),
-        Err(error) => !error.is_missing() || is_in_use(&data),
-    };
-    let is_running = has_node && is_in_use(&data);
-    let heard = is_running.then(|| context.client()?.get::<NewestNotice>("/v1/notice", &[]));
-    let heard = heard.transpose().context("cannot ask the node whether it has been withdrawn")?;
     let poll = heard.as_ref().map(|it| it.poll).unwrap_or_default();
     let heard = heard.filter(|it| it.serial > Some(serial)).and_then(|it| it.version);
-    let saved = stored_announcement(&data, network.into())?.filter(|it| it.serial > serial);
+    let saved = book.announcement().filter(|it| it.serial > serial);
     let unsaved =
         unsaved_serial(&data).with_context(|| format!("cannot list {}", data.display()))?;
     let unsaved = (unsaved > Some(serial)).then(|| "another release".to_owned());

@@ -24,7 +24,7 @@ impl Site {
         text(self.signing(version, network).args(["--text", words]).output().unwrap()).unwrap();
     }
 
-    fn text(&self, line: &str) -> String {
+    pub fn text(&self, line: &str) -> String {
         text(self.command(line).output().unwrap()).unwrap()
     }
 

@@ -8,6 +8,7 @@ mod full_disk;
 mod init;
 #[cfg(target_os = "linux")]
 mod installed;
+mod keys;
 mod monitors;
 mod open_files;
 #[path = "../programs/mod.rs"]
@@ -62,6 +63,7 @@ impl Site {
             vec![Provider { name: "first".into(), key, addresses: vec![listen.parse().unwrap()] }];
         let network = Network {
             maintainer: Some((&maintainer).into()),
+            keys: None,
             ..kestrel_basechain::network(&history, &mut world, Roster::new(1, providers))
         };
         network.write(&folder.path().join("network.toml")).unwrap();

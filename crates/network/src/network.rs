@@ -8,9 +8,12 @@ use kestrel_protocol::{NetworkId, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::file::{FileError, read_up_to_version, with_version, write_public};
-use crate::{Endpoint, Notice, PublicKey, Release, ReleaseSignature, Revoked, Roster, RosterError};
+use crate::{
+    Delegation, DelegationError, Endpoint, Keys, Notice, PublicKey, Release, ReleaseSignature,
+    Revoked, Roster, RosterError,
+};
 
-/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`, and version 3 its `poll_window`.
+/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`, and version 3 `keys` and the roster's `poll_window`.
 const VERSION: u32 = 3;
 const MAX_PREFIX_BYTES: usize = 16;
 
@@ -28,8 +31,10 @@ pub struct Network {
     /// Whether nodes may dial loopback and private addresses that they hear of. For test networks.
     #[serde(default)]
     pub private_addresses: bool,
-    /// Signs releases and later rosters. Without one, the roster changes only with this file.
+    /// Signs releases and later rosters in a network that has no `keys`. With neither, the roster
+    /// changes only with this file.
     pub maintainer: Option<PublicKey>,
+    pub keys: Option<Keys>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revoked: Vec<Revoked>,
     /// What the file pins, signed or not. A node may use only [`Network::signed_release`].
@@ -51,6 +56,10 @@ pub enum NetworkError {
     Genesis(#[from] GenesisError),
     #[error("{0}")]
     Roster(#[from] RosterError),
+    #[error("{0}")]
+    Keys(#[from] DelegationError),
+    #[error("`maintainer` has no say beside `keys`; remove one of them")]
+    TwoAuthorities,
     #[error("the checkpoint is not the block of the genesis")]
     Checkpoint,
     #[error(
@@ -69,6 +78,19 @@ impl Network {
         let identity = postcard::to_stdvec(&(&self.chain, self.mark, &self.genesis))
             .expect("a vector takes any network");
         blake3::derive_key("kestrel network id 1", &identity)
+    }
+
+    pub fn delegation(&self) -> Option<&Delegation> {
+        self.keys.as_ref().map(|keys| &keys.delegation)
+    }
+
+    pub fn roster_key(&self) -> Option<PublicKey> {
+        self.delegation().map(|it| it.roster_key).or(self.maintainer)
+    }
+
+    /// A node may have heard of a later one.
+    pub fn release_key(&self) -> Option<PublicKey> {
+        self.delegation().map(|it| it.release_key).or(self.maintainer)
     }
 
     /// The protocol's view of this network, under its own roster or a later one.
@@ -90,6 +112,10 @@ impl Network {
         self.chain.validate()?;
         self.genesis.validate()?;
         self.roster.validate()?;
+        self.keys.iter().try_for_each(Keys::validate)?;
+        if self.keys.is_some() && self.maintainer.is_some() {
+            return Err(NetworkError::TwoAuthorities);
+        }
         // The prefix chooses the wallet's keys, and another spelling would pass for a test chain's.
         let prefix = &self.coin_prefix;
         let plain = prefix.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit());
@@ -126,9 +152,9 @@ impl Network {
         let is_plain = self.signatures.is_empty()
             && self.revoked.is_empty()
             && self.roster.monitors.is_empty();
-        let version = match (self.roster.poll_window, is_plain) {
-            (0, true) => 1,
-            (0, false) => 2,
+        let version = match (self.roster.poll_window, &self.keys, is_plain) {
+            (0, None, true) => 1,
+            (0, None, false) => 2,
             _ => VERSION,
         };
         with_version(

@@ -25,11 +25,11 @@ pub trait Notice: Serialize + DeserializeOwned {
 #[serde(deny_unknown_fields)]
 pub struct Signed<T> {
     #[serde(with = "hex")]
-    signature: [u8; 64],
+    pub(crate) signature: [u8; 64],
     pub notice: T,
 }
 
-fn signed_bytes<T: Notice>(notice: &T, network: &NetworkId) -> Vec<u8> {
+pub(crate) fn signed_bytes<T: Notice>(notice: &T, network: &NetworkId) -> Vec<u8> {
     postcard::to_extend(notice, [T::DOMAIN, network].concat()).expect("a vector takes any notice")
 }
 

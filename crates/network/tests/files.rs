@@ -24,6 +24,7 @@ fn network() -> Network {
         coin_prefix: "bcrt".into(),
         private_addresses: false,
         maintainer: Some((&key(0)).into()),
+        keys: None,
         revoked: Vec::new(),
         signatures: Vec::new(),
         release: Some(Release { hash: [3; 32], bytes: 1_000, block: checkpoint.id }),

@@ -15,6 +15,7 @@ pub fn network() -> Network {
         coin_prefix: "bcrt".into(),
         private_addresses: false,
         maintainer: None,
+        keys: None,
         revoked: Vec::new(),
         signatures: Vec::new(),
         release: None,

@@ -55,7 +55,7 @@ pub use platform::{allow_many_files, interrupted};
 pub use services::release::Trust;
 pub use services::release::audit::Audit;
 pub use services::release::with_noted_signatures;
-pub use services::roster::{stored_announcement, stored_roster, unsaved_serial};
+pub use services::roster::{stored_book, stored_roster, unsaved_serial};
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};
 pub use view::View;
 

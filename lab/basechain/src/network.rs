@@ -13,6 +13,7 @@ pub fn network(history: &History, world: &mut World, roster: Roster) -> Network 
         coin_prefix: "bcrt".into(),
         private_addresses: true,
         maintainer: None,
+        keys: None,
         revoked: Vec::new(),
         signatures: Vec::new(),
         release: None,

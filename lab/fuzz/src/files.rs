@@ -6,8 +6,8 @@ use std::str::FromStr;
 
 use kestrel_ledger::{Address, LedgerHash, Tokens};
 use kestrel_network::{
-    Announcement, Endpoint, Network, Provider, PublicKey, Roster, Signed, SigningKey, Version,
-    Whereabouts, read_key,
+    Announcement, Delegation, Endpoint, Keys, Network, Provider, PublicKey, Roster, RosterFile,
+    Signed, SignedDelegation, SigningKey, Version, Whereabouts, read_key,
 };
 use kestrel_store::Pin;
 use kestrel_wallet::api::Units;
@@ -50,6 +50,7 @@ pub fn network() -> Network {
         coin_prefix: "bcrt".into(),
         private_addresses: false,
         maintainer: Some((&key()).into()),
+        keys: None,
         revoked: Vec::new(),
         signatures: Vec::new(),
         release: Some(kestrel_network::Release {
@@ -73,13 +74,31 @@ fn as_file<T>(bytes: &[u8], read: impl FnOnce(&Path) -> T) -> T {
     read(file.path())
 }
 
+fn root(seed: u8) -> SigningKey {
+    SigningKey::from_bytes(&[10 + seed; 32])
+}
+
+pub fn with_roots() -> Network {
+    let delegation = Delegation::new(&network().roster, (&key()).into(), (&key()).into());
+    let keys = Keys { roots: [0, 1, 2].map(|seed| (&root(seed)).into()), delegation };
+    Network { maintainer: None, keys: Some(keys), ..network() }
+}
+
+/// For roster 2.
+pub fn delegation() -> SignedDelegation {
+    let roster = Roster { number: 2, ..network().roster };
+    let mut signed =
+        SignedDelegation::new(Delegation::new(&roster, (&key()).into(), (&key()).into()));
+    (0..2).for_each(|seed| signed.approve(&root(seed), &network().id()));
+    signed
+}
+
 /// The bytes as each kind of TOML file. A network that passes must be usable.
 pub const NETWORK_FILE: Target = Target {
     name: "network_file",
     run: |data| {
         as_file(data, |path| {
-            let _ =
-                (read_key(path), Signed::<Roster>::read(path), Signed::<Whereabouts>::read(path));
+            let _ = (read_key(path), RosterFile::read(path), Signed::<Whereabouts>::read(path));
             let Ok(network) = Network::read(path) else { return };
             let _ = (
                 network.rules(&network.roster),
@@ -92,8 +111,9 @@ pub const NETWORK_FILE: Target = Target {
     },
     seeds: || {
         let signed = Signed::new(network().roster, &network().id(), &key()).unwrap();
+        let signed = RosterFile::new(signed, Some(delegation()));
         let roster = as_file(b"", |path| signed.write(path).map(|()| std::fs::read(path)));
-        vec![network().to_toml().into(), roster.unwrap().unwrap()]
+        vec![network().to_toml().into(), with_roots().to_toml().into(), roster.unwrap().unwrap()]
     },
 };
 

@@ -9,7 +9,7 @@ use kestrel_protocol::{Blame, Evidence, Records};
 use kestrel_store::{MemoryDisk, replace_file};
 use serde_json::json;
 
-use crate::files::{announcement, key, network, whereabouts};
+use crate::files::{announcement, delegation, key, network, whereabouts, with_roots};
 use crate::fixture::{END_TIME, FIXTURE};
 use crate::peers::Honest;
 use crate::{Target, machine};
@@ -88,11 +88,13 @@ pub const NOTICES: Target = Target {
     name: "notices",
     run: |data| {
         let Some(notices) = Notices::decode(data) else { return };
-        let mut told = Book::new(Arc::new(network()), Notices::default());
+        let mut told = Book::new(Arc::new(with_roots()), Notices::default());
         let _ = told.merge(notices.clone(), Duration::ZERO);
         for book in [told, Book::new(Arc::new(network()), notices)] {
             let (held, signed) = (book.notices(), signed());
             assert!(held.roster.is_none() || held.roster == signed.roster);
+            let terms = |it: &Notices| it.delegation.clone().map(|it| it.delegation);
+            assert!(held.delegation.is_none() || terms(held) == terms(&signed));
             assert!(held.moves.is_empty() || held.moves == signed.moves);
             assert!(held.announcement.is_none() || held.announcement == signed.announcement);
             assert_eq!(book.roster().providers, network().roster.providers);
@@ -105,5 +107,5 @@ fn signed() -> Notices {
     let (id, roster) = (network().id(), Roster { number: 2, ..network().roster });
     let moves = vec![Signed::new(whereabouts(), &id, &key()).unwrap()];
     let roster = Some(Signed::new(roster, &id, &key()).unwrap());
-    Notices { roster, moves, announcement: Some(announcement()) }
+    Notices { roster, delegation: Some(delegation()), moves, announcement: Some(announcement()) }
 }

@@ -303,6 +303,9 @@ pub struct NewestNotice {
     /// The release that the notice announces. Null if there is no notice.
     pub version: Option<String>,
     pub serial: Option<u64>,
+    /// The key that signs releases, by the newest delegation. Null if the network has no maintainer.
+    #[serde(default)]
+    pub release_key: Option<String>,
     #[serde(flatten)]
     pub poll: NoticePoll,
 }

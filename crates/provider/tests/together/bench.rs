@@ -83,6 +83,7 @@ impl Bench {
         let roster = Roster::new(1, (0..providers).map(listed).collect());
         let network = Network {
             maintainer: Some((&maintainer()).into()),
+            keys: None,
             ..kestrel_basechain::network(&history, &mut world, roster)
         };
         let owners = world.watched();

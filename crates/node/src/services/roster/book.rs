@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_network::{
-    Announcement, Endpoint, Network, Notice, Provider, PublicKey, Roster, Signed, SigningKey,
-    Whereabouts,
+    APPROVALS_NEEDED, Announcement, Delegation, DelegationError, Endpoint, Network, Provider,
+    PublicKey, Roster, Signed, SignedDelegation, SigningKey, Whereabouts,
 };
 use kestrel_protocol::limits::MAX_PROVIDERS;
 use kestrel_protocol::{NetworkId, added_field};
@@ -29,11 +29,15 @@ struct Encoded {
     announcement: Option<Signed<Announcement>>,
     #[serde(deserialize_with = "added_field")]
     poll_window: u8,
+    #[serde(deserialize_with = "added_field")]
+    delegation: Option<SignedDelegation>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notices {
     pub roster: Option<Signed<Roster>>,
+    /// It counts only beside a roster that it allows, since a node that took it alone would have none.
+    pub delegation: Option<SignedDelegation>,
     /// In the roster's order, so that two nodes that hold the same notices have the same bytes.
     pub moves: Vec<Signed<Whereabouts>>,
     pub announcement: Option<Signed<Announcement>>,
@@ -41,30 +45,43 @@ pub struct Notices {
 
 impl Notices {
     pub fn encode(&self) -> Vec<u8> {
-        let Self { roster, moves, announcement } = self.clone();
+        let Self { roster, delegation, moves, announcement } = self.clone();
         let monitors = roster.as_ref().map(|it| it.notice.monitors.clone()).unwrap_or_default();
         let poll_window = roster.as_ref().map_or(0, |it| it.notice.poll_window);
         let roster = roster.map(|signed| signed.map(|it| (it.number, it.providers)));
         postcard::to_extend(
-            &Encoded { roster, moves, monitors, announcement, poll_window },
+            &Encoded { roster, moves, monitors, announcement, poll_window, delegation },
             vec![VERSION],
         )
         .expect("a vector takes any notices")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let Encoded { roster, moves, monitors, announcement, poll_window } =
+        let Encoded { roster, moves, monitors, announcement, poll_window, delegation } =
             postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
         let roster = roster.map(|it| {
             it.map(|(number, providers)| Roster { number, providers, monitors, poll_window })
         });
-        (moves.len() <= MAX_PROVIDERS).then_some(Self { roster, moves, announcement })
+        (moves.len() <= MAX_PROVIDERS).then_some(Self { roster, delegation, moves, announcement })
     }
 }
 
 /// A notice that claims to be news is not signed by the key that it needs.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Forged;
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Forged {
+    #[error("this network's maintainer did not sign that roster")]
+    Roster,
+    #[error(
+        "that roster has the approval of {0} root keys of this network, and needs {APPROVALS_NEEDED}"
+    )]
+    Delegation(usize),
+    #[error("{0}")]
+    Unapproved(#[from] DelegationError),
+    #[error("the maintainer did not sign that notice for this network")]
+    Announcement,
+    #[error("a provider did not sign its new address")]
+    Move,
+}
 
 pub struct Book {
     network: Arc<Network>,
@@ -81,9 +98,9 @@ impl Book {
     pub fn new(network: Arc<Network>, kept: Notices) -> Self {
         let (held, moved_at, early) = Default::default();
         let mut book = Self { id: network.id(), network, held, moved_at, early };
-        let Notices { roster, moves, announcement } = kept;
+        let Notices { roster, delegation, moves, announcement } = kept;
         for kind in [
-            Notices { roster, ..Notices::default() },
+            Notices { roster, delegation, ..Notices::default() },
             Notices { moves, ..Notices::default() },
             Notices { announcement, ..Notices::default() },
         ] {
@@ -117,17 +134,68 @@ impl Book {
         roster
     }
 
-    /// Whether it lists another roster with that one's number.
-    pub fn has_rival_of(&self, roster: &Roster) -> bool {
-        self.listed().number == roster.number && self.listed() != roster
+    /// Whether it lists a later roster, or another with that one's number.
+    pub fn is_past(&self, roster: &Roster) -> bool {
+        self.listed().number >= roster.number && self.listed() != roster
     }
 
     pub fn announcement(&self) -> Option<&Announcement> {
         self.held.announcement.as_ref().map(|signed| &signed.notice)
     }
 
-    pub fn is_by_maintainer(&self, signed: &Signed<impl Notice>) -> bool {
-        self.network.maintainer.is_some_and(|key| signed.is_by(&key, &self.id))
+    /// The newest one. None if the network has no root keys.
+    fn delegation(&self) -> Option<&Delegation> {
+        self.held.delegation.as_ref().map(|it| &it.delegation).or(self.network.delegation())
+    }
+
+    pub fn release_key(&self) -> Option<PublicKey> {
+        self.delegation().map(|it| it.release_key).or(self.network.maintainer)
+    }
+
+    pub fn is_by_release_key(&self, signed: &Signed<Announcement>) -> bool {
+        self.release_key().is_some_and(|key| signed.is_by(&key, &self.id))
+    }
+
+    /// A signed copy of the network file's own is news too, for nodes with an older file.
+    fn is_new_delegation(&self, offered: &Delegation) -> bool {
+        self.delegation().is_some_and(|held| {
+            offered.since > held.since || offered == held && self.held.delegation.is_none()
+        })
+    }
+
+    /// The offered roster and delegation, as far as they are news. Any roster under a later delegation
+    /// replaces the one that is held, whatever a stolen key has signed.
+    fn newer_roster(
+        &self,
+        roster: Option<Signed<Roster>>,
+        delegation: Option<SignedDelegation>,
+    ) -> Result<Notices, Forged> {
+        // A signed copy of the network file's own roster is kept too, for nodes with an older file.
+        let roster = roster.filter(|it| it.notice.number >= self.network.roster.number);
+        let Some(roster) = roster else { return Ok(Notices::default()) };
+        let own = self.delegation().map(|it| it.since);
+        let offered = own.and(delegation.as_ref().map(|it| it.delegation.since));
+        let held = self.held.roster.as_ref().map(|it| it.notice.number);
+        let is_newer = (offered.or(own), Some(roster.notice.number)) > (own, held);
+        let delegation = delegation.filter(|it| self.is_new_delegation(&it.delegation));
+        if let Some((delegation, keys)) = delegation.as_ref().zip(self.network.keys.as_ref()) {
+            let approvals = delegation.approvals(&keys.roots, &self.id);
+            if approvals < APPROVALS_NEEDED {
+                return Err(Forged::Delegation(approvals));
+            }
+        }
+        if !is_newer {
+            let roster = self.held.roster.clone().filter(|_| delegation.is_some());
+            return Ok(Notices { roster, delegation, ..Notices::default() });
+        }
+        let terms = delegation.as_ref().map(|it| &it.delegation).or(self.delegation());
+        let key = terms.map(|it| it.roster_key).or(self.network.maintainer);
+        if !key.is_some_and(|key| roster.is_by(&key, &self.id)) {
+            return Err(Forged::Roster);
+        }
+        terms.map_or(Ok(()), |terms| terms.allows(&roster.notice))?;
+        let delegation = delegation.or_else(|| self.held.delegation.clone());
+        Ok(Notices { roster: Some(roster), delegation, ..Notices::default() })
     }
 
     fn move_of(&self, key: &PublicKey) -> Option<&Whereabouts> {
@@ -136,18 +204,15 @@ impl Book {
 
     /// Takes whatever is newer than what it holds, and returns that. If any of it is forged, it takes nothing.
     pub fn merge(&mut self, offered: Notices, now: Duration) -> Result<Notices, Forged> {
-        // A signed copy of the network file's own roster is kept too, for nodes with an older file.
-        let held = self.held.roster.as_ref().map(|signed| signed.notice.number);
-        let is_newer = |roster: &Roster| {
-            Some(roster.number) > held && roster.number >= self.network.roster.number
-        };
-        let roster = offered.roster.filter(|signed| is_newer(&signed.notice));
-        let serial = self.announcement().map(|held| held.serial);
+        let Notices { roster, delegation, .. } =
+            self.newer_roster(offered.roster, offered.delegation)?;
+        let key = delegation.as_ref().map(|it| it.delegation.release_key).or(self.release_key());
+        // A new release key ends the old key's notice, so its thief's serial binds nobody.
+        let kept = self.held.announcement.clone().filter(|_| key == self.release_key());
+        let serial = kept.as_ref().map(|held| held.notice.serial);
         let announcement = offered.announcement.filter(|it| Some(it.notice.serial) > serial);
-        if !roster.iter().all(|it| self.is_by_maintainer(it))
-            || !announcement.iter().all(|it| self.is_by_maintainer(it))
-        {
-            return Err(Forged);
+        if !announcement.iter().all(|it| key.is_some_and(|key| it.is_by(&key, &self.id))) {
+            return Err(Forged::Announcement);
         }
 
         let listed = roster.as_ref().map_or(self.listed(), |signed| &signed.notice);
@@ -158,7 +223,7 @@ impl Book {
             listed.find(key).is_some() && newest.is_none_or(|newest| *number > newest.number)
         });
         if !moves.iter().all(|signed| signed.is_by(&signed.notice.key, &self.id)) {
-            return Err(Forged);
+            return Err(Forged::Move);
         }
 
         moves.sort_by_key(|signed| signed.notice.number);
@@ -168,7 +233,8 @@ impl Book {
         let moves: Vec<_> = self.early.extract_if(|key, _| is_rested(key)).map(|it| it.1).collect();
         self.moved_at.extend(moves.iter().map(|signed| (signed.notice.key, now)));
         self.held.roster = roster.clone().or(self.held.roster.take());
-        self.held.announcement = announcement.clone().or(self.held.announcement.take());
+        self.held.announcement = announcement.clone().or(kept);
+        self.held.delegation = delegation.clone().or(self.held.delegation.take());
         let newest = |key: PublicKey| {
             let of_key =
                 self.held.moves.iter().chain(&moves).filter(|signed| signed.notice.key == key);
@@ -176,7 +242,7 @@ impl Book {
         };
         self.held.moves =
             self.listed().providers.iter().filter_map(|provider| newest(provider.key)).collect();
-        Ok(Notices { roster, moves, announcement })
+        Ok(Notices { roster, delegation, moves, announcement })
     }
 
     /// When a merge would take a move that has come early.
@@ -210,6 +276,8 @@ impl Book {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_network::Keys;
+
     use super::*;
 
     const MAINTAINER: u8 = 99;
@@ -258,7 +326,7 @@ mod tests {
     #[test]
     fn only_a_higher_roster_from_the_maintainer_is_taken() {
         let (mut book, now) = (book(), Duration::ZERO);
-        assert_eq!(book.merge(new_roster(6, &[3], 1), now), Err(Forged));
+        assert_eq!(book.merge(new_roster(6, &[3], 1), now), Err(Forged::Roster));
         assert_eq!(book.merge(new_roster(4, &[3], MAINTAINER), now), Ok(Notices::default()));
         book.merge(new_roster(5, &[3], MAINTAINER), now).unwrap();
         assert_eq!(book.roster(), roster(5, &[1, 2]));
@@ -285,8 +353,11 @@ mod tests {
     #[test]
     fn only_a_later_announcement_from_this_networks_maintainer_is_taken() {
         let (mut book, id, now) = (book(), book().id, Duration::ZERO);
-        assert_eq!(book.merge(announcing(5, 9, id, 1), now), Err(Forged));
-        assert_eq!(book.merge(announcing(5, 9, [7; 32], MAINTAINER), now), Err(Forged));
+        assert_eq!(book.merge(announcing(5, 9, id, 1), now), Err(Forged::Announcement));
+        assert_eq!(
+            book.merge(announcing(5, 9, [7; 32], MAINTAINER), now),
+            Err(Forged::Announcement)
+        );
         for news in [announcing(5, 90, id, MAINTAINER), announcing(6, 9, id, MAINTAINER)] {
             assert_eq!(book.merge(news.clone(), now), Ok(news));
         }
@@ -299,6 +370,105 @@ mod tests {
             assert_eq!(news, Ok(Notices::default()));
         }
         assert_eq!(book.announcement().unwrap().version.minor, 9);
+    }
+
+    const ROOTS: [u8; 3] = [91, 92, 93];
+    const RELEASE: u8 = 98;
+
+    fn terms(number: u32, seeds: &[u8], keys: [u8; 2]) -> Delegation {
+        let [roster_key, release_key] = keys.map(|seed| (&key(seed)).into());
+        Delegation::new(&roster(number, seeds), roster_key, release_key)
+    }
+
+    fn book_with_roots() -> Book {
+        let delegation = terms(5, &[1, 2, 3], [MAINTAINER, RELEASE]);
+        let keys = Keys { roots: ROOTS.map(|seed| (&key(seed)).into()), delegation };
+        let roster = roster(5, &[1, 2, 3]);
+        let network = Network { keys: Some(keys), roster, ..crate::fixtures::network() };
+        Book::new(Arc::new(network), Notices::default())
+    }
+
+    fn delegating(number: u32, seeds: &[u8], keys: [u8; 2], roots: &[u8]) -> Notices {
+        let mut signed = SignedDelegation::new(terms(number, seeds, keys));
+        roots.iter().for_each(|&root| signed.approve(&key(root), &book().id));
+        Notices { delegation: Some(signed), ..new_roster(number, seeds, keys[0]) }
+    }
+
+    #[test]
+    fn the_roster_key_only_drops_a_minority_and_within_its_numbers() {
+        let mut book = book_with_roots();
+        let mut moved = roster(6, &[1, 2, 3]);
+        moved.providers[0].addresses = at("thief");
+        let monitored = Roster { monitors: roster(0, &[3]).providers, ..roster(6, &[1, 2]) };
+        let number = DelegationError::Number { number: 106, first: 5, last: 105 };
+        for (roster, cause) in [
+            (roster(6, &[1, 2, 4]), DelegationError::Host("p4".into())),
+            (moved, DelegationError::Host("p1".into())),
+            (monitored, DelegationError::Host("p3".into())),
+            (roster(6, &[1]), DelegationError::Minority { kept: 1, approved: 3 }),
+            (roster(106, &[1, 2]), number),
+        ] {
+            let roster = Signed::new(roster, &book.id, &key(MAINTAINER)).ok();
+            let taken = book.merge(Notices { roster, ..Notices::default() }, Duration::ZERO);
+            assert_eq!(taken, Err(cause.into()));
+        }
+        assert_eq!(
+            book.merge(new_roster(6, &[1, 2], RELEASE), Duration::ZERO),
+            Err(Forged::Roster)
+        );
+        book.merge(new_roster(105, &[1, 2], MAINTAINER), Duration::ZERO).unwrap();
+        assert_eq!(book.roster(), roster(105, &[1, 2]));
+    }
+
+    #[test]
+    fn a_delegation_needs_two_roots_and_a_roster_that_it_allows() {
+        let (mut book, now) = (book_with_roots(), Duration::ZERO);
+        for (roots, count) in [(&[][..], 0), (&[91], 1), (&[91, 91], 1), (&[91, MAINTAINER], 1)] {
+            let taken = book.merge(delegating(6, &[7], [70, 71], roots), now);
+            assert_eq!(taken, Err(Forged::Delegation(count)));
+        }
+        let sound = delegating(6, &[7], [70, 71], &[91, 93]);
+        let alone = Notices { roster: None, ..sound.clone() };
+        assert_eq!(book.merge(alone, now), Ok(Notices::default()));
+        let beside_old =
+            Notices { roster: new_roster(7, &[7], MAINTAINER).roster, ..sound.clone() };
+        assert_eq!(book.merge(beside_old, now), Err(Forged::Roster));
+        assert_eq!(book.release_key(), Some((&key(RELEASE)).into()));
+        assert_eq!(book.merge(sound.clone(), now), Ok(sound));
+        assert_eq!((book.roster(), book.release_key()), (roster(6, &[7]), Some((&key(71)).into())));
+    }
+
+    #[test]
+    fn a_theft_ends_in_whatever_order_a_node_hears_of_it_and_of_the_new_keys() {
+        let id = book().id;
+        let news = [
+            new_roster(105, &[1, 2], MAINTAINER),
+            announcing(u64::MAX, 66, id, RELEASE),
+            delegating(6, &[1, 2, 3], [70, 71], &[92, 93]),
+            Notices {
+                announcement: announcing(1, 9, id, 71).announcement,
+                roster: new_roster(7, &[2, 3], 70).roster,
+                ..delegating(6, &[1, 2, 3], [70, 71], &[92, 93])
+            },
+        ];
+        let orders = (0..256).map(|code| [0, 2, 4, 6].map(|shift| code >> shift & 3));
+        for order in orders.filter(|order| (0..4).all(|it| order.contains(&it))) {
+            let mut book = book_with_roots();
+            for place in order {
+                let _ = book.merge(news[place].clone(), Duration::ZERO);
+                let kept = Notices::decode(&book.notices().encode()).unwrap();
+                book = Book::new(book.network.clone(), kept);
+            }
+            assert_eq!(book.notices(), &news[3], "{order:?}");
+        }
+    }
+
+    #[test]
+    fn a_delegation_replays_no_roster_in_a_network_without_roots() {
+        let mut book = book();
+        book.merge(new_roster(7, &[2], MAINTAINER), Duration::ZERO).unwrap();
+        let replayed = delegating(6, &[1], [MAINTAINER, RELEASE], &[]);
+        assert_eq!(book.merge(replayed, Duration::ZERO), Ok(Notices::default()));
     }
 
     #[test]
@@ -319,7 +489,7 @@ mod tests {
         let signed = Signed::new(roster.clone(), &book().id, &key(MAINTAINER)).ok();
         let (mut book, bytes) = (book(), Notices { roster: signed, ..Notices::default() }.encode());
         let mut merge = |bytes| book.merge(Notices::decode(bytes).unwrap(), Duration::ZERO);
-        assert_eq!(merge(&bytes[..plain.len()]), Err(Forged));
+        assert_eq!(merge(&bytes[..plain.len()]), Err(Forged::Roster));
         merge(&bytes).unwrap();
         assert_eq!(book.roster(), roster);
     }
@@ -330,7 +500,7 @@ mod tests {
         let signed = Signed::new(roster.clone(), &book().id, &key(MAINTAINER)).ok();
         let (mut book, bytes) = (book(), Notices { roster: signed, ..Notices::default() }.encode());
         let mut merge = |bytes| book.merge(Notices::decode(bytes).unwrap(), Duration::ZERO);
-        assert_eq!(merge(&bytes[..bytes.len() - 1]), Err(Forged));
+        assert_eq!(merge(&bytes[..bytes.len() - 2]), Err(Forged::Roster));
         merge(&bytes).unwrap();
         assert_eq!(book.roster(), roster);
     }
@@ -342,7 +512,7 @@ mod tests {
             book.merge(notices, now).map(|_| book.roster().providers[0].addresses.clone())
         };
         let moved_to = |host| Ok([at(host), at("old")].concat());
-        assert_eq!(offer(new_move(1, 10, "thief", 2), Duration::ZERO), Err(Forged));
+        assert_eq!(offer(new_move(1, 10, "thief", 2), Duration::ZERO), Err(Forged::Move));
         assert_eq!(offer(new_move(3, 10, "stranger", 3), Duration::ZERO), Ok(at("old")));
         assert_eq!(offer(new_move(1, 10, "new", 1), Duration::ZERO), moved_to("new"));
         assert_eq!(offer(new_move(1, 11, "newer", 1), MOVE_INTERVAL / 2), moved_to("new"));

@@ -41,12 +41,9 @@ pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Result<Roster, E
     Ok(load(disk, network)?.roster())
 }
 
-/// The newest notice of a release that a data folder holds. The folder need not exist.
-pub fn stored_announcement(
-    folder: &Path,
-    network: Arc<Network>,
-) -> Result<Option<Announcement>, Error> {
-    Ok(book_of(std::fs::read(folder.join(FILE)), network)?.announcement().cloned())
+/// The notices that a data folder holds. The folder need not exist.
+pub fn stored_book(folder: &Path, network: Arc<Network>) -> Result<Book, Error> {
+    book_of(std::fs::read(folder.join(FILE)), network)
 }
 
 /// The highest serial of any notice of a release that the node of a data folder could not save.
@@ -72,6 +69,12 @@ fn save(disk: &dyn Disk, notices: &[u8], serial: Option<u64>) -> std::io::Result
         };
     }
     saved
+}
+
+/// The notices of a key that has been replaced withdraw nothing, whatever their serials.
+fn forget_unsaved(disk: &dyn Disk) {
+    let files = disk.list().into_iter().flatten();
+    files.filter(|it| it.name.starts_with(UNSAVED_PREFIX)).for_each(|it| _ = disk.remove(&it.name));
 }
 
 /// Gives a new folder inside a data folder the notices that the outer one has. They are checked when loaded.
@@ -103,7 +106,9 @@ fn book_of(file: std::io::Result<impl AsRef<[u8]>>, network: Arc<Network>) -> Re
 
 /// Only a later release is shown, so no notice leads anyone to an older one.
 fn show_update(handle: &Handle, book: &Book) {
-    let Some(Announcement { version, text, .. }) = book.announcement() else { return };
+    let Some(Announcement { version, text, .. }) = book.announcement() else {
+        return handle.0.update.store(None);
+    };
     let network = with_noted_signatures(handle.network().clone(), &handle.config().folder);
     let installed = network.release_version(program_version());
     let update = (*version > installed).then(|| {
@@ -170,14 +175,19 @@ impl Keeper {
     /// Takes what is new, passes it on and saves it.
     async fn learn(&self, offered: Notices) -> Result<std::io::Result<()>, Forged> {
         let mut state = self.state.lock().await;
+        let release_key = state.book.release_key();
         let news = state.book.merge(offered, self.handle.clock().elapsed())?;
+        if state.book.release_key() != release_key {
+            let disk = self.disk.clone();
+            blocking(move || forget_unsaved(&*disk)).await;
+        }
         self.offered.notify_one();
         if news != Notices::default() {
             state.encoded = state.book.notices().encode().into();
             (state.hash, state.saved) = (blake3::hash(&state.encoded), false);
             self.spread(state.book.roster(), &news);
         }
-        if news.announcement.is_some() {
+        if news.announcement.is_some() || news.delegation.is_some() {
             show_update(&self.handle, &state.book);
         }
         if state.saved {

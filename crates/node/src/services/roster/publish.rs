@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_network::{Announcement, Roster, Signed};
+use kestrel_network::{Announcement, RosterFile, Signed};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -35,22 +35,21 @@ pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
 )]
 async fn publish_roster(
     State(keeper): State<Arc<Keeper>>,
-    Body(signed): Body<Signed<Roster>>,
+    Body(file): Body<RosterFile>,
 ) -> Result<Json<PublishedRoster>, ApiError> {
-    let forged = |Forged| {
-        ApiError::bad_request("bad_signature", "this network's maintainer did not sign that roster")
-    };
+    let forged = |cause: Forged| ApiError::bad_request("bad_signature", cause.to_string());
+    let (signed, delegation) = (file.roster(), file.approved);
     let refusal = || {
         let number = keeper.handle.newest_roster().number;
         let message =
             format!("the node has roster {number} already; give the new one a higher number");
         ApiError::new(StatusCode::CONFLICT, "old_roster", message)
     };
-    if keeper.state.lock().await.book.has_rival_of(&signed.notice) {
+    if keeper.state.lock().await.book.is_past(&signed.notice) {
         return Err(refusal());
     }
     let saved = keeper
-        .learn(Notices { roster: Some(signed.clone()), ..Notices::default() })
+        .learn(Notices { roster: Some(signed.clone()), delegation, ..Notices::default() })
         .await
         .map_err(forged)?;
 
@@ -81,13 +80,10 @@ async fn publish_notice(
     State(keeper): State<Arc<Keeper>>,
     Body(signed): Body<Signed<Announcement>>,
 ) -> Result<Json<PublishedNotice>, ApiError> {
-    let forged = |Forged| {
-        let message = "the maintainer did not sign that notice for this network";
-        ApiError::bad_request("bad_signature", message)
-    };
+    let forged = |cause: Forged| ApiError::bad_request("bad_signature", cause.to_string());
     // The book checks only news, and would let a forged notice pass for an old one.
-    if !keeper.state.lock().await.book.is_by_maintainer(&signed) {
-        return Err(forged(Forged));
+    if !keeper.state.lock().await.book.is_by_release_key(&signed) {
+        return Err(forged(Forged::Announcement));
     }
     let offered = Notices { announcement: Some(signed.clone()), ..Notices::default() };
     keeper.learn(offered).await.map_err(forged)?.map_err(not_saved)?;
@@ -116,7 +112,8 @@ async fn newest_notice(State(keeper): State<Arc<Keeper>>) -> Json<NewestNotice> 
     let state = keeper.state.lock().await;
     let (version, serial) =
         state.book.announcement().map(|it| (it.version.to_string(), it.serial)).unzip();
-    Json(NewestNotice { version, serial, poll })
+    let release_key = state.book.release_key().map(String::from);
+    Json(NewestNotice { version, serial, release_key, poll })
 }
 
 fn not_saved(cause: std::io::Error) -> ApiError {

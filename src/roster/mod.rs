@@ -1,14 +1,16 @@
 //! `kestrel roster`: how the maintainer changes the providers and the monitors without a release.
 
-use std::path::{Path, PathBuf};
+pub mod signing;
+
+use std::path::PathBuf;
 
 use anyhow::{Context as _, bail, ensure};
-use kestrel_network::{Monitor, Network, Provider, Roster, Signed};
+use kestrel_network::{Monitor, Network, Provider, Roster, RosterFile};
 use kestrel_node::api::{ProvidersReply, PublishedRoster};
-use kestrel_protocol::limits::{MAX_POLL_WINDOW_S, MONITORS_NEEDED};
+use kestrel_protocol::limits::MAX_POLL_WINDOW_S;
 
-use crate::cli::{ApiError, Context};
-use crate::maintainer::{Files, signing_key};
+use crate::cli::{ApiError, Context, parse};
+use crate::maintainer::{Files, Roots};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -17,7 +19,7 @@ pub enum Command {
         /// Its name or its key
         host: String,
         #[command(flatten)]
-        files: Files,
+        signers: Signers,
     },
     /// Add a monitor to the network file, and sign and publish the new roster
     AddMonitor {
@@ -25,7 +27,7 @@ pub enum Command {
         #[arg(value_name = "NAME,KEY,HOST:PORT", value_parser = |text: &str| listed_host(text).map(Box::new))]
         monitor: Box<Monitor>,
         #[command(flatten)]
-        files: Files,
+        signers: Signers,
     },
     /// Spread the nodes' polls in an outage over this time, and sign and publish the new roster
     PollWindow {
@@ -33,22 +35,47 @@ pub enum Command {
         #[arg(value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_POLL_WINDOW_S)))]
         seconds: u8,
         #[command(flatten)]
-        files: Files,
+        signers: Signers,
     },
     /// Sign the roster in a network file. This needs no node, so the key can stay offline
     Sign {
         /// The network file, with its roster edited and the roster's number raised
         #[arg(long, value_name = "FILE")]
         network: PathBuf,
-        /// The maintainer's key file
+        /// The roster key's file
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
         /// Where to write the signed roster
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        /// Prepare the roster for `roster approve`, even if the roster key could sign it alone
+        #[arg(long)]
+        for_approval: bool,
+        #[command(flatten)]
+        roots: Roots,
+    },
+    /// Add a root key's approval to a signed roster, and show what it changes. This needs no node
+    Approve {
+        #[arg(value_parser = parse::path())]
+        file: PathBuf,
+        /// Your own copy of the network file, with which the roster is compared
+        #[arg(long, value_name = "FILE", default_value = "launch/network.toml")]
+        #[arg(value_parser = parse::path())]
+        network: PathBuf,
+        /// Your root key's file
+        #[arg(long, value_name = "FILE", value_parser = parse::path())]
+        root_key: PathBuf,
     },
     /// Give a signed roster to the running node, which spreads it
     Publish { file: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub struct Signers {
+    #[command(flatten)]
+    files: Files,
+    #[command(flatten)]
+    roots: Roots,
 }
 
 /// Reads a provider or a monitor from the command line.
@@ -62,7 +89,7 @@ pub fn listed_host(text: &str) -> anyhow::Result<Provider> {
 
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
-        Command::Drop { host, files } => change(files, context, |roster| {
+        Command::Drop { host, signers } => change(signers, context, |roster| {
             let is_meant = |it: &&Provider| it.name == host.trim() || host.parse() == Ok(it.key);
             let key = roster.hosts().find(is_meant).map(|it| it.key).with_context(|| {
                 let names = Vec::from_iter(roster.hosts().map(|it| it.name.as_str())).join(", ");
@@ -72,47 +99,45 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             roster.monitors.retain(|it| it.key != key);
             Ok(())
         }),
-        Command::AddMonitor { monitor, files } => change(files, context, |roster| {
+        Command::AddMonitor { monitor, signers } => change(signers, context, |roster| {
             roster.monitors.push(*monitor);
             Ok(())
         }),
-        Command::PollWindow { seconds, files } => change(files, context, |roster| {
+        Command::PollWindow { seconds, signers } => change(signers, context, |roster| {
             roster.poll_window = seconds;
             Ok(())
         }),
-        Command::Sign { network, key, out } => {
-            let network = Network::read(&network)?;
-            let signed = sign(&network, &key)?;
-            // A slip of the hand must not replace the key or the network file.
-            ensure!(
-                !out.try_exists()? || Signed::<Roster>::read(&out).is_ok(),
-                "{} exists and is not a signed roster; choose another name",
-                out.display()
-            );
-            signed.write(&out)?;
+        Command::Sign { network: file, key, out, for_approval, roots } => {
+            let mut network = Network::read(&file)?;
+            let signed = signing::sign(&mut network, &key, &roots, for_approval)?;
+            signing::save(&signed, &out)?;
+            if signed.approved.is_some() {
+                network.write(&file)?;
+            }
             context.show(&signed.notice, |roster| {
-                let (number, count, out) = (roster.number, roster.providers.len(), out.display());
-                format!("Signed roster {number}, of {count} providers. Spread it with `kestrel roster publish {out}`.")
+                let (number, count) = (roster.number, roster.providers.len());
+                let next = signing::next_step(&signed, &network, &out);
+                format!("Signed roster {number}, of {count} providers. {next}")
+            })
+        }
+        Command::Approve { file, network, root_key } => {
+            let (mut signed, network) = (RosterFile::read(&file)?, Network::read(&network)?);
+            let approved = signing::approve(&mut signed, &network, &root_key)?;
+            signed.write(&file)?;
+            context.show(&signed, |_| {
+                let next = signing::next_step(&signed, &network, &file);
+                format!("{approved}\nYou have approved this. If it is not what you were told, delete the file.\n{next}")
             })
         }
         Command::Publish { file } => {
-            show(&context.client()?.post("/v1/roster", &Signed::<Roster>::read(&file)?)?, context)
+            show(&context.client()?.post("/v1/roster", &RosterFile::read(&file)?)?, context)
         }
     }
-}
-
-fn sign(network: &Network, key: &Path) -> anyhow::Result<Signed<Roster>> {
-    let key = signing_key(network, key)?;
-    crate::snapshot::warn_if_unsigned(network);
-    if (1..MONITORS_NEEDED).contains(&network.roster.monitors.len()) {
-        eprintln!("warning: nodes believe no single monitor; add a second one");
-    }
-    Ok(Signed::new(network.roster.clone(), &network.id(), &key)?)
 }
 
 /// The file changes only once the node has taken the roster, so a command that fails can be repeated.
 fn change(
-    files: Files,
+    Signers { files, roots }: Signers,
     context: &Context,
     edit: impl FnOnce(&mut Roster) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
@@ -121,7 +146,15 @@ fn change(
     network.roster.number =
         network.roster.number.checked_add(1).context("the roster's number can't be raised")?;
     network.validate()?;
-    let signed = sign(&network, &files.key())?;
+    let allowed = network.delegation().map(|it| it.allows(&network.roster));
+    let signed = signing::sign(&mut network, &files.roster_key(), &roots, false)?;
+    if let Some(Err(need)) = allowed
+        && signing::missing_approvals(&signed, &network) > 0
+    {
+        bail!(
+            "{need}; name two with --root-key, or edit the roster and use `roster sign` and `roster approve`"
+        );
+    }
     let client = context.client()?;
     let newest = client.get::<ProvidersReply>("/v1/providers", &[])?.roster;
     ensure!(

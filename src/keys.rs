@@ -1,0 +1,191 @@
+//! `kestrel keys`: how the maintainer sets up root keys, and replaces a key that is stolen or lost.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context as _;
+use kestrel_network::{
+    Delegation, Keys, Network, PublicKey, Roster, generate_key, read_key, write_key,
+};
+use serde_json::json;
+
+use crate::cli::{Context, parse};
+use crate::maintainer::{RELEASE_KEY_FILE, ROOT_KEY_FILES, ROSTER_KEY_FILE, Roots, make_key};
+use crate::roster::signing;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a key file and print its public key, for someone who is to hold a root key
+    New {
+        #[arg(value_parser = parse::path())]
+        file: PathBuf,
+    },
+    /// Give a network root keys, or other ones. Nodes take them only with the network file
+    Init {
+        #[command(flatten)]
+        file: NetworkFile,
+        #[command(flatten)]
+        holders: Holders,
+    },
+    /// Replace a stolen or lost key. Two root keys approve that, and nodes take it from the swarm
+    Replace {
+        which: Which,
+        #[command(flatten)]
+        file: NetworkFile,
+        #[command(flatten)]
+        roots: Roots,
+        /// Where to write the signed roster that carries the new key
+        #[arg(long, value_name = "FILE", default_value = "roster.toml", value_parser = parse::path())]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NetworkFile {
+    /// The maintainer's network file. The key files lie beside it
+    #[arg(long, value_name = "FILE", default_value = "launch/network.toml")]
+    #[arg(value_parser = parse::path())]
+    network: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Holders {
+    /// A root's public key, from `keys new`. Give three [default: root-1.key to root-3.key, made if missing]
+    #[arg(long = "root", value_name = "KEY")]
+    roots: Vec<PublicKey>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Which {
+    /// maintainer.key
+    Roster,
+    /// release.key
+    Release,
+    Both,
+}
+
+impl Holders {
+    /// The keys of the network whose file is `network`. Those that have no file beside it are made.
+    pub fn keys(&self, network: &Path, roster: &Roster) -> anyhow::Result<Keys> {
+        let make = |name| anyhow::Ok(PublicKey::from(&make_key(&network.with_file_name(name))?));
+        let roots = match self.roots.is_empty() {
+            true => ROOT_KEY_FILES.into_iter().map(make).collect::<Result<_, _>>()?,
+            false => self.roots.clone(),
+        };
+        let roots = roots.try_into().ok().context("give --root three times, or not at all")?;
+        let delegation = Delegation::new(roster, make(ROSTER_KEY_FILE)?, make(RELEASE_KEY_FILE)?);
+        Ok(Keys { roots, delegation })
+    }
+
+    /// What to do with the root keys that [`Holders::keys`] has made.
+    pub fn advice(&self) -> &'static str {
+        match self.roots.is_empty() {
+            true => {
+                "\nMove root-1.key, root-2.key and root-3.key to three separate offline places. \
+                 Any two can replace the other keys, and so can a thief who finds two."
+            }
+            false => "",
+        }
+    }
+}
+
+pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::New { file } => {
+            let key = generate_key()?;
+            write_key(&file, &key)?;
+            let key = PublicKey::from(&key);
+            context.show(&json!({ "key": key }), |_| {
+                format!("Keep {} secret and offline. Its public key is:\n{key}", file.display())
+            })
+        }
+        Command::Init { file, holders } => init(&file.network, &holders, context),
+        Command::Replace { which, file, roots, out } => {
+            replace(which, &file.network, &roots, &out, context)
+        }
+    }
+}
+
+/// Puts the roster's number past all that the roster key can have signed.
+fn pass_roster_key(network: &mut Network) -> anyhow::Result<()> {
+    let last = network.delegation().map_or(0, Delegation::last_roster).max(network.roster.number);
+    network.roster.number = last.checked_add(1).context("the roster's number can't be raised")?;
+    Ok(())
+}
+
+fn init(file: &Path, holders: &Holders, context: &Context) -> anyhow::Result<()> {
+    let mut network = Network::read(file)?;
+    pass_roster_key(&mut network)?;
+    let mut advice = holders.advice().to_owned();
+    let keys = match network.keys.take() {
+        Some(old) => {
+            let roots = holders.roots.clone().try_into().ok().context(
+                "the network has root keys already; to change any, give all three with --root",
+            )?;
+            Keys { roots, delegation: old.delegation.renewed(&network.roster) }
+        }
+        None => {
+            // The one key keeps both of its jobs, since nodes know no other until they have this file.
+            let [old, release] =
+                [ROSTER_KEY_FILE, RELEASE_KEY_FILE].map(|it| file.with_file_name(it));
+            if network.maintainer.take().is_some() && !release.try_exists()? {
+                let key = read_key(&old).context("put the maintainer's key there, or a new one from `kestrel keys new` if it is lost or stolen")?;
+                write_key(&release, &key)?;
+                advice += "\nrelease.key is a copy of maintainer.key. Once nodes have the new file, run `kestrel keys replace both`.";
+            }
+            holders.keys(file, &network.roster)?
+        }
+    };
+    let (roots, number) = (keys.roots, network.roster.number);
+    network.keys = Some(keys);
+    network.validate()?;
+    network.write(file)?;
+    context.show(&json!({ "roots": roots, "roster": number }), |_| {
+        let file = file.display();
+        format!(
+            "{file} has the root keys, and roster {number}. Ship it in the next release.{advice}"
+        )
+    })
+}
+
+/// A new key is saved under another name until the files name it, so a command that fails can be repeated.
+fn replace(
+    which: Which,
+    file: &Path,
+    roots: &Roots,
+    out: &Path,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let mut network = Network::read(file)?;
+    let mut keys = network.keys.clone().context(
+        "this network has no root keys, so only a new network file can replace a key; see `kestrel keys init`",
+    )?;
+    pass_roster_key(&mut network)?;
+    let next = |name: &str| file.with_file_name(format!("{name}.new"));
+    let (mut roster_key, mut renames) = (file.with_file_name(ROSTER_KEY_FILE), Vec::new());
+    if which != Which::Release {
+        roster_key = next(ROSTER_KEY_FILE);
+        keys.delegation.roster_key = (&make_key(&roster_key)?).into();
+        renames.push(ROSTER_KEY_FILE);
+    }
+    if which != Which::Roster {
+        keys.delegation.release_key = (&make_key(&next(RELEASE_KEY_FILE))?).into();
+        renames.push(RELEASE_KEY_FILE);
+    }
+    network.keys = Some(keys);
+    let signed = signing::sign(&mut network, &roster_key, roots, true)?;
+    signing::save(&signed, out)?;
+    network.write(file)?;
+    for name in &renames {
+        let (from, to) = (next(name), file.with_file_name(name));
+        fs::rename(&from, &to)
+            .with_context(|| format!("the new key is {}; move it yourself", from.display()))?;
+    }
+    context.show(&json!({ "roster": signed.notice.number, "replaced": renames }), |_| {
+        format!(
+            "Replaced {}. {}",
+            renames.join(" and "),
+            signing::next_step(&signed, &network, out)
+        )
+    })
+}
