@@ -63,8 +63,8 @@ These ran while the rule was being mended, so only some of them saw its last for
 
 - `shares` 9200013: a provider that had booted with a fast clock signed that time for good. Fixed.
 - `lone-babbler` 9300230: a provider that had withheld a header was never sent the nonce that would erase its note. Fixed.
-- `broad` 9800037, which 0.6.0 passes: one of two providers replays an old statement for good, and the nodes stay on an old block beside the other. Its last states fit [dead-providers-no-holds-node](bugs/dead-providers-no-holds-node.md). The run was not traced.
-- `long-lead` 9600026, which 0.6.0 passes: after damage and two power cuts, a node reopens an older snapshot of an invalid branch, and not its newer one of the valid chain. It stays unsynced there, and that still breaks the fourth promise. The cause is not known.
+- `broad` 9800037, which 0.6.0 passes: one of two providers replays an old statement for good, and the nodes stay on an old block beside the other. The trace shows [a stated limit](bugs/dead-providers-no-holds-node.md), and no bug. That provider announced block 28, signed block 27 about 5 ms later, and never gave a fresh word again. Its note is one no against one backer, and the run ends 43 blocks later, where the note lasts for 102. The family leaves such a liar in place, since it can't know that the liar has been heard without a block.
+- `long-lead` 9600026, which 0.6.0 passes: after damage and two power cuts, a node reopens an older snapshot of an invalid branch, and not its newer one of the valid chain. That was [a fault in the store](bugs/rebuilt-table-revives-old-branch.md), and is fixed.
 
 ## A provider that begins to dissent
 
@@ -85,7 +85,7 @@ The node stays synced meanwhile, one block back, so a trader can still swap.
 | Lost | Why |
 |---|---|
 | One dissent no longer holds a certified fork of 3 blocks or more | The brake never makes a node unsynced. [The stall](bugs/frozen-loser-unsyncs-every-node.md) and this refusal have the same bytes, and only a lying majority gains |
-| A dissenter that is silent, and has proved no tip, never expires | Its side may be alive. Half of those in reach can stop a node so, until the maintainer drops them |
+| A dissenter that has proved no tip expires after 102 new blocks, although its side may be alive | At first it never did, and half of those in reach could [stop a node for good](unproven-tips.md) |
 | The twentieth is counted from the fork, and not in windows of 100 blocks | A side that has died since is outworked sooner, and nothing but its work is saved |
 | A stranger's heavier fork of 3 blocks or more unsyncs a node at any lead | There is one definition of near. It costs the stranger more work than the whole chain's over that span |
 | The first block after a sudden loss waits 13 s and the window, where it waited 10 s | The missing get their whole 10 s after the first sending |

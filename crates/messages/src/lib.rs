@@ -24,7 +24,7 @@ pub use ending::Ending;
 pub use indexed::Indexed;
 pub use objects::{Route, Wanted};
 pub use submission::{Mempool, RelayedTags, Replaces, Submission};
-pub use submitter::{Call, Submitter};
+pub use submitter::{Call, Pace, Submitter};
 pub use tags::Tagged;
 pub use verdict::{Cause, Refusal, Verdict};
 pub use waste::Waste;

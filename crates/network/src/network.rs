@@ -8,10 +8,13 @@ use kestrel_protocol::{NetworkId, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::file::{FileError, read_up_to_version, with_version, write_public};
-use crate::{Endpoint, Notice, PublicKey, Release, ReleaseSignature, Revoked, Roster, RosterError};
+use crate::{
+    Delegation, DelegationError, Endpoint, Keys, Notice, PublicKey, Release, ReleaseSignature,
+    Revoked, Roster, RosterError,
+};
 
-/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`, and version 3 its `poll_window`
-/// and each signature's `index`.
+/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`. Version 3 adds `keys`, the roster's
+/// `poll_window` and each signature's `index`.
 const VERSION: u32 = 3;
 const MAX_PREFIX_BYTES: usize = 16;
 
@@ -29,8 +32,10 @@ pub struct Network {
     /// Whether nodes may dial loopback and private addresses that they hear of. For test networks.
     #[serde(default)]
     pub private_addresses: bool,
-    /// Signs releases and later rosters. Without one, the roster changes only with this file.
+    /// Signs releases and later rosters in a network that has no `keys`. With neither, the roster
+    /// changes only with this file.
     pub maintainer: Option<PublicKey>,
+    pub keys: Option<Keys>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revoked: Vec<Revoked>,
     /// What the file pins, signed or not. A node may use only [`Network::signed_release`].
@@ -52,6 +57,10 @@ pub enum NetworkError {
     Genesis(#[from] GenesisError),
     #[error("{0}")]
     Roster(#[from] RosterError),
+    #[error("{0}")]
+    Keys(#[from] DelegationError),
+    #[error("`maintainer` has no say beside `keys`; remove one of them")]
+    TwoAuthorities,
     #[error("the checkpoint is not the block of the genesis")]
     Checkpoint,
     #[error(
@@ -80,6 +89,19 @@ impl Network {
         (first - first % kestrel_index::SIZES[5]).max(1)
     }
 
+    pub fn delegation(&self) -> Option<&Delegation> {
+        self.keys.as_ref().map(|keys| &keys.delegation)
+    }
+
+    pub fn roster_key(&self) -> Option<PublicKey> {
+        self.delegation().map(|it| it.roster_key).or(self.maintainer)
+    }
+
+    /// A node may have heard of a later one.
+    pub fn release_key(&self) -> Option<PublicKey> {
+        self.delegation().map(|it| it.release_key).or(self.maintainer)
+    }
+
     /// The protocol's view of this network, under its own roster or a later one.
     pub fn rules(&self, roster: &Roster) -> Rules {
         Rules {
@@ -99,6 +121,10 @@ impl Network {
         self.chain.validate()?;
         self.genesis.validate()?;
         self.roster.validate()?;
+        self.keys.iter().try_for_each(Keys::validate)?;
+        if self.keys.is_some() && self.maintainer.is_some() {
+            return Err(NetworkError::TwoAuthorities);
+        }
         // The prefix chooses the wallet's keys, and another spelling would pass for a test chain's.
         let prefix = &self.coin_prefix;
         let plain = prefix.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit());
@@ -136,7 +162,7 @@ impl Network {
             && self.revoked.is_empty()
             && self.roster.monitors.is_empty();
         let signs_index = self.signatures.iter().any(|it| it.index.is_some());
-        let version = match (self.roster.poll_window, signs_index, is_plain) {
+        let version = match (self.roster.poll_window, signs_index || self.keys.is_some(), is_plain) {
             (0, false, true) => 1,
             (0, false, false) => 2,
             _ => VERSION,

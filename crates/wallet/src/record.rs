@@ -294,6 +294,10 @@ pub(crate) enum Record {
     Retractable(crate::Retraction),
     /// The declaration before this also says that the disk is never copied or rolled back.
     BareKeysAllowed,
+    /// The amounts that follow are a new ledger's, even if a withdrawn one gave the same.
+    Replayed {
+        txid: Txid,
+    },
     /// The parts of the index that have been searched.
     Searched(kestrel_search::SearchedChange),
 }

@@ -11,6 +11,7 @@ mod bar;
 mod blockage;
 mod bundle_search;
 mod choice;
+mod claimed;
 mod clock;
 mod contact;
 mod deep_fork;
@@ -454,7 +455,7 @@ impl CrossCheck {
 
     /// A provider was asked for the header of this block, and did not give it.
     pub fn on_header_withheld(&mut self, provider: ProviderId, block: BlockId) {
-        self.roster.failed_to_prove(provider, block);
+        self.roster[provider].on_header_withheld(block);
         self.alarm.ring();
     }
 
@@ -650,6 +651,7 @@ impl CrossCheck {
         let is_believed = wanted.is_some() && !self.may_be_stale(view, &choice);
         let offset = self.showing.age.clock.review(view.now, &self.roster);
         self.events.extend(offset.map(CheckEvent::ClockOffset));
+        self.showing.age.measure_fast_clocks(view.now, &mut self.roster);
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &verdict, is_believed);
         let is_agreed = self.polls.knows_tip() && self.roster.most_are_near(now, &choice.target);
         let is_chosen = wanted.is_some_and(|wanted| wanted.contains(self.showing.block().id()));

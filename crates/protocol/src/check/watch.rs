@@ -7,6 +7,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::bar::Bar;
 use super::choice::Choice;
+use super::claimed::Claimed;
 use super::deep_fork::DeepFork;
 use super::downtime::{Credit, Downtime, OnlineClock, Symptoms};
 use super::false_dissents::FalseDissents;
@@ -18,8 +19,9 @@ use super::side::narrow;
 use crate::limits::{
     CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, OUT_OF_TOUCH, SILENCE,
 };
+use crate::sync::tree::Tree;
 use crate::timing::Alarm;
-use crate::{Blame, Claim, Dissent, Ground, Standing, Statement, Symptom};
+use crate::{Blame, Claim, Dissent, Ground, Now, Standing, Statement, Symptom};
 
 /// Ties a provider's clock to this node's: in this `boot`, it read `time_ms` no earlier than `asked_at`.
 #[derive(Clone, Copy)]
@@ -27,6 +29,8 @@ struct Anchor {
     boot: u32,
     time_ms: u64,
     asked_at: Duration,
+    /// Since when its clock has kept pace with the node's.
+    steady_since: Duration,
 }
 
 impl Anchor {
@@ -52,6 +56,8 @@ pub(crate) struct Watch {
     /// It has been heard since the node last noted what it lacks.
     has_spoken: bool,
     anchor: Option<Anchor>,
+    /// How far its clock has been seen to be ahead of the time, in seconds, and in which boot.
+    fast_by: (u32, u32),
     /// When it was last found to have signed a time that runs ahead of its anchor.
     leapt_at: Option<Duration>,
     /// When its newest statement of the anchored boot was signed, at the earliest. `None` until it has
@@ -61,6 +67,8 @@ pub(crate) struct Watch {
     pub unresolved_since: Option<Duration>,
     /// It was asked for the header of its own block, and did not give it.
     pub failed_to_prove: bool,
+    /// The last block for which that happened. It gains no note by naming this one again.
+    withheld: Option<Box<BlockId>>,
     /// When its latest statement arrived.
     pub news_at: Duration,
     /// When a statement of its last came without a ledger hash.
@@ -97,10 +105,12 @@ impl Watch {
             objections: None,
             has_spoken: false,
             anchor: None,
+            fast_by: (0, 0),
             leapt_at: None,
             heard: None,
             unresolved_since: None,
             failed_to_prove: false,
+            withheld: None,
             news_at: Duration::ZERO,
             replaying_at: None,
             replaying_since: None,
@@ -122,7 +132,7 @@ impl Watch {
     pub(super) fn on_wake(&mut self, keeps_anchor: bool) {
         self.anchor.take_if(|_| !keeps_anchor);
         (self.heard, self.far_since, self.lacking) = (None, None, None);
-        (self.unresolved_since, self.failed_to_prove) = (None, false);
+        (self.unresolved_since, self.failed_to_prove, self.withheld) = (None, false, None);
         (self.absence, self.has_spoken) = (None, false);
         (self.replaying_since, self.leapt_at) = (None, None);
     }
@@ -130,6 +140,7 @@ impl Watch {
     /// `former` is the same provider under the last roster.
     pub(super) fn take_anchor_of(&mut self, former: &Self) {
         (self.anchor, self.dial_time) = (former.anchor, former.dial_time);
+        self.fast_by = former.fast_by;
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
@@ -259,6 +270,23 @@ impl Watch {
         Some(Duration::from_millis(anchor.time_ms).saturating_add(now - anchor.asked_at))
     }
 
+    /// A provider that has signed since then has seen every pause that this clock has.
+    pub(super) fn steady_since(&self) -> Option<Duration> {
+        self.anchor.map(|anchor| anchor.steady_since)
+    }
+
+    /// How far its clock is known to be fast. One that is set gets a new boot.
+    pub(super) fn fast_by(&self) -> Duration {
+        let (seconds, boot) = self.fast_by;
+        let is_same = self.anchor.is_some_and(|anchor| anchor.boot == boot);
+        Duration::from_secs(if is_same { seconds.into() } else { 0 })
+    }
+
+    pub(super) fn set_fast_by(&mut self, error: Duration) {
+        let seconds = error.as_secs().try_into().unwrap_or(u32::MAX);
+        self.fast_by = (seconds, self.anchor.map_or(0, |anchor| anchor.boot));
+    }
+
     fn runs_ahead(&self, now: Duration, time_ms: u64) -> bool {
         let signed_at = self.anchor.and_then(|anchor| anchor.signed_at(time_ms));
         signed_at.is_some_and(|at| at > now + CLOCK_SLACK)
@@ -317,7 +345,7 @@ impl Watch {
     /// Whether its latest statement names another block than that, or may be older than a note on it.
     pub(super) fn is_unplaced(&self) -> bool {
         let (latest, tip) = (self.latest.as_ref(), self.tip.as_ref());
-        let was_unplaced = self.objections.as_ref().is_some_and(|it| it.was_unplaced);
+        let was_unplaced = self.objections.as_ref().is_some_and(|it| it.claim.is_some());
         latest.map_or(was_unplaced, |it| Some(it.claim.block) != self.last_tip().map(|it| it.0))
             || tip.is_some_and(|tip| self.notes().first_on(tip, 0).is_some())
     }
@@ -349,10 +377,61 @@ impl Watch {
 
     /// Whether it has been heard at a known tip since the last call.
     pub(super) fn take_speech(&mut self, now: Duration) -> bool {
-        self.has_spoken
-            && !self.is_unplaced()
-            && std::mem::take(&mut self.has_spoken)
-            && self.is_in_touch(now)
+        let has_spoken =
+            !self.is_unplaced() && std::mem::take(&mut self.has_spoken) && self.is_in_touch(now);
+        let heard = self.latest.as_ref().filter(|_| has_spoken);
+        if let Some((objections, heard)) = self.objections.as_mut().zip(heard) {
+            objections.notes.prove(heard.claim.block);
+            objections.claim = None;
+        }
+        has_spoken
+    }
+
+    /// A split looks the same, so its note stands until it speaks again.
+    pub(super) fn on_header_withheld(&mut self, block: BlockId) {
+        if self.latest.as_ref().is_some_and(|it| it.claim.block == block) {
+            (self.failed_to_prove, self.has_spoken) = (true, false);
+            self.withheld = Some(Box::new(block));
+        }
+    }
+
+    /// Notes it if it is heard at a tip that `tree` lacks, and dates a side that is unknown.
+    pub(super) fn note_unproven(&mut self, now: Now, tree: &Tree) {
+        let claim = self.latest.as_ref().map(|it| &it.claim);
+        let is_speaking = self.has_spoken && self.is_in_touch(now.elapsed) && self.is_unplaced();
+        let heard = claim.filter(|it| is_speaking && tree.find(it.block).is_none());
+        let gives_way = |it: &Claim| it.waives || self.withheld.as_deref() == Some(&it.block);
+        if self.blamed.is_some() || heard.is_some_and(gives_way) {
+            self.objections.iter_mut().for_each(|it| it.notes.unproven = None);
+        } else if let Some(claim) = heard {
+            let objections = self.objections.get_or_insert_default();
+            if objections.notes.unproven.is_none_or(|it| it.tip != claim.block) {
+                objections.stamp(claim);
+            }
+            objections.notes.add_unproven(claim.block, tree.heaviest());
+        }
+        self.objections.take_if(|it| it.is_empty());
+        let height = claim.filter(|_| self.is_unplaced()).map(|it| it.block.height);
+        let Some(objections) = &mut self.objections else { return };
+        let (unix, unproven) = (now.unix.as_secs(), objections.notes.unproven.map(|it| it.tip));
+        objections.claim = objections.claim.or(height.map(|height| Claimed::new(height, unix)));
+        objections.claim.take_if(|_| objections.notes.is_empty());
+        if let Some(claimed) = &mut objections.claim {
+            claimed.review(unix, height, unproven, |block| tree.find(block).is_some());
+        }
+    }
+
+    /// Puts [these lacks](super::verdict::Facts::proved) in the place of its unproven note.
+    pub(super) fn on_proved(&mut self, tip: &Chain, lacks: Vec<BlockId>, heaviest: &Chain) {
+        // After a restart the node has no statement of that tip to place.
+        let proved = (tip.id(), narrow(tip.work()));
+        if self.tip.is_none() && self.last_tip().is_none_or(|(_, work)| work < proved.1) {
+            self.kept_tip = Some(Box::new(proved));
+        }
+        if let Some(objections) = &mut self.objections {
+            objections.notes.unproven = None;
+            objections.notes.add_lacks(lacks, heaviest);
+        }
     }
 
     fn is_in_touch(&self, now: Duration) -> bool {
@@ -378,10 +457,14 @@ impl Watch {
 
     /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
     pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, answer: &Claim) -> bool {
-        if self.runs_ahead(now, answer.time_ms) {
+        let has_leapt = self.runs_ahead(now, answer.time_ms);
+        if has_leapt {
             self.on_leap(now);
         }
-        self.anchor = Some(Anchor { boot: answer.boot, time_ms: answer.time_ms, asked_at });
+        let steady_since = self.steady_since().filter(|_| self.can_date(answer) && !has_leapt);
+        let (boot, time_ms) = (answer.boot, answer.time_ms);
+        let steady_since = steady_since.unwrap_or(now);
+        self.anchor = Some(Anchor { boot, time_ms, asked_at, steady_since });
         // A statement of another boot that came after the nonce went may be the later one.
         let is_overtaken = self.latest.as_ref().is_some_and(|held| !self.can_date(&held.claim))
             && self.news_at > asked_at;
