@@ -52,6 +52,10 @@ impl Searched {
         self.0.insert(place, entry(&link));
     }
 
+    pub fn forget_within(&mut self, side: Side, range: Range) {
+        self.0.retain(|entry| entry.0 != side || entry.1 == range || !range.holds(entry.1));
+    }
+
     pub fn forget_above(&mut self, side: Side, height: u32) {
         self.0.retain(|entry| entry.0 != side || entry.1.last() <= height);
     }

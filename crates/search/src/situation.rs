@@ -43,8 +43,10 @@ pub struct Provider {
     pub fee_rate: Option<u64>,
     /// It says that it has no blocks below its root. Otherwise it is still indexing them.
     pub is_pruned: bool,
-    /// Monitors say that its root has long been missing or unopened.
+    /// Monitors say that its root is false, or has long been unopened.
     pub is_unproved: bool,
+    /// Monitors say that its roots have long lacked some blocks.
+    pub is_lacking: bool,
     /// The node has evidence that one of its roots is false.
     pub is_convicted: bool,
 }

@@ -121,7 +121,7 @@ impl Wallet {
     /// Follows payments further past the ring, if the keys that were `watched` no longer reach.
     pub(crate) fn widen(&mut self, watched: Extent) {
         if self.keys.watched_extent() != watched {
-            self.search.forget_above(0);
+            self.search.forget_above(self.search.front());
             self.derive();
         }
     }

@@ -202,7 +202,7 @@ impl Keychain {
         if keys.top + lookahead <= size { size } else { keys.top.max(size) + lookahead }
     }
 
-    /// How many keys of each branch are looked for in filters.
+    /// How many keys of each branch are looked for in a search.
     pub fn watched_extent(&self) -> Extent {
         Extent(self.branches.each_ref().map(|keys| self.watched_in(keys)))
     }

@@ -5,10 +5,13 @@ use crate::coverage::Gap;
 use crate::{ProviderKey, Say, Witnesses};
 
 impl Search {
+    /// Notes the first block that `provider` has.
     pub fn pruned(&mut self, provider: ProviderKey, first: u32) {
         self.pruned.insert(provider, first);
-        self.revisiting.remove(&provider);
-        self.failed.remove(&provider);
+        if self.lacks_next(&provider) {
+            self.revisiting.remove(&provider);
+            self.failed.remove(&provider);
+        }
     }
 
     /// The first block that the wallet would still like to search with `provider`, if it had it.

@@ -13,7 +13,7 @@ use crate::limits::{OPEN_ERRANDS, SEARCH_BACKOFF, SLOW_ANSWER, UNTRIED_DELAY};
 /// `T` names what an errand is for.
 pub(super) struct Errands<T> {
     errands: BTreeMap<T, Errand>,
-    /// How long each provider took over its last call. A failure counts as very long.
+    /// How long each provider took over its last call. Each failure adds to that.
     delays: BTreeMap<ProviderKey, Duration>,
     /// Orders the providers that are as quick, and differs between wallets.
     turn: Option<usize>,
@@ -73,7 +73,9 @@ impl<T: Ord> Errands<T> {
         }
         let turn = *self.turn.get_or_insert(now.subsec_micros() as usize);
         let is_free = |key: &ProviderKey| {
+            let is_slow = self.delays.get(key).is_some_and(|&delay| delay >= SLOW_ANSWER);
             tries.get(key).is_none_or(|it| it.rests_until.is_some_and(|until| until <= now))
+                && !(is_slow && open(key) >= OPEN_ERRANDS)
         };
         let rank = |&(place, key): &(usize, &ProviderKey)| {
             let delay = self.delays.get(key).copied().unwrap_or(UNTRIED_DELAY);
@@ -86,7 +88,10 @@ impl<T: Ord> Errands<T> {
                 (attempt.asked_at, attempt.rests_until) = (now, None);
                 Next::Ask(*key)
             }
-            None => Next::Wait(able.iter().filter_map(|key| tries[key].rests_until).min()),
+            None => {
+                let rests = tries.values().filter_map(|it| it.rests_until);
+                Next::Wait(rests.filter(|&until| until > now).min())
+            }
         }
     }
 
@@ -100,14 +105,15 @@ impl<T: Ord> Errands<T> {
     }
 
     /// How an errand stands that is wanted. It has failed once all who are `able` have.
-    pub fn wait(&self, task: &T, able: &[ProviderKey]) -> Wait {
+    pub fn wait(&self, task: &T, height: u32, able: &[ProviderKey]) -> Wait {
         let Errand { since, tries, .. } = &self.errands[task];
         let has_failed = able.iter().all(|key| tries.get(key).is_some_and(|it| it.failures > 0));
-        Wait { since: *since, has_failed }
+        Wait { since: *since, height, has_failed }
     }
 
+    /// Whether any is under way at which nobody has failed yet.
     pub fn is_busy(&self) -> bool {
-        !self.errands.is_empty()
+        self.errands.values().any(|errand| errand.tries.values().all(|it| it.failures == 0))
     }
 
     /// Notes an answer that has brought the errand on. What is left of it begins anew.
@@ -116,12 +122,21 @@ impl<T: Ord> Errands<T> {
         self.delays.insert(provider, took);
     }
 
-    pub fn failed(&mut self, task: &T, provider: ProviderKey, now: Duration) {
-        self.delays.insert(provider, SEARCH_BACKOFF.end);
+    /// A busy provider turns a call away now and then, but none that is honest gives an answer that `is_false`.
+    pub fn failed(&mut self, task: &T, provider: ProviderKey, is_false: bool, now: Duration) {
+        let delay = self.delays.entry(provider).or_default();
+        let longer = if is_false { SEARCH_BACKOFF.end } else { 2 * *delay + SEARCH_BACKOFF.start };
+        *delay = longer.min(SEARCH_BACKOFF.end);
         if let Some(attempt) = self.errands.get_mut(task).and_then(|it| it.tries.get_mut(&provider))
         {
             attempt.rests_until = Some(now + doubled(attempt.failures).min(SEARCH_BACKOFF.end));
             attempt.failures += 1;
+        }
+    }
+
+    pub fn forget_failures(&mut self) {
+        for errand in self.errands.values_mut() {
+            errand.tries.retain(|_, attempt| attempt.rests_until.is_none());
         }
     }
 

@@ -14,10 +14,10 @@ use super::objects::Objects;
 use super::pool::Pool;
 use super::reading::Reading;
 use super::turn::Turn;
-use crate::ProviderKey;
-use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS};
+use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS, SLOW_ANSWER};
 use crate::proofs::Proofs;
 use crate::query::{Answer, Query, Recipient, Request};
+use crate::{Provider, ProviderKey};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Task {
@@ -52,6 +52,8 @@ pub(super) struct Fetcher {
     pub pruned_below: BTreeMap<ProviderKey, u32>,
     /// The ledger's block when the pool was last verified.
     verified_at: Option<BlockId>,
+    /// When the node had come online, as of the last time that it was ready.
+    ready_since: Option<Duration>,
     /// The height up to which blocks' tables have been asked for along with peaks.
     tables_to: u32,
 }
@@ -83,10 +85,17 @@ impl Fetcher {
                 (Purpose::Errand(_), _) => unreachable!("errands go to providers"),
             }
         }
+        // A call may fail only because the catch-up fills the line.
+        let online_since = turn.situation.online_since;
+        if turn.is_ready && self.ready_since.replace(online_since) != Some(online_since) {
+            self.objects.forget_failures();
+            self.errands.forget_failures();
+        }
         costs
     }
 
     fn take(&mut self, provider: ProviderKey, call: Call, answer: Option<Answer>, turn: &Turn) {
+        let mut is_false = answer.is_some();
         let has_advanced = match (&call.query, answer) {
             (Query::Opening(request), answer) => {
                 let reading = self.readings.get_mut(&request.table);
@@ -120,6 +129,7 @@ impl Fetcher {
                     return self.calls.ask(Recipient::Provider(provider), query, purpose);
                 }
                 self.pruned_below.remove(&provider);
+                is_false = has_news.is_none();
                 has_news == Some(true)
             }
             (&Query::Proofs { height, .. }, Some(Answer::Pruned { first })) => {
@@ -132,7 +142,7 @@ impl Fetcher {
         };
         match has_advanced {
             true => self.errands.advanced(&call.task, provider, turn.now - call.asked_at),
-            false => self.errands.failed(&call.task, provider, turn.now),
+            false => self.errands.failed(&call.task, provider, is_false, turn.now),
         }
     }
 
@@ -171,11 +181,16 @@ impl Fetcher {
                     call.query.clone(),
                     Purpose::Errand(call),
                 );
-                self.calls.waits_until(turn.now + crate::limits::SLOW_ANSWER, turn.now);
+                self.calls.waits_until(turn.now + SLOW_ANSWER, turn.now);
             }
             Next::Wait(until) => _ = self.calls.waits_until(until.unwrap_or_default(), turn.now),
         }
-        self.errands.wait(&task, able)
+        let height = match task {
+            Task::Opening(table) => table.range.first(),
+            Task::Proofs(height) => height,
+            Task::Headers => 0,
+        };
+        self.errands.wait(&task, height, able)
     }
 
     /// Asks for the transactions with these fingerprints in one block. The `signers` have the most to lose.
@@ -190,13 +205,13 @@ impl Fetcher {
         let query = || Query::Proofs { height, hash, fingerprints: fingerprints.to_vec(), from: 0 };
         match self.errands.has_tried(&Task::Proofs(height), signers, turn.now) {
             false => self.run(Task::Proofs(height), signers, query, turn),
-            true => self.run(Task::Proofs(height), &callable(turn), query, turn),
+            true => self.run(Task::Proofs(height), &callable(turn.providers()), query, turn),
         }
     }
 
     pub fn fetch_headers(&mut self, turn: &Turn) -> Wait {
         let last = self.headers.lowest(turn.ledger);
-        self.run(Task::Headers, &callable(turn), || Query::Headers { last }, turn)
+        self.run(Task::Headers, &callable(turn.providers()), || Query::Headers { last }, turn)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -231,6 +246,11 @@ impl Fetcher {
     }
 }
 
-pub(super) fn callable(turn: &Turn) -> Vec<ProviderKey> {
-    turn.providers().filter(|it| it.may_answer() && !it.is_convicted).map(|it| it.key).collect()
+/// Those of the `providers` that a call may reach, or all if there are none.
+pub(super) fn callable<'a>(
+    providers: impl Iterator<Item = &'a Provider> + Clone,
+) -> Vec<ProviderKey> {
+    let providers = providers.filter(|it| !it.is_convicted);
+    let are_all_gone = !providers.clone().any(Provider::may_answer);
+    providers.filter(|it| are_all_gone || it.may_answer()).map(|it| it.key).collect()
 }

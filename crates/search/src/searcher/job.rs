@@ -123,7 +123,7 @@ impl Job {
                 Ok(()) => {}
                 Err(Hindrance::False) => return Outcome { hindrance: result.err(), ..outcome },
                 Err(hindrance) => {
-                    if matches!(hindrance, Hindrance::Unopened(_)) {
+                    if matches!(hindrance, Hindrance::Unopened(..)) {
                         outcome.is_outdated |= preferences.unopened.insert(link);
                     }
                     is_next = false;

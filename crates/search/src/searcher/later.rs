@@ -1,15 +1,16 @@
 //! The search of the blocks since the genesis, and whom its figures and signing wait for.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_index::Name;
 use kestrel_poll::Presence;
 
 use super::Searcher;
 use super::cover::{Fold, peaks};
 use super::job::Job;
 use super::turn::Turn;
-use crate::limits::{GRACE_BLOCKS_PER_SECOND, SEARCH_GRACE};
+use crate::limits::{GRACE_BLOCKS_PER_SECOND, SEARCH_GRACE, SHORT_GAP_BLOCKS};
 use crate::searched::Side;
 use crate::{Provider, ProviderKey, Witnesses};
 
@@ -66,7 +67,7 @@ impl Searcher {
             self.close_short_gaps(&witnesses, turn);
             self.fold(floor, turn);
         }
-        self.doubt(turn);
+        self.doubt(&witnesses, turn);
     }
 
     /// Moves a provider by what needs no table: the blocks that it lacks or has regained, and those read whole.
@@ -77,15 +78,13 @@ impl Searcher {
         // A rescan would only leave the same gap, unless the provider has come as far as its end.
         let has_lacked = |lacked| {
             let last = progress.lost_below().map_or(lacked, |below| below - 1);
-            let root = provider.roots.first().filter(|_| first <= lacked && provider.may_answer());
+            let root = provider.roots.first().filter(|_| first <= lacked);
             root.is_some_and(|root| root.first <= lacked && last <= root.block.height)
         };
         if progress.lacked(&key).is_some_and(has_lacked) {
             progress.regained(key);
         }
-        if (progress.cursor(&key) + 2..=tip).contains(&first) {
-            progress.pruned(key, first);
-        }
+        progress.pruned(key, first.min(tip));
         let cursor = progress.cursor(&key);
         if let Some(read) = (cursor + 1..).take_while(|it| progress.read_whole.contains(it)).last()
         {
@@ -124,23 +123,27 @@ impl Searcher {
             }
         }
         let awaited = keys(turn, |it| {
-            !self.signers[&it.key].later.has_failed()
+            let (track, say) = (&self.signers[&it.key].later, witnesses.get(&it.key));
+            // The wallet has read the blocks for which it would be awaited.
+            let is_passed_over = turn.cursor(&it.key) < turn.progress().whole()
+                && say.is_some_and(|&say| turn.progress().allowed_by(&it.key, say) >= turn.goal());
+            !(track.has_failed() || is_passed_over || say.is_none() && track.is_excused(it))
                 && !it.is_exhausted(turn.wallet)
                 && !turn.progress().is_revisiting(&it.key)
                 && (it.presence != Presence::Lapsed || is_any_pruned)
         });
-        let overdue = self.lead.filter(|(_, due)| *due <= turn.now).map_or(0, |lead| lead.0);
-        let (all, blamed) = (keys(turn, |_| true), keys(turn, |it| it.is_blamed));
         let before = turn.progress().front();
+        let extra = (lead.saturating_sub(before) / GRACE_BLOCKS_PER_SECOND).into();
+        let grace = SEARCH_GRACE + Duration::from_secs(extra);
+        let is_overdue = self.lead.is_some_and(|(_, since)| since + grace <= turn.now);
+        let overdue = if is_overdue { u32::MAX } else { 0 };
+        let (all, blamed) = (keys(turn, |_| true), keys(turn, |it| it.is_blamed));
         let lead = turn.wallet.conclude_with(&all, &blamed, &awaited, overdue, witnesses);
         turn.watch_anew();
         let front = turn.progress().front();
-        let earlier = self.lead.filter(|&(height, _)| height > front && overdue == 0);
-        self.lead = lead.map(|height| {
-            let extra = Duration::from_secs(((height - front) / GRACE_BLOCKS_PER_SECOND).into());
-            earlier.unwrap_or((height, turn.now + SEARCH_GRACE + extra))
-        });
-        self.alarms.extend(self.lead.map(|(_, due)| due));
+        let earlier = self.lead.filter(|&(height, _)| height > front);
+        self.lead = lead.map(|height| earlier.unwrap_or((height, turn.now)));
+        self.alarms.extend(self.lead.map(|(_, since)| since + grace));
         if turn.is_ready && front >= turn.tip() {
             self.current_at = Some(turn.now);
             self.last_round = if front > before { turn.now } else { self.last_round };
@@ -154,9 +157,12 @@ impl Searcher {
         let allowed = |key| witnesses.get(key).map(|&say| turn.progress().allowed_by(key, say));
         let (tip, mut first) = (turn.tip(), u32::MAX);
         for provider in turn.providers() {
-            let reach = allowed(&provider.key).filter(|_| turn.is_wanted && !provider.is_unproved);
-            let reach =
-                reach.filter(|&reach| reach < tip && !turn.progress().lacks_next(&provider.key));
+            let is_excused = self.signers[&provider.key].later.is_excused(provider);
+            let reach = allowed(&provider.key).filter(|_| turn.is_wanted && !is_excused);
+            let reach = reach.filter(|&reach| {
+                (1..=SHORT_GAP_BLOCKS).contains(&tip.saturating_sub(reach))
+                    && !turn.progress().lacks_next(&provider.key)
+            });
             let signer = self.signers.entry(provider.key).or_default();
             let Some((since, reach)) = signer.holding.note(reach.is_some(), turn).zip(reach) else {
                 continue;
@@ -168,51 +174,57 @@ impl Searcher {
                 2 * ahead >= witnesses.len(),
                 turn,
             );
-            self.alarms.extend(patience.map(|patience| since + patience));
-            if patience.is_some_and(|patience| turn.now >= since + patience) {
+            self.alarms.push(since + patience);
+            if turn.now >= since + patience {
                 first = first.min(reach + 1);
             }
         }
         self.has_moved |= self.short_gap.read(first..=tip, &mut self.fetcher, turn);
     }
 
-    /// Keeps the searched links as few as the peaks of the providers that are up to date.
+    /// Keeps the searched links about as few as the peaks of the root that most providers have signed.
     fn fold(&mut self, floor: u32, turn: &mut Turn) {
-        let is_searched = |it: &&Provider| {
-            it.roots.first().is_some_and(|root| root.block.height <= turn.cursor(&it.key))
-        };
-        let roots = BTreeSet::from_iter(turn.providers().filter(is_searched).map(|it| it.roots[0]));
-        for root in roots.into_iter().filter(|root| turn.ledger.contains(root.block) == Some(true))
+        let mut signers = BTreeMap::<_, usize>::new();
+        for provider in turn.providers() {
+            let searched = provider.roots.first().filter(|root| {
+                root.block.height <= turn.cursor(&provider.key)
+                    && turn.ledger.contains(root.block) == Some(true)
+            });
+            searched.into_iter().for_each(|root| *signers.entry(*root).or_default() += 1);
+        }
+        let commonest = signers.into_iter().max_by_key(|(root, count)| (*count, root.block.height));
+        let (objects, now) = (&mut self.fetcher.objects, turn.now);
+        if let Some((root, _)) = commonest
+            && objects.has(&Name::Peaks(root))
+            && let Ok(peaks) = peaks(root, objects, now)
         {
-            let (objects, now, progress) =
-                (&mut self.fetcher.objects, turn.now, turn.wallet.progress_mut());
-            if objects.has(&kestrel_index::Name::Peaks(root))
-                && let Ok(peaks) = peaks(root, objects, now)
-            {
-                let (searched, read_whole) = (&mut progress.links, &progress.read_whole);
-                let mut fold = Fold { root, floor, searched, read_whole, objects, now };
-                peaks.into_iter().for_each(|peak| _ = fold.visit(peak));
+            let progress = turn.wallet.progress_mut();
+            let (searched, read_whole) = (&mut progress.links, &progress.read_whole);
+            let mut fold = Fold { root, floor, searched, read_whole, objects, now };
+            for peak in peaks {
+                if fold.visit(peak) {
+                    fold.searched.forget_within(Side::Later, peak.range);
+                }
             }
         }
     }
 
-    fn doubt(&mut self, turn: &Turn) {
+    /// Names the providers that are heard, and have held the figures back for some time.
+    fn doubt(&mut self, witnesses: &Witnesses, turn: &Turn) {
         let lead = turn.providers().map(|it| turn.cursor(&it.key)).max().unwrap_or(0);
         self.doubted.clear();
-        for provider in turn.providers().filter(|it| it.heard_at.is_some() && !it.is_blamed) {
-            let signer = self.signers.entry(provider.key).or_default();
-            let trails = provider.presence == Presence::Present
-                && (turn.cursor(&provider.key) < lead || signer.later.has_failed());
-            let later = signer.behind_since(provider, turn).filter(|_| trails);
-            let due = later
-                .into_iter()
-                .chain(signer.older.wait.map(|wait| wait.since).filter(|_| turn.is_ready))
-                .min()
-                .map(|since| since + SEARCH_GRACE);
+        for provider @ Provider { key, .. } in turn.providers().filter(|it| it.heard_at.is_some()) {
+            let signer = self.signers.entry(*key).or_default();
+            let trails = turn.cursor(key) < lead || signer.later.has_failed();
+            let later = signer.behind_since(provider, turn);
+            let allowed = witnesses.get(key).map(|&say| turn.progress().allowed_by(key, say));
+            let later = later.filter(|_| trails && allowed.is_some_and(|it| it < turn.tip()));
+            let older =
+                signer.older.wait.filter(|_| turn.progress().awaited_for_older.contains(key));
+            let since = later.into_iter().chain(older.map(|wait| wait.since)).min();
+            let due = since.map(|since| since + SEARCH_GRACE);
             self.alarms.extend(due);
-            if provider.is_unproved || due.is_some_and(|due| due <= turn.now) {
-                self.doubted.push(provider.key);
-            }
+            self.doubted.extend(due.filter(|&due| due <= turn.now).map(|_| *key));
         }
     }
 }

@@ -21,7 +21,7 @@ mod signer;
 mod turn;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_index::Root;
@@ -33,7 +33,7 @@ use self::reading::Hindrance;
 use self::short_gap::ShortGap;
 use self::signer::{Signer, Since};
 use self::turn::Turn;
-use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, SEARCH_BACKOFF};
+use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PATIENCE, SEARCH_BACKOFF};
 use crate::query::{Answer, Request};
 use crate::searched::Side;
 use crate::{Ledger, Provider, ProviderKey, Situation, Subject};
@@ -49,7 +49,7 @@ pub struct Searcher {
     short_gap: ShortGap,
     /// A restore has been searching the blocks before the genesis.
     older_search: Since,
-    /// A height that some provider has reached, and when the others have had their time to.
+    /// A height that some provider has reached, and since when others have not.
     lead: Option<(u32, Duration)>,
     /// When the front was last at the ledger's block.
     current_at: Option<Duration>,
@@ -67,13 +67,15 @@ pub struct Searcher {
 struct Wait {
     /// When it was first wanted.
     since: Duration,
+    /// The first block that it is about, which tells it from others that were wanted at the same time.
+    height: u32,
     has_failed: bool,
 }
 
 impl Wait {
     /// The search waits for the node itself, or for another part of the search.
     fn on_ledger() -> Self {
-        Self { since: Duration::ZERO, has_failed: false }
+        Self { since: Duration::ZERO, height: 0, has_failed: false }
     }
 }
 
@@ -154,25 +156,18 @@ impl Searcher {
         turn: &Turn,
         first: impl Fn(&Provider, Root) -> Option<u32>,
     ) -> Vec<((Root, u32), Vec<ProviderKey>)> {
-        let mut jobs = BTreeMap::<_, Vec<_>>::new();
+        let (mut jobs, mut allowed) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for provider in providers {
             let rests_until = self.signers[&provider.key].rests_until();
             self.alarms.push(rests_until);
-            for &root in &provider.roots {
-                let may_ask = provider.may_answer() && rests_until <= turn.now;
-                if let Some(first) = first(provider, root) {
-                    jobs.entry((root, first)).or_default().push((provider.key, may_ask));
-                }
+            for job in
+                provider.roots.iter().filter_map(|&root| Some((root, first(provider, root)?)))
+            {
+                jobs.entry(job).or_default().push(provider.key);
+                allowed.extend((rests_until <= turn.now).then_some(job));
             }
         }
-        let asked = Vec::from_iter(
-            jobs.iter().filter(|(_, all)| all.iter().any(|it| it.1)).map(|it| *it.0),
-        );
-        let is_asked =
-            |(root, first): &(Root, u32)| asked.iter().any(|it| it.0 == *root && it.1 <= *first);
-        let keys =
-            |(job, all): (_, Vec<(_, _)>)| (job, Vec::from_iter(all.into_iter().map(|it| it.0)));
-        let mut jobs = Vec::from_iter(jobs.into_iter().filter(|(job, _)| is_asked(job)).map(keys));
+        let mut jobs = Vec::from_iter(jobs.into_iter().filter(|(job, _)| allowed.contains(job)));
         jobs.sort_by_key(|(_, signers)| Reverse(signers.len()));
         jobs
     }
@@ -211,8 +206,8 @@ impl Searcher {
         turn: &Turn,
     ) -> Option<Wait> {
         let signer = self.signers.get_mut(key)?;
-        let newest = turn.providers().find(|it| it.key == *key)?.roots.first();
-        if job.side == Side::Later && newest == Some(&job.root) {
+        let provider = turn.providers().find(|it| it.key == *key)?;
+        if job.side == Side::Later && provider.roots.first() == Some(&job.root) {
             signer.parts_at = outcome.parts_at;
         }
         let has_next =
@@ -230,7 +225,16 @@ impl Searcher {
                 }
                 Some(wait)
             }
-            Hindrance::Wait(wait) | Hindrance::Unopened(wait) => Some(wait),
+            // Monitors can't judge a table that no other root offers. Once they have called its root
+            // lacking, that table counts only if it opens in time.
+            Hindrance::Unopened(wait, range) if provider.is_lacking => {
+                let mut whole =
+                    turn.providers().filter(|it| !it.is_lacking).flat_map(|it| &it.roots);
+                let due = wait.since.max(turn.situation.online_since) + LAGGARD_PATIENCE;
+                self.alarms.push(due);
+                (turn.now < due || whole.any(|root| root.offers(range))).then_some(wait)
+            }
+            Hindrance::Wait(wait) | Hindrance::Unopened(wait, _) => Some(wait),
         }
         .filter(|_| has_next)
     }

@@ -36,7 +36,7 @@ impl Objects {
         self.held.get(&name).cloned().ok_or_else(|| {
             let new = Missing { since: now, failures: 0, due: Some(now) };
             let Missing { since, failures, .. } = *self.missing.entry(name).or_insert(new);
-            Wait { since, has_failed: failures > 0 }
+            Wait { since, height: *name.heights().start(), has_failed: failures > 0 }
         })
     }
 
@@ -95,7 +95,13 @@ impl Objects {
         (requests, self.missing.values().filter_map(|missing| missing.due).min())
     }
 
+    pub fn forget_failures(&mut self) {
+        self.missing.retain(|_, missing| missing.due.is_none());
+        self.missing.values_mut().for_each(|missing| missing.failures = 0);
+    }
+
+    /// Whether anything is missing that has not failed yet.
     pub fn is_busy(&self) -> bool {
-        !self.missing.is_empty()
+        self.missing.values().any(|missing| missing.failures == 0)
     }
 }

@@ -89,7 +89,7 @@ impl Searcher {
         let has_time = signer.older.has_time(has_more && !found.is_whole, turn, alarms);
         let is_prompt = has_time && !signer.older.has_failed();
         let is_awaited = match provider.presence {
-            _ if provider.is_unproved => is_prompt && wait.is_some(),
+            _ if signer.older.is_excused(provider) => is_prompt && wait.is_some(),
             Presence::Present => true,
             // Coin that seems unspent waits even for a stuck provider, or a liar could hide its spend.
             _ if provider.heard_at.is_some() && turn.wallet.holds_older_coin() => true,

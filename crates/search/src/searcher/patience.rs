@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Situation;
+use super::{Situation, Wait};
 use crate::limits::{ANSWERING_PATIENCE, PATIENCE_TICK};
 
 /// A stopwatch that runs only while the node is online and waits for the provider. It stands while the
@@ -12,19 +12,20 @@ pub(super) struct Patience {
     total: Duration,
     /// Since the provider last answered, or the node last came online.
     silence: Duration,
-    /// When the answer that it waits for was first wanted.
-    asked_at: Duration,
+    /// The answer that it waits for.
+    awaited: (Duration, u32),
     /// When it was last read, if it is running.
     read_at: Option<Duration>,
 }
 
 impl Patience {
-    /// Counts the time since the last call, if it has run since then. It runs while an answer is awaited, which
-    /// has been wanted since `asked_at`. Gives the time at which to call again.
-    pub fn read(&mut self, asked_at: Option<Duration>, situation: &Situation) -> Option<Duration> {
+    /// Counts the time since the last call, if it has run since then. It runs while there is a `wait`.
+    /// Gives the time at which to call again.
+    pub fn read(&mut self, wait: Option<Wait>, situation: &Situation) -> Option<Duration> {
         let now = situation.now;
-        let read_at = std::mem::replace(&mut self.read_at, asked_at.map(|_| now));
-        let is_new = std::mem::replace(&mut self.asked_at, asked_at?) != self.asked_at;
+        let read_at = std::mem::replace(&mut self.read_at, wait.map(|_| now));
+        let is_new =
+            std::mem::replace(&mut self.awaited, (wait?.since, wait?.height)) != self.awaited;
         match read_at {
             Some(at) if at < situation.online_since => self.silence = Duration::ZERO,
             Some(at) => {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_index::{
-    BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Request, Root, Sketch, Table,
+    BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Range, Request, Root, Sketch, Table,
 };
 use kestrel_messages::Indexed;
 
@@ -38,7 +38,7 @@ pub(super) struct Reading {
 pub(super) enum Hindrance {
     Wait(Wait),
     /// None of its signers has opened it in time.
-    Unopened(Wait),
+    Unopened(Wait, Range),
     /// Nobody has given the proofs or the block for a hit at this height.
     Unproved(Wait, u32),
     /// A block has fewer transactions than the table counts.
@@ -130,9 +130,8 @@ impl<'a> Reader<'a> {
     }
 
     fn signers(&mut self, turn: &Turn) -> Vec<ProviderKey> {
-        let mut signers = callable(turn);
-        signers.retain(|key| self.reading().signers.contains(key));
-        signers
+        let signers = &self.reading().signers;
+        callable(turn.providers().filter(|provider| signers.contains(&provider.key)))
     }
 
     fn unasked(&mut self, turn: &Turn) -> Vec<Fingerprint> {
@@ -148,7 +147,7 @@ impl<'a> Reader<'a> {
         let has_sketch = is_recent(*self.job.heights.start(), self.job.root);
         let whole = self.table.whole().filter(|_| has_sketch || self.link.range.is_block());
         let whole = whole.map(|name| self.fetcher.objects.get(name, self.job.root, turn.now));
-        self.prove(turn)?;
+        self.prove(is_next, turn)?;
         if self.reading().lookup.is_none() {
             if !is_next && !self.reading().asked.is_empty() {
                 return Err(Wait::on_ledger().into());
@@ -172,11 +171,11 @@ impl<'a> Reader<'a> {
             reading.lookup = (!sought.is_empty()).then(|| Lookup::new(table, &sought));
             reading.note_asked(unasked);
         }
-        let Some(request) = self.reading().request() else { return self.prove(turn) };
+        let Some(request) = self.reading().request() else { return self.prove(is_next, turn) };
         let (task, signers) = (Task::Opening(self.table), self.signers(turn));
         let wait = self.fetcher.run(task, &signers, || Query::Opening(request), turn);
         match self.fetcher.errands.has_tried(&task, &signers, turn.now) {
-            true => Err(Hindrance::Unopened(wait)),
+            true => Err(Hindrance::Unopened(wait, self.link.range)),
             false => Err(wait.into()),
         }
     }
@@ -191,14 +190,14 @@ impl<'a> Reader<'a> {
     }
 
     /// Seeks proofs of the job's open hits, the oldest first.
-    fn prove(&mut self, turn: &Turn) -> Result<(), Hindrance> {
+    fn prove(&mut self, is_next: bool, turn: &Turn) -> Result<(), Hindrance> {
         let (mut outcome, mut heights, mut sought) = (Ok(()), self.job.heights.clone(), 0);
         while sought < OPEN_BLOCKS
             && !heights.is_empty()
             && let Some(&height) = self.reading().open.range(heights.clone()).next()
         {
             heights = height + 1..=*heights.end();
-            match self.explain(height, turn) {
+            match self.explain(height, is_next && sought == 0, turn) {
                 Ok(()) => _ = self.reading().open.remove(&height),
                 Err(Hindrance::False) => return Err(Hindrance::False),
                 hindered => (outcome, sought) = (outcome.and(hindered), sought + 1),
@@ -208,7 +207,8 @@ impl<'a> Reader<'a> {
     }
 
     /// No time-out excuses a hit. If no provider proves it, the block itself does, or shows it to be false.
-    fn explain(&mut self, height: u32, turn: &Turn) -> Result<(), Hindrance> {
+    /// One block is enough for that, so only the hit that `is_next` gets one.
+    fn explain(&mut self, height: u32, is_next: bool, turn: &Turn) -> Result<(), Hindrance> {
         let fingerprints = self.unexplained(height, turn);
         if fingerprints.is_empty() {
             return Ok(());
@@ -226,8 +226,13 @@ impl<'a> Reader<'a> {
         }
         let signers = self.signers(turn);
         let wait = self.fetcher.prove((height, &fingerprints), &signers, turn);
-        let is_last_resort = self.job.is_on_chain(self.link, turn) == Some(true)
-            && self.fetcher.errands.has_tried(&Task::Proofs(height), &callable(turn), turn.now);
+        let is_last_resort = is_next
+            && self.job.is_on_chain(self.link, turn) == Some(true)
+            && self.fetcher.errands.has_tried(
+                &Task::Proofs(height),
+                &callable(turn.providers()),
+                turn.now,
+            );
         let Some(block) = block.filter(|_| is_last_resort) else { return Err(wait.into()) };
         let raw = match self.fetcher.objects.get(Name::Block(block), self.job.root, turn.now) {
             Ok(raw) => raw,

@@ -11,34 +11,32 @@ use kestrel_messages::Indexed;
 use super::fetcher::Fetcher;
 use super::turn::Turn;
 use crate::Provider;
-use crate::limits::{
-    IDLE_SEARCH, OVERDUE_ROOT, QUICK_BLOCKS, SHORT_GAP_BLOCKS, WHOLE_BLOCK_PATIENCE,
-};
+use crate::limits::{IDLE_SEARCH, OVERDUE_ROOT, QUICK_BLOCKS, WHOLE_BLOCK_PATIENCE};
 
 /// When each of the last hour's blocks was read.
 #[derive(Default)]
 pub(super) struct ShortGap(VecDeque<Duration>);
 
 impl ShortGap {
-    /// How long a witness may lack these blocks before the wallet reads them. None if they are too many.
+    /// How long a witness may lack these blocks before the wallet reads them.
     pub fn patience(
         &mut self,
         provider: &Provider,
         heights: &RangeInclusive<u32>,
         is_outrun: bool,
         turn: &Turn,
-    ) -> Option<Duration> {
+    ) -> Duration {
         let (blocks, (budget, period)) = (heights.clone().count(), QUICK_BLOCKS);
         self.0.retain(|&read_at| turn.now < read_at + period);
         let is_quick = is_outrun
             && self.0.len() + blocks <= budget
             && turn.now < turn.situation.attended_at + IDLE_SEARCH
             && !turn.situation.is_metered;
-        (blocks <= SHORT_GAP_BLOCKS as usize).then_some(match provider.heard_at {
+        match provider.heard_at {
             _ if !is_quick => WHOLE_BLOCK_PATIENCE,
             Some(_) => OVERDUE_ROOT,
             None => 2 * OVERDUE_ROOT,
-        })
+        }
     }
 
     /// Fetches the blocks, and takes in those that have come, in order. Says whether any has.

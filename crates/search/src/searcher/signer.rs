@@ -68,9 +68,15 @@ impl Track {
     ) -> Option<Duration> {
         let grace = if provider.seems_dead { DEAD_PROVIDER_GRACE } else { SEARCH_GRACE };
         let rootless = self.rootless.note(!is_done && best.is_none(), turn);
-        let lack = rootless.map(|since| Wait { since, has_failed: turn.now >= since + grace });
+        let lack =
+            rootless.map(|since| Wait { since, height: 0, has_failed: turn.now >= since + grace });
         self.wait = best.or(lack).filter(|_| !is_done);
         rootless.map(|since| since + grace)
+    }
+
+    /// Whether monitors have ended the wait for what the provider lacks now.
+    pub fn is_excused(&self, provider: &Provider) -> bool {
+        provider.is_unproved || provider.is_lacking && self.rootless.0.is_some()
     }
 
     pub fn has_failed(&self) -> bool {
@@ -83,8 +89,8 @@ impl Track {
             && turn.is_ready
             && turn.is_wanted
             && !self.patience.has_run_out(LAGGARD_PATIENCE);
-        let since = self.wait.filter(|_| is_running).map(|wait| wait.since);
-        alarms.extend(self.patience.read(since, turn.situation));
+        let wait = self.wait.filter(|_| is_running);
+        alarms.extend(self.patience.read(wait, turn.situation));
         is_awaited && !self.patience.has_run_out(LAGGARD_PATIENCE)
     }
 }
@@ -127,7 +133,10 @@ impl Signer {
         now: Duration,
         alarms: &mut Vec<Duration>,
     ) -> u32 {
-        let root = provider.roots.first().filter(|_| provider.is_pruned || provider.is_unproved);
+        let root = provider
+            .roots
+            .first()
+            .filter(|_| provider.is_pruned || provider.is_lacking || provider.is_unproved);
         let (first, until, _) = self.lacks_below;
         alarms.push(until);
         root.map_or(0, |root| root.first).max(if now < until { first } else { 0 })
@@ -156,28 +165,24 @@ impl Signer {
         // With a gap there is no total to guard, so nothing waits for a provider that may close it.
         let is_void =
             provider.is_blamed || progress.is_revisiting(key) && progress.lost_below().is_some();
+        let is_excused = self.later.is_excused(provider);
         // A restore may begin long after a provider has got stuck, so that one's time runs from when it is needed.
         let has_blocks = last.is_some_and(|last| progress.whole() < last)
             && provider.heard_at.is_some()
             && !provider.roots.is_empty()
-            && !(is_void
-                || provider.is_replaying
-                || provider.is_unproved
-                || progress.lacks_next(key));
+            && !(is_void || provider.is_replaying || is_excused || progress.lacks_next(key));
         let has_time = self.later.has_time(has_blocks, turn, alarms);
         let grace = self.behind_since(provider, turn).map(|since| since + SEARCH_GRACE);
         match provider.presence {
             _ if is_void => None,
             // It keeps a moment for each new block, for as long as its roots open.
-            Presence::Present | Presence::Expected if provider.is_unproved => {
+            Presence::Present | Presence::Expected if is_excused => {
                 alarms.extend(grace);
                 grace.is_none_or(|end| turn.now < end).then_some(Say::New)
             }
             Presence::Present => Some(Say::All),
             Presence::Expected => Some(Say::New),
-            Presence::Stuck if !provider.roots.is_empty() && !provider.is_unproved => {
-                last.map(Say::NewUpTo)
-            }
+            Presence::Stuck if !provider.roots.is_empty() && !is_excused => last.map(Say::NewUpTo),
             Presence::Stuck | Presence::Lapsed => last.filter(|_| has_time).map(Say::NewUpTo),
         }
     }
@@ -189,8 +194,8 @@ impl Signer {
         }
         let is_running =
             is_held && turn.is_ready && turn.is_wanted && !self.pace.has_run_out(SILENT_PATIENCE);
-        let since = self.later.wait.filter(|_| is_running).map(|wait| wait.since);
-        alarms.extend(self.pace.read(since, turn.situation));
+        let wait = self.later.wait.filter(|_| is_running);
+        alarms.extend(self.pace.read(wait, turn.situation));
         self.pace.has_run_out(SILENT_PATIENCE)
     }
 }

@@ -1,11 +1,11 @@
 //! The searcher after an absence and in a restore, among providers that lie, flood, lag and prune.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use kestrel_wallet::api::Units;
-use kestrel_wallet::lookup::{Hit, Listing};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Archive, Ledger, Origin};
+use kestrel_wallet::{Action, Ledger, Origin};
 
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::restoring::veteran;
@@ -66,7 +66,7 @@ fn assert_whole(world: &World, trader: &mut Trader) {
 fn a_night_is_searched_during_the_catch_up_and_is_whole_the_moment_that_the_ledger_is() {
     let (world, mut away, stale) = night();
     let mut line = Line::to(honest(14));
-    line.run((&world, &stale), &mut away.wallet, 4 * ROUND_TRIP, |_| {});
+    line.run((&world, &stale), &mut away.wallet, 7 * ROUND_TRIP, |_| {});
     assert!(away.wallet.scanned() <= stale.block().height, "nothing unverified is taken in");
     let asked = line.count(|_| true);
     search(&mut line, &world, &mut away, Duration::ZERO);
@@ -118,33 +118,24 @@ fn a_restore_gives_the_history_in_the_order_of_the_chain_whichever_provider_is_q
     assert_eq!(found.items(), lost.restored(&mut world, 0).items());
 }
 
-/// Every way to lie that a lookup leaves.
+/// Every way to lie that tables leave.
 fn liars() -> Vec<fn() -> Provider> {
-    fn hits(alter: fn(&mut Vec<Hit>)) -> Provider {
-        Provider::altering(move |answer| {
-            if let Answer::Listing { listing, .. } = answer {
-                alter(&mut listing.hits)
-            }
-        })
-    }
     vec![
         Provider::hiding,
-        || hits(|hits| hits.truncate(1)),
-        || hits(|hits| hits.iter_mut().for_each(|hit| hit.count += 1)),
+        || Provider::lying(|_, entries| entries.truncate(1)),
+        || Provider::lying(|_, entries| entries.iter_mut().for_each(|entry| entry.1 += 1)),
         || {
-            hits(|hits| {
-                let flood =
-                    hits.iter().flat_map(|&hit| (5..30).map(move |height| Hit { height, ..hit }));
-                *hits = flood.collect();
+            let seen = RefCell::new(Vec::new());
+            Provider::lying(move |_, entries| {
+                seen.borrow_mut().append(entries);
+                *entries = seen.borrow().clone();
             })
         },
         || {
-            Provider::altering(|answer| match answer {
-                Answer::Proofs { proofs, next, .. } => {
+            Provider::altering(|answer| {
+                if let Answer::Proofs { proofs, next, .. } = answer {
                     (*proofs, *next) = (Default::default(), Some(0))
                 }
-                Answer::Listing { listing, .. } => listing.hits.reverse(),
-                _ => {}
             })
         },
         // The proofs hold, for a block that is not on the chain.
@@ -155,16 +146,9 @@ fn liars() -> Vec<fn() -> Provider> {
                 }
             })
         },
-        || {
-            Provider::new(|world, query| {
-                let mut query = query.clone();
-                if let Query::Lookup(lookup) = &mut query {
-                    lookup.last = lookup.first;
-                }
-                world.answer(&query)
-            })
-        },
-        || Provider { delay: 20 * SECOND, ..Provider::new(|_, _| None) },
+        || Provider::honest().signing(|world| world.root(world.height())),
+        || Provider { delay: 20 * SECOND, ..Provider::mute() },
+        || Provider { delay: 20 * SECOND, ..Provider::hiding().unopened() },
     ]
 }
 
@@ -210,13 +194,16 @@ fn a_liar_that_shows_some_payments_to_one_address_in_a_block_hides_none() {
         let script = away.wallet.receive(false).coin_script;
         (0..payments).for_each(|_| _ = world.pay(&script, 1_000, 0));
         world.mine(20);
-        let liar = Provider::altering(move |answer| match answer {
-            Answer::Proofs { proofs, .. } => proofs.transactions.truncate(payments - 1),
-            Answer::Listing { listing, .. } => listing
-                .hits
-                .iter_mut()
-                .for_each(|hit| hit.count = hit.count.min(payments as u8 - 1)),
-            _ => {}
+        let mut liar = Provider::lying(move |_, entries| {
+            entries.iter_mut().for_each(|entry| entry.1 = entry.1.min(payments as u16 - 1))
+        });
+        let mut answer = liar.behaviour;
+        liar.behaviour = Box::new(move |world, query| match answer(world, query)? {
+            Answer::Proofs { header, mut proofs, next } => {
+                proofs.transactions.truncate(payments - 1);
+                Some(Answer::Proofs { header, proofs, next })
+            }
+            other => Some(other),
         });
         let slow = Provider { delay: SECOND, ..Provider::honest() };
         search(&mut Line::to([liar, slow]), &world, &mut away, 4 * SECOND);
@@ -293,22 +280,19 @@ fn new_blocks_and_shallow_reorganisations_cause_no_lookup() {
     world.reorganise(6, Vec::new());
     search(&mut line, &world, &mut trader, SECOND);
     assert_whole(&world, &mut trader);
-    assert_eq!(line.count(|query| matches!(query, Query::Lookup(_))), 0);
+    assert_eq!(line.count(|query| matches!(query, Query::Opening(_))), 0);
 }
 
 #[test]
-fn the_wait_for_a_dead_provider_runs_beside_the_catch_up_and_one_that_was_heard_gets_it_afterwards()
-{
+fn the_wait_for_a_dead_provider_runs_beside_the_catch_up() {
     for heard_at in [None, Some(Duration::ZERO)] {
         let (world, mut away, stale) = night();
-        let mute = Provider { delay: 20 * SECOND, heard_at, ..Provider::new(|_, _| None) };
+        let mute = Provider { delay: 20 * SECOND, heard_at, ..Provider::mute() };
         let mut line = Line::to(honest(3).chain([mute]));
         line.run((&world, &stale), &mut away.wallet, 6 * SECOND, |_| {});
         search(&mut line, &world, &mut away, Duration::ZERO);
-        assert_eq!(away.wallet.scanned() == world.height(), heard_at.is_none());
-        search(&mut line, &world, &mut away, 5 * SECOND);
         assert_eq!(away.wallet.scanned(), world.height());
-        search(&mut line, &world, &mut away, 40 * SECOND);
+        search(&mut line, &world, &mut away, 45 * SECOND);
         assert_whole(&world, &mut away);
     }
 }
@@ -317,7 +301,7 @@ fn the_wait_for_a_dead_provider_runs_beside_the_catch_up_and_one_that_was_heard_
 fn a_provider_that_relays_have_not_heard_either_does_not_hold_back_a_short_catch_up() {
     for seems_dead in [true, false] {
         let (world, mut away, stale) = night();
-        let mute = Provider { delay: 20 * SECOND, seems_dead, ..Provider::new(|_, _| None) };
+        let mute = Provider { delay: 20 * SECOND, seems_dead, ..Provider::mute() };
         let mut line = Line::to(honest(3).chain([mute]));
         line.run((&world, &stale), &mut away.wallet, SECOND, |_| {});
         search(&mut line, &world, &mut away, SECOND / 2);
@@ -334,24 +318,8 @@ fn calls_that_fail_during_the_catch_up_do_not_leave_the_last_word_to_liars() {
     let crowded = Provider { heard_at: Some(Duration::ZERO), ..Provider::new(|_, _| None) };
     let mut line = Line::to([Provider::hiding(), Provider::hiding(), crowded]);
     line.run((&world, &stale), &mut away.wallet, 20 * SECOND, |_| {});
-    assert_eq!(line.providers[2].asked.len(), 2);
+    assert!(line.relayed.len() < 10);
     line.providers[2].behaviour = Provider::honest().behaviour;
     search(&mut line, &world, &mut away, SECOND);
     assert_whole(&world, &mut away);
-}
-
-#[test]
-fn listings_full_of_junk_take_a_bounded_share_of_the_line() {
-    let (mut world, mut away, stale) = night();
-    world.mine(400);
-    let flooder = Provider::new(|world, query| {
-        let Query::Lookup(lookup) = query else { return world.answer(query) };
-        let junk = Hit { height: lookup.first, fingerprint: 1 << 43, count: 1 };
-        let listing =
-            Listing { last: world.block_at(lookup.first + 16)?, hits: vec![junk; 20_000] };
-        Some(Answer::Listing { listing, fee_rate: None })
-    });
-    let mut line = Line::to([flooder, Provider::honest()]);
-    line.run((&world, &stale), &mut away.wallet, 30 * SECOND, |_| {});
-    assert!(line.bytes < 30 * 25_000, "{} bytes", line.bytes);
 }

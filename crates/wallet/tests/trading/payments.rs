@@ -3,7 +3,7 @@
 use bitcoin::Amount;
 use kestrel_chain::{RUN_BLOCKS, is_marked};
 use kestrel_wallet::api::{Change, Event, Kind, Outcome, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Order, Posting, Side, Subject, Terms};
+use kestrel_wallet::{Action, Error, Ledger, Order, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::steps::dear_cancel;

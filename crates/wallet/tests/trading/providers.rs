@@ -49,6 +49,12 @@ impl World {
 
 type Behaviour = Box<dyn FnMut(&World, &Query) -> Option<Answer>>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fault {
+    Lacking,
+    Unproved,
+}
+
 pub struct Provider {
     pub behaviour: Behaviour,
     /// The root of its next statement.
@@ -68,8 +74,10 @@ pub struct Provider {
     pub stuck_at: Option<u32>,
     /// Monitors say that it has long been stuck there.
     pub is_reported: bool,
-    /// Since when its root has been missing, false or unopened, as monitors see it.
-    pub unproved_since: Option<Duration>,
+    /// What monitors have found wrong with its roots, and since when.
+    pub fault: Option<(Fault, Duration)>,
+    /// The wallet has had the node ask them.
+    pub is_doubted: bool,
 }
 
 impl Provider {
@@ -88,7 +96,8 @@ impl Provider {
             seems_dead: false,
             stuck_at: None,
             is_reported: false,
-            unproved_since: None,
+            fault: None,
+            is_doubted: false,
         }
     }
 
@@ -203,13 +212,19 @@ impl Provider {
     }
 
     /// What monitors check of a provider that keeps up with the chain.
-    fn is_proved(&mut self, world: &World) -> bool {
-        let Some(&root) = self.roots.first() else { return false };
-        let first = if self.is_pruned { root.first } else { world.network.first_coin_height };
-        let is_true = world.root(root.first) == Some(root) && root.first <= first;
-        is_true
-            && (world.root(1) == Some(root)
-                || self.answer(world, &Query::Objects(Wanted::peaks(root))).is_some())
+    fn judged(&mut self, world: &World) -> Option<Fault> {
+        let Some(&root) = self.roots.first() else { return Some(Fault::Lacking) };
+        let opens = world.root(1) == Some(root)
+            || self.answer(world, &Query::Objects(Wanted::peaks(root))).is_some();
+        if !opens || world.index.root(root.first, root.block).is_some_and(|it| it != root) {
+            return Some(Fault::Unproved);
+        }
+        let lacks_old = root.first > world.network.first_coin_height && !self.is_pruned;
+        (lacks_old || root.block != world.base.tip().id()).then_some(Fault::Lacking)
+    }
+
+    fn is_reported_as(&self, fault: Fault, now: Duration) -> bool {
+        self.is_doubted && self.fault.is_some_and(|it| it.0 == fault && now >= it.1 + SILENCE)
     }
 }
 
@@ -275,7 +290,7 @@ impl Line {
             self.poll(world, shown, wallet);
             watch(wallet);
             let answer = self.answers.keys().next().map(|(due, _)| *due);
-            let heard = self.providers.iter().flat_map(|it| [it.heard_at, it.unproved_since]);
+            let heard = self.providers.iter().flat_map(|it| [it.heard_at, it.fault.map(|it| it.1)]);
             let since = heard.chain(self.down_since.iter().copied()).flatten();
             let lapses = since.map(|since| since + SILENCE).filter(|at| *at > self.now);
             let next = answer.into_iter().chain(self.searcher.deadline()).chain(lapses).min();
@@ -295,10 +310,9 @@ impl Line {
                 provider.roots.insert(0, root);
                 provider.roots.truncate(KEPT_ROOTS);
             }
-            let is_unproved =
-                self.has_monitors && provider.stuck_at.is_none() && !provider.is_proved(world);
-            provider.unproved_since =
-                provider.unproved_since.or(Some(self.now)).filter(|_| is_unproved);
+            let fault = self.has_monitors.then(|| provider.judged(world));
+            let since = provider.fault.map_or(self.now, |it| it.1);
+            provider.fault = fault.flatten().map(|fault| (fault, since));
         }
     }
 
@@ -331,8 +345,8 @@ impl Line {
             roots: it.roots.clone(),
             fee_rate: it.fee_rate,
             is_pruned: it.is_pruned,
-            is_unproved: it.unproved_since.is_some_and(|since| now >= since + SILENCE)
-                && self.searcher.doubted().contains(&[n + self.first_key; 32]),
+            is_unproved: it.is_reported_as(Fault::Unproved, now),
+            is_lacking: it.is_reported_as(Fault::Lacking, now),
             is_convicted: false,
         };
         Situation {
@@ -361,6 +375,9 @@ impl Line {
             };
             self.bytes += query::encode(&request.query).len() + query::encode(&answer).len();
             self.answers.insert((self.now + delay, request.id), answer);
+        }
+        for [number, ..] in self.searcher.doubted() {
+            self.providers[usize::from(number - self.first_key) - 1].is_doubted = true;
         }
     }
 

@@ -1,7 +1,5 @@
 //! Payments to any index of a wallet's descriptors, and what each kind of copy then counts.
 
-use std::time::Duration;
-
 use bitcoin::ScriptBuf;
 use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
@@ -11,7 +9,6 @@ use kestrel_wallet::api::{Uncounted, Units};
 use miniscript::{Descriptor, DescriptorPublicKey};
 
 use crate::cheat::{Cheat, build, output};
-use crate::providers::{Line, Provider};
 use crate::searching::search_pruned;
 use crate::trader::{COIN, TOKENS, Trader, market, send};
 use crate::truth::Truth;
@@ -333,21 +330,17 @@ fn copies_agree_after_random_payments_to_any_index_and_forks() {
 fn a_wake_asks_about_no_far_keys_and_for_a_lookahead_only_near_the_rings_end() {
     let mut world = World::new();
     (world.network.ring_keys, world.network.far_keys) = (500, 1_000);
-    let bytes = |trader: &mut Trader, world: &mut World| {
+    let keys = |trader: &mut Trader, world: &mut World| {
         trader.sync(world);
-        world.mine(30);
-        let mut line = Line::to([Provider::honest()]);
-        line.run((world, &world.shown()), &mut trader.wallet, Duration::from_secs(1), |_| {});
-        assert_eq!(trader.wallet.scanned(), world.base.tip().height());
-        line.bytes
+        kestrel_wallet::Subject::watched_scripts(&trader.wallet).len()
     };
     let mut made = Trader::funded(&mut world, 1);
     let mut restored = made.restored(&mut world, 0);
     restored.wallet.look_further(500).unwrap();
-    let young = [&mut made, &mut restored].map(|trader| bytes(trader, &mut world));
+    let young = [&mut made, &mut restored].map(|trader| keys(trader, &mut world));
     (0..5).for_each(|chain| _ = world.pay(&script_at(&made, chain, 499), 1_000, 0));
     world.mine(1);
-    let worn = bytes(&mut made, &mut world);
-    println!("made and restored: {young:?} bytes; with every ring used up: {worn}");
-    assert!(young[0].abs_diff(young[1]) < 20 && (young[0]..young[0] * 11 / 10).contains(&worn));
+    let worn = keys(&mut made, &mut world);
+    println!("made and restored: {young:?} keys; with every ring used up: {worn}");
+    assert!(young[0] == young[1] && (young[0]..young[0] * 11 / 10).contains(&worn));
 }

@@ -388,7 +388,9 @@ fn a_maker_signs_only_with_its_tag_and_a_taker_signs_no_time_lock_in_its_place()
 fn restore_with_half(world: &World, lost: &Trader, provider: Provider) -> Trader {
     let mut copy = lost.restored_unsynced(world, 0);
     copy.wallet.declare_only_copy(&world.shown()).unwrap();
-    let line = Line::to([provider, Provider::mute()]);
+    let mut line = Line::to([provider, Provider::mute()]);
+    // The wallet would otherwise read these few blocks itself.
+    line.is_metered = true;
     assert_eq!(recall_after(world, line, &mut copy), Ok(None));
     copy
 }

@@ -35,6 +35,7 @@ impl Outlook<'_> {
                 fee_rate: annexed.fee_rate,
                 is_pruned: annexed.is_pruned,
                 is_unproved: annexed.is_unproved,
+                is_lacking: annexed.is_lacking,
                 is_convicted: annexed.is_convicted,
             }
         };

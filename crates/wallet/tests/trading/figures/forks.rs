@@ -2,9 +2,9 @@
 
 use bitcoin::Transaction;
 use kestrel_wallet::api::{Activity, Change, History, Kind, State, Units};
-use kestrel_wallet::{Action, Archive, Ledger};
+use kestrel_wallet::{Action, Ledger};
 
-use super::{SECOND, failing, is_current, missed, pass};
+use super::{SECOND, failing, is_current, missed, pass, slow};
 use crate::providers::{Line, Provider};
 use crate::trader::{HONEST, LIAR, Trader, market, send};
 use crate::truth::Truth;
@@ -230,7 +230,7 @@ fn assert_only_the_removal_is_told(trader: &Trader, before: &History) {
 #[test]
 fn slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed() {
     let (world, mut trader, before) = after_an_unread_fork();
-    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let slow = slow();
     let mut line = Line::to([Provider::honest(), slow]);
     for seconds in [10, 80] {
         pass(&mut line, &world, &mut trader, &[0, 1], seconds);
@@ -242,7 +242,7 @@ fn slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it
 #[test]
 fn a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain() {
     let (world, mut trader, before) = after_an_unread_fork();
-    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let slow = slow();
     pass(&mut Line::to([Provider::hiding(), slow]), &world, &mut trader, &[0, 1], 120);
     assert_only_the_removal_is_told(&trader, &before);
 }
@@ -265,7 +265,7 @@ fn a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept()
         }
         trader.save();
         trader.restart(&world);
-        let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+        let slow = slow();
         pass(&mut Line::to([Provider::honest(), slow]), &world, &mut trader, &[0, 1], 120);
         assert_only_the_removal_is_told(&trader, &before);
         assert!(is_current(&world, &mut trader), "{case}");
@@ -324,7 +324,7 @@ fn slow_providers_cause_no_event_after_an_unread_fork_that_has_removed_nothing()
     let before = trader.wallet.last_event();
     world.reorganise(20, vec![world.transaction(paid.txid.unwrap()).unwrap().clone()]);
     trader.skip(&world);
-    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let slow = slow();
     pass(&mut Line::to([Provider::honest(), slow]), &world, &mut trader, &[0, 1], 90);
     assert_eq!(trader.wallet.history(None, 1, false).block, Some(world.shown().block()));
     assert_eq!(told(&trader, before), []);

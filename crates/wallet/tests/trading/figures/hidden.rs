@@ -1,8 +1,8 @@
 //! An item is not guessed while liars hide the deposit that it spends.
 
 use bitcoin::Txid;
+use kestrel_wallet::Action;
 use kestrel_wallet::api::{Kind, Units};
-use kestrel_wallet::{Action, Archive};
 
 use crate::cheat::{Cheat, build, output};
 use crate::trader::{HONEST, LIAR, Trader, market, send};

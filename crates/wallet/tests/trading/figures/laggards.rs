@@ -1,48 +1,15 @@
 //! An honest provider that is stuck is searched as far as it shares the node's chain.
 
-use bitcoin::BlockHash;
-use kestrel_chain::{BlockId, Chain};
-use kestrel_wallet::filter::Indexed;
-use kestrel_wallet::{Annex, Archive, Subject};
+use kestrel_wallet::{Archive, Subject};
 
-use super::{SECOND, failing, is_current, missed, pass};
+use super::{SECOND, is_current, missed, pass};
 use crate::providers::{Line, Provider};
 use crate::trader::Trader;
 use crate::world::World;
 
-/// The world as a full node has it that froze at this tip.
-struct Frozen<'a>(&'a World, &'a Chain);
-
-impl Archive for Frozen<'_> {
-    fn genesis_height(&self) -> u32 {
-        self.0.genesis_height()
-    }
-
-    fn height(&self) -> u32 {
-        self.1.height()
-    }
-
-    fn blocks(&self) -> Vec<BlockId> {
-        Vec::new()
-    }
-
-    fn block_at(&self, height: u32) -> Option<BlockId> {
-        Some(self.1.ancestor(height)?.id())
-    }
-
-    fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
-        let block = self.0.blocks.get(&block)?;
-        self.1.contains(block.chain.id()).then_some(&block.indexed)
-    }
-}
-
 /// An honest provider that stays at the world's present tip.
 fn frozen(world: &World) -> Provider {
-    let tip = world.base.tip().clone();
-    let annex = Some(Annex { block: tip.id(), digest: world.digest(tip.hash()).hash() });
-    let stuck_at = Some(tip.height());
-    let provider = Provider::new(move |world, query| Frozen(world, &tip).answer(query));
-    Provider { annex, stuck_at, ..provider }
+    Provider::frozen(world, world.height())
 }
 
 fn searched_with_third(trader: &Trader) -> u32 {
@@ -64,21 +31,24 @@ fn a_provider_on_a_dead_fork_is_searched_up_to_the_fork() {
         world.mine(later);
         trader.skip(&world);
         let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]);
-        line.has_addenda = true;
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 60);
         assert_eq!(searched_with_third(&trader), fork);
         line.providers[2].asked.clear();
+        line.relayed.clear();
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 60);
-        assert_eq!(line.providers[2].asked, []);
+        assert_eq!((line.providers[2].asked.len(), line.relayed.len()), (0, 0));
     }
 }
 
 /// A restore on a node that has long found the third provider stuck.
-fn restore_beside(other: fn() -> Provider, third: Provider) -> (World, Trader, Line) {
+fn restore_beside(
+    other: fn() -> Provider,
+    third: fn(Provider) -> Provider,
+) -> (World, Trader, Line) {
     let (mut world, mut trader) = missed(false, 20);
-    let Provider { annex, stuck_at, .. } = frozen(&world);
+    let third = third(frozen(&world));
     world.mine(30);
-    let mut line = Line::to([other(), other(), Provider { annex, stuck_at, ..third }]);
+    let mut line = Line::to([other(), other(), third]);
     trader.sync(&mut world);
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 100);
     line.begin_anew();
@@ -88,8 +58,8 @@ fn restore_beside(other: fn() -> Provider, third: Provider) -> (World, Trader, L
 
 #[test]
 fn a_restore_waits_for_the_blocks_of_a_provider_that_has_long_been_stuck() {
-    let slow = Provider { delay: 8 * SECOND, ..Provider::honest() };
-    let (world, mut trader, mut line) = restore_beside(Provider::honest, slow);
+    let (world, mut trader, mut line) =
+        restore_beside(Provider::honest, |it| Provider { delay: 8 * SECOND, ..it });
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 7);
     assert!(trader.wallet.balance(&world.shown()).unwrap().coin.total.is_none());
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 30);
@@ -109,10 +79,10 @@ fn a_restore_waits_for_a_stuck_provider_while_it_keeps_answering() {
         world.pay(&script, 5_000, 0);
         world.mine(1);
     }
-    let Provider { annex, stuck_at, .. } = frozen(&world);
+    let Provider { signs, stuck_at, .. } = frozen(&world);
     world.mine(30);
     let mut line =
-        Line::to([Provider::hiding(), Provider::hiding(), Provider { annex, stuck_at, ..slow }]);
+        Line::to([Provider::hiding(), Provider::hiding(), Provider { signs, stuck_at, ..slow }]);
     trader.skip(&world);
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 200);
     assert_eq!(Some(searched_with_third(&trader)), stuck_at);
@@ -120,7 +90,7 @@ fn a_restore_waits_for_a_stuck_provider_while_it_keeps_answering() {
 
 #[test]
 fn a_stuck_provider_that_does_not_answer_holds_a_restore_for_45_seconds_and_no_later_block() {
-    let (mut world, mut trader, mut line) = restore_beside(Provider::honest, failing());
+    let (mut world, mut trader, mut line) = restore_beside(Provider::honest, Provider::unopened);
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 46);
     for _ in 0..3 {
         assert!(is_current(&world, &mut trader));

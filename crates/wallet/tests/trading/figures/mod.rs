@@ -1,20 +1,23 @@
 //! Figures claim no more than was searched, whichever providers are slow, failing or away.
 
 mod forks;
-mod hearings;
 mod hidden;
 mod laggards;
+mod liars;
 mod older;
 mod oversized;
 mod pruned;
+mod random;
 mod rebuilding;
+mod short_gaps;
 mod shorter_forks;
 mod totals;
 mod unhelpful;
 
 use std::time::Duration;
 
-use kestrel_wallet::{Action, Ledger};
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Action, Archive, Ledger};
 
 use crate::providers::{Line, Provider};
 use crate::trader::{Trader, market};
@@ -22,6 +25,7 @@ use crate::truth::Truth;
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
+const ALL: &[usize] = &[0, 1, 2];
 
 /// Lets time pass, while the node hears the providers at these places. Every total must be right.
 #[track_caller]
@@ -37,8 +41,58 @@ fn pass(line: &mut Line, world: &World, trader: &mut Trader, heard: &[usize], se
     }
 }
 
+/// Lets time pass while the node hears every provider, and asks the wallet for no figure.
+fn listen(line: &mut Line, world: &World, trader: &mut Trader, seconds: u32) {
+    for _ in 0..seconds {
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        line.run((world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
+    }
+}
+
 fn failing() -> Provider {
-    Provider::new(|_, _| None)
+    Provider::mute()
+}
+
+/// It signs the true root, and lets every call time out.
+fn hanging() -> Provider {
+    Provider { delay: 20 * SECOND, ..Provider::honest().unopened() }
+}
+
+fn slow() -> Provider {
+    Provider { delay: 19 * SECOND, ..Provider::honest() }
+}
+
+/// It signs and opens the true root, and proves no hit.
+fn withholding() -> Provider {
+    Provider::altering(|answer| {
+        if let Answer::Proofs { proofs, next, .. } = answer {
+            (*proofs, *next) = Default::default();
+        }
+    })
+}
+
+/// It signs a false root, which it opens for nobody.
+fn silent_liar() -> Provider {
+    Provider { delay: 20 * SECOND, ..Provider::hiding().unopened() }
+}
+
+/// It signs the true root, and answers only some questions.
+fn answering(pick: fn(&Query) -> bool) -> Provider {
+    Provider::new(move |world, query| pick(query).then(|| world.answer(query))?)
+}
+
+fn is_opening(query: &Query) -> bool {
+    matches!(query, Query::Opening(_))
+}
+
+/// A wallet that has had over 1,024 blocks whole, while it heard only the first two providers.
+fn long_past(line: &mut Line) -> (World, Trader) {
+    let (world, lost) = missed(false, 1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    pass(line, &world, &mut trader, &[0, 1], 60);
+    assert!(is_current(&world, &mut trader));
+    trader.save();
+    (world, trader)
 }
 
 fn is_current(world: &World, trader: &mut Trader) -> bool {

@@ -1,19 +1,17 @@
 //! A restore counts base coin that its words received before the token's genesis.
 
+use std::rc::Rc;
+
 use kestrel_wallet::api::{AddressKind, Kind, Receive, Units};
-use kestrel_wallet::commitment::Reply;
-use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::query::Query;
 use kestrel_wallet::{Action, Archive, Error};
 
-use super::unhelpful::{commit_falsely, hanging, hider, listen, signing, whole_blocks};
-use super::{SECOND, failing, is_current, pass};
+use super::{ALL, SECOND, failing, hanging, is_current, listen, pass, slow, withholding};
 use crate::providers::{Line, Provider};
 use crate::reach::{draws, script_at, seed_count};
 use crate::trader::{Trader, market, send};
 use crate::truth::Truth;
 use crate::world::{RING_KEYS, World};
-
-const ALL: &[usize] = &[0, 1, 2];
 
 /// Makes the next block the genesis, and mines 30.
 fn launch(world: &mut World) {
@@ -45,20 +43,12 @@ fn without_older_coin() -> (World, Trader) {
     (world, found)
 }
 
-fn is_older_lookup(world: &World, query: &Query) -> bool {
-    matches!(query, Query::Lookup(it) if it.first < world.network.genesis_height)
-}
-
 fn without_older_index() -> Provider {
-    Provider::new(|world, query| world.answer(query).filter(|_| !is_older_lookup(world, query)))
+    Provider::honest().signing(|world| world.root(world.network.genesis_height))
 }
 
-fn showing_only(height: u32) -> Provider {
-    Provider::altering(move |answer| match answer {
-        Answer::Listing { listing, .. } => listing.hits.retain(|hit| hit.height == height),
-        Answer::Block(raw) => raw.clear(),
-        _ => {}
-    })
+fn showing_only(shown: u32) -> Provider {
+    Provider::lying(move |height, entries| entries.retain(|_| height == shown))
 }
 
 fn header_pages(line: &Line) -> usize {
@@ -172,148 +162,60 @@ fn older_coin_stays_spendable_after_a_rescan_beside_pruned_providers() {
     assert_eq!(found.balance(&world).coin.spendable, Units(50_000));
 }
 
-fn beside_a_silent_provider() -> Line {
-    Line::to([Provider::honest(), Provider::honest(), without_older_index()])
-}
-
 #[test]
-fn a_silent_provider_holds_no_total_with_older_coin() {
-    let (world, mut found) = restored_after(3);
-    pass(&mut beside_a_silent_provider(), &world, &mut found, ALL, 600);
-    assert!(is_current(&world, &mut found));
-}
-
-#[test]
-#[should_panic(expected = "open bug silent-provider-holds-older-coin")]
 fn a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total() {
-    let (world, mut found) = restored_after(1_100);
-    let mut line = beside_a_silent_provider();
-    line.is_metered = true;
-    pass(&mut line, &world, &mut found, ALL, 600);
-    assert_eq!(whole_blocks(&line), 0);
-    assert!(is_current(&world, &mut found), "open bug silent-provider-holds-older-coin");
+    for (blocks, is_metered) in [(3, false), (1_100, true)] {
+        let (world, mut found) = restored_after(blocks);
+        let roster = [Provider::honest(), Provider::honest(), without_older_index()];
+        let mut line = Line::to(roster).monitored();
+        line.is_metered = is_metered;
+        pass(&mut line, &world, &mut found, ALL, 44);
+        assert_eq!(found.wallet.awaited_providers(), [[3; 32]]);
+        pass(&mut line, &world, &mut found, ALL, 2);
+        assert!(is_current(&world, &mut found));
+        assert_eq!((line.whole_blocks(), found.balance(&world).coin.unheard_providers), (0, 1));
+    }
 }
 
 #[test]
-fn liars_give_away_older_coin_when_they_answer_for_a_provider_that_does_not() {
-    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
-    for (third, seconds) in [(failing(), 10), (hanging(), 50), (slow, 50)] {
+fn liars_that_sign_the_true_root_give_away_older_coin() {
+    for (third, seconds) in [(Provider::honest().unopened(), 10), (hanging(), 50), (slow(), 50)] {
         let (world, mut found) = restored_after(1_100);
-        let mut line = signing(&world, [hider(), hider(), third]);
+        let mut line = Line::to([withholding(), withholding(), third]);
         pass(&mut line, &world, &mut found, ALL, seconds);
         let coin = found.balance(&world).coin;
         assert_eq!((coin.total, coin.unheard_providers), (Some(Units(50_000)), 0));
-        assert_eq!(older_blocks_read(&world, &line), 1);
+        assert_eq!(line.whole_blocks(), 1);
     }
 }
 
-/// A hearing must find that the later parts agree.
 #[test]
-fn helpers_without_older_parts_answer_for_the_later_blocks_of_a_provider_that_has_them() {
-    let busy =
-        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Lookup(_))));
-    assert!(is_helped_without_older_parts(busy));
-}
-
-#[test]
-#[should_panic(expected = "open bug pruned-helper-cannot-open-commitment")]
 fn helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches() {
-    assert!(
-        is_helped_without_older_parts(failing()),
-        "open bug pruned-helper-cannot-open-commitment"
-    );
-}
-
-fn is_helped_without_older_parts(third: Provider) -> bool {
     let (world, mut found) = restored_after(3);
-    let helper = || {
-        Provider::new(|world, query| match (query, world.answer(query)?) {
-            (Query::Opening(it, _), _) if it.first < world.network.genesis_height => None,
-            (_, Answer::Step(Reply::Parts(mut parts))) => {
-                parts.retain(|it| it.first >= world.network.genesis_height);
-                Some(Answer::Step(Reply::Parts(parts)))
-            }
-            (_, answer) => Some(answer),
-        })
-    };
-    let mut line = signing(&world, [helper(), helper(), third]);
+    let helper = || Provider::pruned(world.network.genesis_height);
+    let uncallable = Provider { is_callable: false, ..Provider::honest() };
+    let mut line = Line::to([helper(), helper(), uncallable]);
     pass(&mut line, &world, &mut found, ALL, 30);
     let whole = kestrel_search::Subject::progress(&found.wallet).coverage().whole;
-    whole == world.height() && whole_blocks(&line) == 0
-}
-
-fn older_blocks_read(world: &World, line: &Line) -> usize {
-    let is_older = |hash| world.blocks[&hash].chain.height() < world.network.genesis_height;
-    line.count(|query| matches!(query, Query::Block(hash) if is_older(*hash)))
+    assert_eq!((whole, line.whole_blocks()), (world.height(), 1));
 }
 
 #[test]
-fn helpers_that_forge_take_no_slow_providers_say_on_older_coin() {
-    let (world, mut found) = restored_after(3);
-    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
-    let mut line = signing(&world, [Provider::hiding(), Provider::hiding(), slow]);
-    pass(&mut line, &world, &mut found, ALL, 200);
+fn a_provider_that_returns_is_awaited_for_older_blocks_and_costs_no_search() {
+    let (world, mut found) = restored_after(1_100);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut found, &[0, 1], 60);
     assert!(is_current(&world, &mut found));
-}
-
-#[test]
-fn whole_blocks_show_every_older_payment_and_spend_that_liars_hide() {
-    let (mut world, mut lost) = paid(1);
-    let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
-    lost.sync(&mut world);
-    lost.place(&mut world, Action::Send { to, amount: None });
-    world.mine(1);
-    world.pay(&lost.wallet.receive(true).coin_script, 7_000, 0);
-    world.mine(1);
-    launch(&mut world);
-    let mut found = lost.restored_unsynced(&world, 0);
-    let mut line = signing(&world, [hider(), hider(), without_older_index()]);
-    commit_falsely(&mut line.providers[2]);
-    pass(&mut line, &world, &mut found, ALL, 60);
-    assert_eq!(found.balance(&world).coin.total, Some(Units(7_000)));
-}
-
-#[test]
-fn many_older_blocks_are_read_only_after_time_to_index_them_and_a_restart_keeps_the_place() {
-    let (world, mut found) = restored_after(2_100);
-    let mut line = beside_a_silent_provider();
-    pass(&mut line, &world, &mut found, ALL, 250);
-    assert_eq!(whole_blocks(&line), 0);
-    pass(&mut line, &world, &mut found, ALL, 40);
-    assert!((1_100..2_000).contains(&whole_blocks(&line)), "{}", whole_blocks(&line));
     found.save();
     found.restart(&world);
-    let mut line = beside_a_silent_provider();
-    pass(&mut line, &world, &mut found, ALL, 40);
-    assert!(is_current(&world, &mut found));
-    assert_eq!(whole_blocks(&line), world.older().len() - 1_024);
-}
-
-#[test]
-fn a_restart_keeps_the_time_that_older_blocks_have_waited() {
-    let (world, mut found) = restored_after(6_000);
-    for (seconds, reads) in [(620, false), (60, true)] {
-        let mut line = beside_a_silent_provider();
-        listen(&mut line, &world, &mut found, seconds);
-        assert_eq!(whole_blocks(&line) > 0, reads);
-        found.save();
-        found.restart(&world);
-    }
-}
-
-#[test]
-fn a_provider_that_returns_is_awaited_for_older_blocks_and_has_no_long_past_read_whole() {
-    let (world, mut found) = restored_after(1_100);
-    let mut line = Line::to([hider(), hider(), without_older_index()]);
-    for _ in 0..60 {
-        (0..2).for_each(|at| line.providers[at].heard_at = Some(line.now));
-        line.run((&world, &world.shown()), &mut found.wallet, SECOND, |_| {});
-    }
+    let mut line = Line::to([Provider::honest(), Provider::honest(), without_older_index()]);
     pass(&mut line, &world, &mut found, ALL, 300);
-    assert_eq!((whole_blocks(&line), found.wallet.awaited_providers()), (0, &[[3; 32]][..]));
+    assert_eq!((line.whole_blocks(), found.wallet.awaited_providers()), (0, &[[3; 32]][..]));
+    let (asked, relayed) = (line.count(|_| true), line.relayed.len());
     line.providers[2] = Provider::honest();
-    pass(&mut line, &world, &mut found, ALL, 300);
+    pass(&mut line, &world, &mut found, ALL, 1);
     assert!(is_current(&world, &mut found));
+    assert_eq!((line.count(|_| true), line.relayed.len()), (asked, relayed + 1));
 }
 
 #[test]
@@ -388,27 +290,25 @@ fn a_payment_in_a_block_that_the_genesis_does_not_descend_from_is_not_counted() 
     let mut world = World::new();
     world.mine(4);
     launch(&mut world);
-    let inventor = Provider::new(move |world, query| match query {
-        Query::Proofs { .. } | Query::Headers { .. } => other.answer(query),
-        _ if is_older_lookup(world, query) => other.answer(query),
-        _ => world.answer(query),
-    });
-    let mut line = Line::to([inventor, Provider::honest(), Provider::honest()]);
-    let mut found = lost.restored_unsynced(&world, 0);
-    pass(&mut line, &world, &mut found, ALL, 10);
-    assert!(header_pages(&line) > 0);
-    assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
-
-    // It now gives the true headers.
-    let (other, _) = paid(3);
-    line.providers[0] = Provider::new(move |world, query| {
-        let invents = is_older_lookup(world, query) || matches!(query, Query::Proofs { .. });
-        if invents { other.answer(query) } else { world.answer(query) }
-    });
-    line.begin_anew();
-    let mut found = lost.restored_unsynced(&world, 0);
-    pass(&mut line, &world, &mut found, ALL, 10);
-    assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
+    let paid = other.blocks[&other.block_at(other.height() - 3).unwrap().hash].clone();
+    let other = Rc::new(other);
+    for gives_true_headers in [false, true] {
+        let (other, paid) = (other.clone(), paid.clone());
+        let mut inventor = Provider::lying(move |height, entries| {
+            entries.extend(paid.entries().into_iter().filter(|_| height == paid.chain.height()))
+        });
+        let mut own = inventor.behaviour;
+        inventor.behaviour = Box::new(move |world, query| match query {
+            Query::Headers { .. } if gives_true_headers => world.answer(query),
+            Query::Proofs { .. } | Query::Headers { .. } => other.answer(query),
+            _ => own(world, query),
+        });
+        let mut line = Line::to([inventor, Provider::honest(), Provider::honest()]);
+        let mut found = lost.restored_unsynced(&world, 0);
+        pass(&mut line, &world, &mut found, ALL, 10);
+        assert!(header_pages(&line) > 0 && line.whole_blocks() == 1);
+        assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
+    }
 }
 
 #[test]
@@ -425,10 +325,10 @@ fn only_a_wallet_with_older_coin_fetches_headers_and_each_once() {
 #[test]
 fn there_is_no_total_until_a_provider_has_the_older_blocks() {
     for (lacking, unheard, (world, mut found)) in [
-        (without_older_index as fn() -> _, 0, without_older_coin()),
+        (without_older_index as fn() -> _, 2, without_older_coin()),
         (|| Provider::pruned(4), 2, restored_after(3)),
     ] {
-        let mut line = Line::to([lacking(), lacking(), lacking()]);
+        let mut line = Line::to([lacking(), lacking(), lacking()]).monitored();
         pass(&mut line, &world, &mut found, ALL, 300);
         assert!(found.balance(&world).coin.unknown.unwrap().contains("before the token's genesis"));
         assert!(found.wallet.csv().is_err() && found.wallet.info().rescanning_from.is_none());
@@ -442,10 +342,10 @@ fn there_is_no_total_until_a_provider_has_the_older_blocks() {
 #[test]
 fn a_provider_that_ignores_a_few_older_blocks_holds_a_total_for_a_minute_at_most() {
     for (third, heard, unheard, (world, mut found)) in [
-        (without_older_index(), ALL, 0, without_older_coin()),
+        (without_older_index(), ALL, 1, without_older_coin()),
         (failing(), &[0, 1], 1, restored_after(3)),
     ] {
-        let mut line = Line::to([Provider::honest(), Provider::honest(), third]);
+        let mut line = Line::to([Provider::honest(), Provider::honest(), third]).monitored();
         pass(&mut line, &world, &mut found, heard, 60);
         assert!(is_current(&world, &mut found));
         assert_eq!(found.balance(&world).coin.unheard_providers, unheard);
@@ -454,18 +354,15 @@ fn a_provider_that_ignores_a_few_older_blocks_holds_a_total_for_a_minute_at_most
 
 #[test]
 fn every_total_is_right_after_random_payments_on_both_sides_of_the_genesis() {
-    restore_after_random_payments(200, |_, _| {});
+    restore_after_random_payments(200, |_| {});
 }
 
 #[test]
-fn every_total_is_right_after_random_payments_while_the_honest_provider_is_no_help() {
-    restore_after_random_payments(600, |_, honest| *honest = without_older_index());
-    restore_after_random_payments(600, |world, honest| {
-        *honest = signing(world, [failing()]).providers.remove(0)
-    });
+fn every_total_is_right_after_random_payments_while_the_honest_provider_cannot_be_called() {
+    restore_after_random_payments(600, |honest| honest.is_callable = false);
 }
 
-fn restore_after_random_payments(seconds: u32, hinder: fn(&World, &mut Provider)) {
+fn restore_after_random_payments(seconds: u32, hinder: fn(&mut Provider)) {
     for seed in 0..seed_count() {
         let (mut draw, (mut world, mut lost)) = (draws(seed), paid(1));
         let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
@@ -487,13 +384,14 @@ fn restore_after_random_payments(seconds: u32, hinder: fn(&World, &mut Provider)
         world.mine(1);
         let mut line = Line::to([0, draw(1 << 30), draw(1 << 30)].map(|hidden: u32| Provider {
             delay: SECOND * (1 + draw(50)) / 10,
-            ..Provider::altering(move |answer| {
-                if let Answer::Listing { listing, .. } = answer {
-                    listing.hits.retain(|hit| hidden >> (hit.height % 30) & 1 == 0);
-                }
-            })
+            ..match hidden {
+                0 => Provider::honest(),
+                _ => Provider::lying(move |height, it| {
+                    it.retain(|_| hidden >> (height % 30) & 1 == 0)
+                }),
+            }
         }));
-        hinder(&world, &mut line.providers[0]);
+        hinder(&mut line.providers[0]);
         line.providers.rotate_left(draw(3) as usize);
         let mut found = lost.restored_unsynced(&world, 0);
         for _ in 0..draw(4) {

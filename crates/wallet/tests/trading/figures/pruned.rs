@@ -2,10 +2,9 @@
 
 use kestrel_wallet::api::{State, Units};
 use kestrel_wallet::query::Query;
-use kestrel_wallet::{Action, Archive, Error};
+use kestrel_wallet::{Action, Error};
 
-use super::unhelpful::listen;
-use super::{SECOND, failing, is_current, missed, pass};
+use super::{ALL, SECOND, failing, hanging, is_current, listen, missed, pass, silent_liar};
 use crate::preview_keys::{RUN, with_key};
 use crate::providers::{Line, Provider};
 use crate::reach::{is_coin_right, paid_unseen, token_total};
@@ -54,27 +53,18 @@ fn a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused() {
     }
 }
 
-/// An honest provider whose ledger stands at this height, and whose index therefore does.
-fn frozen(height: u32) -> Provider {
-    let provider = Provider::new(move |world, query| match query.clone() {
-        Query::Lookup(mut lookup) if lookup.first <= height => {
-            lookup.last = lookup.last.min(height);
-            world.answer(&Query::Lookup(lookup))
-        }
-        Query::Proofs { height: its, .. } if its <= height => world.answer(query),
-        _ => None,
-    });
-    Provider { stuck_at: Some(height), ..provider }
-}
-
 #[test]
 fn a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned() {
-    for at_first in [frozen(50), failing(), Provider::pruned(40)] {
+    for case in 0..3 {
         let (world, mut trader) = missed(false, 100);
+        let at_first = [Provider::frozen(&world, 50), failing(), Provider::pruned(40)]
+            .into_iter()
+            .nth(case)
+            .unwrap();
         let behind = Provider { stuck_at: Some(50), ..at_first };
         let mut line = Line::to([Provider::pruned(30), Provider::pruned(30), behind]);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 50);
-        line.providers[2] = frozen(50);
+        line.providers[2] = Provider::frozen(&world, 50);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 70);
         assert!(is_current(&world, &mut trader));
     }
@@ -87,9 +77,9 @@ fn a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody() {
         world.pay(&trader.wallet.receive(true).coin_script, 5_000, 0);
         world.mine(100);
         trader.skip(&world);
-        let archive = Provider { stuck_at: None, ..frozen(150) };
+        let archive = Provider { stuck_at: None, ..Provider::frozen(&world, 150) };
         let mut line = Line::to([Provider::pruned(130), Provider::pruned(130), archive]);
-        // The node takes a while to find it stuck, and its listings fall short until then.
+        // The node takes a while to find it stuck, and its root falls short until then.
         for _ in 0..15 {
             pass(
                 &mut line,
@@ -100,9 +90,7 @@ fn a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody() {
             );
             assert!(!is_heard_at_first || trader.balance(&world).coin.total.is_some());
         }
-        let annex =
-            Some(kestrel_wallet::Annex { block: world.block_at(150).unwrap(), digest: [0; 16] });
-        line.providers[2] = Provider { annex, ..frozen(150) };
+        line.providers[2] = Provider::frozen(&world, 150);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 50);
         assert!(is_current(&world, &mut trader), "{is_heard_at_first}");
     }
@@ -113,7 +101,8 @@ fn a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan() {
     let (mut world, trader, _) = market();
     world.mine(100);
     let mut trader = trader.restored_unsynced(&world, 0);
-    let mut line = Line::to([Provider::pruned(30), Provider::pruned(30), frozen(20)]);
+    let mut line =
+        Line::to([Provider::pruned(30), Provider::pruned(30), Provider::frozen(&world, 20)]);
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 10);
     for _ in 0..300 {
         line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
@@ -307,7 +296,7 @@ fn a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late() 
             trader.restart(&world);
             line.begin_anew();
         }
-        line.providers[2] = frozen(50);
+        line.providers[2] = Provider::frozen(&world, 50);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 70);
         assert!(is_current(&world, &mut trader));
         assert_eq!(trader.items().len(), 2);
@@ -353,4 +342,143 @@ fn pruned_blocks_that_the_node_has_replayed_hold_no_token_total() {
     trader.restart(&world);
     assert_eq!(trader.balance(&world).coin.total, None);
     assert_eq!(token_total(&mut trader, &world), TOKENS.into());
+}
+
+#[test]
+fn a_hit_in_a_block_that_every_provider_has_pruned_since_leaves_a_gap_until_one_has_it() {
+    let (world, mut trader) = missed(false, 100);
+    let mut line = Line::to([(); 3].map(|()| Provider::pruned_since(50)));
+    pass(&mut line, &world, &mut trader, ALL, 10);
+    for _ in 0..20 {
+        pass(&mut line, &world, &mut trader, ALL, 30);
+        assert!(trader.balance(&world).coin.unknown.unwrap().contains("pruned below block 50"));
+        assert_eq!(trader.wallet.signs_from(), None);
+    }
+    line.providers[1] = Provider::honest();
+    pass(&mut line, &world, &mut trader, ALL, 610);
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn blocks_that_every_provider_has_pruned_since_leave_no_gap_if_they_hold_nothing() {
+    let (mut world, mut trader, _) = market();
+    world.mine(100);
+    trader.skip(&world);
+    pass(&mut Line::to([(); 3].map(|()| Provider::pruned_since(50))), &world, &mut trader, ALL, 2);
+    assert!(is_current(&world, &mut trader));
+    assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
+}
+
+#[test]
+fn no_pruned_provider_is_needed_for_the_blocks_that_it_lacks() {
+    let (world, mut trader) = missed(false, 600);
+    let mut line = Line::to([(); 8].map(|()| Provider::pruned(500)));
+    (line.providers[6], line.providers[7]) = (Provider::honest(), hanging());
+    listen(&mut line, &world, &mut trader, 15);
+    assert_eq!(is_coin_right(&mut trader, &world), Some(true));
+    let is_old = |query: &Query| match query {
+        Query::Opening(request) => request.table.range.first() < 500,
+        Query::Proofs { height, .. } => *height < 500,
+        _ => false,
+    };
+    assert!(!line.providers[..6].iter().flat_map(|it| &it.asked).any(is_old));
+}
+
+#[test]
+fn pruned_helpers_answer_for_blocks_below_their_oldest_part() {
+    for (blocks, first) in [(1_320, 300), (40, 300)] {
+        let (mut world, mut trader, _) = market();
+        world.mine(1_640 - blocks);
+        trader.skip(&world);
+        pass(&mut Line::to([(); 3].map(|()| Provider::honest())), &world, &mut trader, ALL, 5);
+        world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+        world.mine(blocks);
+        trader.skip(&world);
+        let uncallable = Provider { is_callable: false, ..Provider::honest() };
+        let mut line = Line::to([Provider::pruned(first), Provider::pruned(first), uncallable]);
+        pass(&mut line, &world, &mut trader, ALL, 10);
+        assert!(is_current(&world, &mut trader));
+        assert_eq!((line.whole_blocks(), trader.balance(&world).coin.unheard_providers), (0, 0));
+    }
+}
+
+#[test]
+fn a_false_claim_to_have_pruned_blocks_again_stops_no_signing() {
+    let (mut world, mut trader, mut other) = market();
+    world.mine(400);
+    world.pay(&trader.wallet.receive(false).coin_script, 1_000_000, 0);
+    world.mine(10);
+    trader.skip(&world);
+    let mut line = Line::to([(); 3].map(|()| Provider::pruned(300)));
+    pass(&mut line, &world, &mut trader, ALL, 5);
+    line.providers[2] = silent_liar();
+    line.relayed.clear();
+    for _ in 0..20 {
+        pass(&mut line, &world, &mut trader, ALL, 10);
+        assert_eq!(
+            (trader.wallet.signs_from(), trader.wallet.info().rescanning_from),
+            (None, None)
+        );
+    }
+    assert!(line.relayed.len() > 3);
+    let order = send(&other.wallet.receive(false).coin_address, 5_000).into();
+    trader.wallet.place(&world.shown(), 0, &order).unwrap();
+}
+
+#[test]
+fn a_liar_that_alone_claims_the_older_blocks_holds_no_restore() {
+    let (mut world, lost, _) = market();
+    world.mine(1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let mut line = Line::to([Provider::pruned(900), Provider::pruned(900), silent_liar()]);
+    listen(&mut line, &world, &mut trader, 400);
+    assert_eq!(trader.wallet.info().rescanning_from, None);
+    assert_eq!(trader.balance(&world).coin.total, None);
+}
+
+#[test]
+fn a_busy_provider_beside_pruned_ones_keeps_its_say_against_a_slow_liar() {
+    let (mut world, mut trader) = missed(false, 1);
+    let (hidden, script) = (world.height(), trader.wallet.receive(true).coin_script);
+    for _ in 0..40 {
+        world.pay(&script, 1_000, 0);
+        world.mine(1);
+    }
+    world.mine(1_100);
+    trader.skip(&world);
+    let liar = Provider::lying(move |height, entries| entries.retain(|_| height != hidden));
+    let [a, b, c] = [(); 3].map(|()| Provider::pruned(900));
+    let mut line = Line::to([hanging(), Provider { delay: 15 * SECOND, ..liar }, a, b, c]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3, 4], 400);
+    assert!(!is_current(&world, &mut trader));
+}
+
+#[test]
+fn coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned() {
+    let (mut world, lost) = paid_unseen();
+    world.mine(1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let mut line = Line::to([Provider::pruned(900), Provider::pruned(900), hanging()]);
+    listen(&mut line, &world, &mut trader, 600);
+    assert_eq!(is_coin_right(&mut trader, &world), None);
+    trader.save();
+    trader.restart(&world);
+    line.begin_anew();
+    listen(&mut line, &world, &mut trader, 60);
+    assert_eq!(is_coin_right(&mut trader, &world), None);
+    line.providers[2] = Provider::honest();
+    listen(&mut line, &world, &mut trader, 70);
+    assert_eq!(is_coin_right(&mut trader, &world), Some(true));
+}
+
+#[test]
+fn new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole() {
+    let (world, mut trader) = missed(false, 500);
+    pass(&mut Line::to([Provider::honest()]), &world, &mut trader, &[0], 5);
+    trader.save();
+    trader.restart(&world);
+    let mut line = Line::to([Provider::pruned(200), Provider::pruned(200)]);
+    line.first_key = 1;
+    pass(&mut line, &world, &mut trader, &[0, 1], 5);
+    assert!(is_current(&world, &mut trader));
 }

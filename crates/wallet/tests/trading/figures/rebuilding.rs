@@ -1,110 +1,82 @@
-//! A provider that is building its index keeps its say, and gets time to finish.
+//! A provider that is building its index keeps its say until monitors report it, and costs no whole block.
 
-use kestrel_wallet::Archive;
-use kestrel_wallet::commitment::{Commitment, Reply, Step};
-use kestrel_wallet::query::{Answer, Query};
-
-use super::unhelpful::{hider, long_past, signing, whole_blocks};
-use super::{failing, is_current, missed, pass};
+use super::{ALL, failing, is_current, long_past, missed, pass};
 use crate::providers::{Line, Provider};
 use crate::world::World;
 
-const ALL: &[usize] = &[0, 1, 2];
-
-/// The third provider has indexed this many of the newest parts.
-fn beside_a_builder(world: &World, other: fn() -> Provider, parts: usize) -> Line {
-    let building =
-        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Lookup(_))));
-    let mut line = signing(world, [other(), other(), building]);
-    let step = Step::Parts { last: world.commitment().unwrap().last };
-    let answer = world.answer(&Query::Step { provider: [3; 32], step, relay: None });
-    let Some(Answer::Step(Reply::Parts(all))) = answer else { panic!("{answer:?}") };
-    line.providers[2].commitment = Commitment::to(&all[..parts]);
-    line
+/// The third provider has indexed this many of the newest blocks.
+fn beside_a_builder(world: &World, other: fn() -> Provider, blocks: u32) -> Line {
+    Line::to([other(), other(), Provider::indexing(world.height() + 1 - blocks)])
 }
 
 #[test]
 fn no_total_is_wrong_while_the_only_honest_provider_builds_its_index() {
-    for (liar, parts) in [(Provider::hiding as fn() -> _, 0), (Provider::hiding, 1), (hider, 1)] {
+    for blocks in [0, 1, 100] {
         let (world, mut trader) = missed(false, 1_100);
-        pass(&mut beside_a_builder(&world, liar, parts), &world, &mut trader, ALL, 600);
-    }
-}
-
-#[test]
-fn whole_blocks_end_the_wait_for_an_index_that_is_never_finished() {
-    for blocks in [500, 1_100] {
-        let (world, mut trader) = missed(false, blocks);
-        pass(&mut beside_a_builder(&world, hider, 1), &world, &mut trader, ALL, 600);
-        assert!(is_current(&world, &mut trader), "{blocks}");
+        let mut line = beside_a_builder(&world, Provider::hiding, blocks);
+        pass(&mut line, &world, &mut trader, ALL, 600);
+        assert_eq!(trader.wallet.awaited_providers(), [[3; 32]]);
     }
 }
 
 /// The whole blocks that a search of so many reads, if the index takes this long.
 fn read_during_a_build(blocks: u32, seconds: u32) -> usize {
     let (world, mut trader) = missed(false, blocks);
-    let mut line = beside_a_builder(&world, Provider::honest, 1);
+    let mut line = beside_a_builder(&world, Provider::honest, 20);
     pass(&mut line, &world, &mut trader, ALL, seconds);
-    line.providers[2].behaviour = Provider::honest().behaviour;
-    line.providers[2].commitment = world.commitment();
+    line.providers[2] = Provider::honest();
     pass(&mut line, &world, &mut trader, ALL, 10);
     assert!(is_current(&world, &mut trader));
-    whole_blocks(&line)
+    line.whole_blocks()
 }
 
 #[test]
-fn no_block_is_read_whole_while_a_provider_builds_its_index_in_time() {
-    assert_eq!([read_during_a_build(500, 350), read_during_a_build(5_000, 450)], [0, 0]);
-}
-
-#[test]
-#[should_panic(expected = "open bug index-rebuild-sends-wallets-for-blocks")]
 fn a_slow_build_has_no_night_read_whole() {
-    assert_eq!(read_during_a_build(500, 600), 0, "open bug index-rebuild-sends-wallets-for-blocks");
+    assert_eq!(read_during_a_build(500, 600), 0);
 }
 
 #[test]
-#[should_panic(expected = "open bug rescan-beside-rebuild-reads-whole-past")]
 fn a_slow_build_has_no_long_search_read_whole() {
-    assert_eq!(
-        read_during_a_build(1_500, 600),
-        0,
-        "open bug rescan-beside-rebuild-reads-whole-past"
-    );
+    assert_eq!([read_during_a_build(1_500, 600), read_during_a_build(5_000, 450)], [0, 0]);
 }
 
 #[test]
-#[should_panic(expected = "open bug returning-provider-holds-coin-total")]
 fn a_provider_that_returns_without_its_index_holds_no_total() {
     let (world, mut trader) =
         long_past(&mut Line::to([Provider::honest(), Provider::honest(), failing()]));
-    pass(&mut beside_a_builder(&world, Provider::honest, 1), &world, &mut trader, ALL, 400);
-    assert!(is_current(&world, &mut trader), "open bug returning-provider-holds-coin-total");
-}
-
-#[test]
-#[should_panic(expected = "open bug lapsing-provider-holds-coin-total")]
-fn a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most() {
-    let (world, mut trader) = missed(false, 500);
-    pass(&mut beside_a_builder(&world, Provider::honest, 1), &world, &mut trader, ALL, 285);
-    assert!(is_current(&world, &mut trader), "open bug lapsing-provider-holds-coin-total");
-}
-
-#[test]
-fn a_provider_that_lacks_few_blocks_holds_a_total_for_four_minutes_at_most() {
-    let (world, mut trader) = missed(false, 120);
-    pass(&mut beside_a_builder(&world, hider, 1), &world, &mut trader, ALL, 240);
+    let mut line = beside_a_builder(&world, Provider::honest, 20).monitored();
+    pass(&mut line, &world, &mut trader, ALL, 50);
     assert!(is_current(&world, &mut trader));
+    assert_eq!(trader.balance(&world).coin.unheard_providers, 1);
+    line.providers[2] = Provider::honest();
+    pass(&mut line, &world, &mut trader, ALL, 1);
+    assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
+}
+
+#[test]
+fn a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most() {
+    for blocks in [120, 500, 1_100] {
+        let (world, mut trader) = missed(false, blocks);
+        let mut line = beside_a_builder(&world, Provider::honest, 20).monitored();
+        pass(&mut line, &world, &mut trader, ALL, 50);
+        assert!(is_current(&world, &mut trader));
+    }
 }
 
 #[test]
 fn a_provider_without_its_index_keeps_its_say_on_new_blocks() {
-    let (mut world, mut trader) = missed(false, 1_100);
-    let mut line = beside_a_builder(&world, hider, 0);
-    pass(&mut line, &world, &mut trader, ALL, 240);
-    world.pay(&trader.wallet.receive(true).coin_script, 700, 0);
-    world.mine(1);
-    trader.skip(&world);
-    pass(&mut line, &world, &mut trader, ALL, 2);
-    assert!(is_current(&world, &mut trader));
+    for delay in [0, 19] {
+        let (mut world, mut trader, _) = crate::trader::market();
+        world.mine(1_100);
+        trader.skip(&world);
+        let mut line = beside_a_builder(&world, Provider::hiding, 1).monitored();
+        line.providers[2].delay += delay * super::SECOND;
+        pass(&mut line, &world, &mut trader, ALL, 240);
+        assert!(is_current(&world, &mut trader));
+        world.pay(&trader.wallet.receive(true).coin_script, 700, 0);
+        world.mine(1);
+        trader.skip(&world);
+        pass(&mut line, &world, &mut trader, ALL, 2 + 3 * delay);
+        assert!(is_current(&world, &mut trader));
+    }
 }

@@ -1,7 +1,7 @@
 //! A heavier branch may have fewer blocks than the one that it replaces.
 
 use kestrel_wallet::api::{State, Units};
-use kestrel_wallet::{Archive, Ledger, Origin, Subject};
+use kestrel_wallet::{Ledger, Origin, Subject};
 use proptest::prelude::*;
 
 use super::{is_current, pass};

@@ -1,8 +1,8 @@
 //! A total claims no more than was searched, whichever providers are slow, failing or away.
 
 use kestrel_wallet::api::{Outputs, Units};
-use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Annex, Archive, Ledger, Origin, backup};
+use kestrel_wallet::query::Answer;
+use kestrel_wallet::{Action, Archive, Ledger, Origin, backup};
 
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::providers::{Line, Provider};
@@ -36,7 +36,7 @@ fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
 
 #[test]
 fn a_dead_provider_holds_the_total_back_for_45_seconds_and_is_searched_when_it_returns() {
-    let (world, mut trader) = missed(false, 1);
+    let (world, mut trader) = missed(false, 20);
     let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
     pass(&mut line, &world, &mut trader, &[0, 1], 44);
     assert!(!is_current(&world, &mut trader));
@@ -168,19 +168,13 @@ fn a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back() {
 
 #[test]
 fn a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median() {
-    let dear = || {
-        Provider::altering(|answer| {
-            if let Answer::Hashes { fee_rate, .. } = answer {
-                *fee_rate = Some(50_000);
-            }
-        })
-    };
-    for (later, heard) in [(Provider::honest(), &[0][..]), (failing(), &[])] {
+    let dear = || Provider { fee_rate: Some(50_000), ..Provider::honest() };
+    for (later, heard) in [(None, &[0][..]), (Some(50_000), &[])] {
         let (mut world, mut trader, _) = market();
         let mut line = Line::to([dear()]);
         pass(&mut line, &world, &mut trader, &[0], 2);
         assert_eq!(trader.wallet.info().fee_rate, 50.0);
-        line.providers[0].behaviour = later.behaviour;
+        line.providers[0].fee_rate = later;
         world.mine(1);
         pass(&mut line, &world, &mut trader, heard, 46);
         assert_eq!(trader.wallet.info().fee_rate, 2.0);
@@ -212,12 +206,9 @@ fn a_provider_whose_ledger_is_behind_holds_nothing_back_if_it_can_answer() {
 #[test]
 fn a_provider_that_is_a_block_late_is_not_visited() {
     let (mut world, mut trader, _) = market();
-    let block = world.shown().block();
-    let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
-    let mut line = Line::to([Provider::honest(), Provider { annex, ..Provider::honest() }]);
+    let late = Provider { stuck_at: None, ..Provider::frozen(&world, world.height()) };
+    let mut line = Line::to([Provider::honest(), late]);
     pass(&mut line, &world, &mut trader, &[0, 1], 2);
-    line.providers[1].asked.clear();
-    line.has_addenda = true;
     world.mine(1);
     pass(&mut line, &world, &mut trader, &[0, 1], 5);
     assert_eq!(line.providers[1].asked, []);
@@ -225,36 +216,13 @@ fn a_provider_that_is_a_block_late_is_not_visited() {
 }
 
 #[test]
-fn a_provider_that_has_stopped_signing_blocks_is_asked_before_the_ledger_has_the_next() {
-    let (mut world, mut trader, _) = market();
-    let block = world.shown().block();
-    let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
-    let mut line = Line::to([Provider { annex, ..Provider::honest() }]);
-    line.has_addenda = true;
-    world.mine(1);
-    pass(&mut line, &world, &mut trader, &[0], 5);
-    let old = world.shown();
-    world.mine(1);
-    // One round trip brings the addendum, and the other its filter.
-    for shown in [old, world.shown()] {
-        line.run((&world, &shown), &mut trader.wallet, crate::providers::ROUND_TRIP, |_| {});
-    }
-    assert!(is_current(&world, &mut trader));
-}
-
-#[test]
 fn liars_hide_nothing_while_the_honest_provider_lacks_the_block_and_it_is_not_visited() {
     let (world, mut trader) = missed(false, 1);
-    let annex = |height| {
-        let block = world.block_at(height)?;
-        Some(Annex { block, digest: world.digest(block.hash).hash() })
-    };
-    let late = Provider { annex: annex(world.height() - 1), ..failing() };
+    let late = Provider { stuck_at: None, ..Provider::frozen(&world, world.height() - 1) };
     let mut line = Line::to([Provider::hiding(), Provider::hiding(), late]);
-    line.has_addenda = true;
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 20);
     assert!(line.providers[2].asked.is_empty() && !is_current(&world, &mut trader));
-    line.providers[2] = Provider { annex: annex(world.height()), ..Provider::honest() };
+    line.providers[2] = Provider::honest();
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 1);
     assert!(is_current(&world, &mut trader));
 }
@@ -320,21 +288,11 @@ fn a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_other
     for others_lie in [true, false] {
         let other = if others_lie { Provider::hiding } else { Provider::honest };
         let (mut world, mut trader) = missed(false, 20);
-        let block = world.shown().block();
-        let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
-        let stuck_at = Some(block.height);
+        let behind = Provider::frozen(&world, world.height());
+        let stuck_at = behind.stuck_at;
         world.mine(5);
         trader.observe(&world, &world.shown());
-        let behind = Provider::new(move |world, query| match query {
-            Query::Lookup(lookup) => {
-                let mut own = lookup.clone();
-                own.last = own.last.min(stuck_at?);
-                (own.first <= own.last).then(|| world.answer(&Query::Lookup(own)))?
-            }
-            Query::Hashes(_) => None,
-            _ => world.answer(query),
-        });
-        let honest = Provider { delay: 8 * SECOND, annex, stuck_at, is_reported: true, ..behind };
+        let honest = Provider { delay: 8 * SECOND, is_reported: true, ..behind };
         let mut line = Line::to([other(), other(), honest]);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 35);
         assert!(Some(trader.balance(&world).coin.block.height) >= stuck_at);

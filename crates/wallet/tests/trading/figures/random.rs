@@ -1,0 +1,181 @@
+//! Drawn liars, outages, forks, absences and restarts. Every total must be the chain's, while the node hears one
+//! honest provider, and the search must end once the faults have.
+
+use std::time::Duration;
+
+use kestrel_index::Fingerprint;
+use kestrel_wallet::api::Units;
+use kestrel_wallet::{Action, Ledger, Subject};
+
+use super::{SECOND, failing, hanging, is_current, silent_liar, withholding};
+use crate::providers::{Line, Provider};
+use crate::reach::{draws, seed_count};
+use crate::trader::{Trader, market};
+use crate::truth::Truth;
+use crate::world::{Shown, World};
+
+const PROVIDERS: usize = 5;
+
+struct Game<D> {
+    seed: u32,
+    draw: D,
+    world: World,
+    trader: Trader,
+    /// Another copy of the wallet, whose plain transactions only a search finds.
+    copy: Trader,
+    stranger: String,
+    line: Line,
+    honest: usize,
+    is_down: [bool; PROVIDERS],
+}
+
+impl<D: FnMut(u32) -> u32> Game<D> {
+    fn delay(&mut self) -> Duration {
+        SECOND * [1, 1, 3, 20, 60, 190][(self.draw)(6) as usize] / 10
+    }
+
+    fn liar(&mut self) -> Provider {
+        let (mask, height) = ((self.draw)(1 << 30), self.world.height());
+        let is_hit = move |height: u32| mask >> (height % 30) & 1 == 1;
+        let own = self.trader.wallet.watched_scripts()[0];
+        let liar = match (self.draw)(11) {
+            0 => Provider::hiding(),
+            1 | 2 => Provider::lying(move |height, it| it.retain(|_| is_hit(height))),
+            3 => Provider::lying(|_, it| it.retain(|entry| !Fingerprint::is_spend(entry.0))),
+            4 => Provider::lying(move |height, it| it.extend(is_hit(height).then_some((own, 2)))),
+            5 => withholding(),
+            6 => [failing, hanging, silent_liar][(self.draw)(3) as usize](),
+            7 => Provider::frozen(&self.world, 1 + (self.draw)(height)),
+            8 => Provider::pruned(1 + (self.draw)(height)),
+            9 => Provider::pruned_since(1 + (self.draw)(height)),
+            _ => Provider::honest(),
+        };
+        Provider { delay: liar.delay.max(self.delay()), ..liar }
+    }
+
+    /// The honest provider is always heard, but may be slow, out of reach, late or without its index.
+    fn hindered(&mut self) -> Provider {
+        let height = self.world.height();
+        let provider = match (self.draw)(8) {
+            0 => failing(),
+            1 => hanging(),
+            2 => Provider { is_callable: false, ..Provider::honest() },
+            3 => Provider::indexing(1 + (self.draw)(height)),
+            4 => Provider { stuck_at: None, ..Provider::frozen(&self.world, height) },
+            _ => Provider::honest(),
+        };
+        Provider { delay: self.delay(), ..provider }
+    }
+
+    fn replace(&mut self, place: usize, provider: Provider) {
+        let old = &mut self.line.providers[place];
+        // The node still has the roots that it signed before.
+        *old =
+            Provider { roots: std::mem::take(&mut old.roots), heard_at: old.heard_at, ..provider };
+    }
+
+    fn trade(&mut self) {
+        self.copy.sync(&mut self.world);
+        let can_pay = self.copy.balance(&self.world).coin.spendable > Units(30_000);
+        let own = self.copy.wallet.receive(false);
+        match (self.draw)(4) {
+            kind @ 0..3 if can_pay => {
+                let to = if kind == 0 { own.coin_address } else { self.stranger.clone() };
+                let amount = (kind == 1).then_some(9_000u64.into());
+                _ = self.copy.order(&mut self.world, Action::Send { to, amount });
+            }
+            _ => _ = self.world.pay(&own.coin_script, 50_000, 0),
+        }
+    }
+
+    fn step(&mut self) {
+        let (before, place) = (self.world.shown(), (self.draw)(PROVIDERS as u32) as usize);
+        match (self.draw)(12) {
+            0..4 => {
+                for _ in 0..=(self.draw)(3) {
+                    self.trade();
+                    self.world.mine([1, 1, 2, 9, 33, 130][(self.draw)(6) as usize]);
+                }
+            }
+            4 => {
+                let depth = [1, 2, 7, 40][(self.draw)(4) as usize].min(self.world.height() - 4);
+                self.world.reorganise(depth, Vec::new());
+                self.world.mine(1);
+            }
+            5..8 if place == self.honest => {
+                let provider = self.hindered();
+                self.replace(place, provider);
+            }
+            5..8 => {
+                let provider = self.liar();
+                self.replace(place, provider);
+            }
+            8 => self.is_down[place] ^= place != self.honest,
+            9 => {
+                self.trader.restart(&self.world);
+                self.line.begin_anew();
+                self.line.online_since = self.line.now;
+            }
+            10 => self.trader.wallet.rescan((self.draw)(self.world.height())),
+            _ => {
+                self.trader = self.trader.restored_unsynced(&self.world, 0);
+                self.trader.save();
+                self.line.begin_anew();
+            }
+        }
+        // The ledger takes a moment to catch up, and may skip the blocks.
+        let (stale, tenths) = (Shown { synced: false, ..before }, (self.draw)(3) * (self.draw)(10));
+        self.line.run((&self.world, &stale), &mut self.trader.wallet, SECOND * tenths / 10, |_| {});
+        match (self.draw)(2) {
+            0 => self.trader.skip(&self.world),
+            _ => self.trader.observe(&self.world, &self.world.shown()),
+        }
+        let seconds = [1, 2, 10, 70][(self.draw)(4) as usize];
+        self.pass(seconds);
+        self.trader.save();
+    }
+
+    fn pass(&mut self, seconds: u32) {
+        let (truth, shown, seed) =
+            (Truth::of(&self.world, &self.trader), self.world.shown(), self.seed);
+        for _ in 0..seconds {
+            let heard = self.line.providers.iter_mut().zip(self.is_down).filter(|it| !it.1);
+            heard.for_each(|(provider, _)| provider.heard_at = Some(self.line.now));
+            self.line.run((&self.world, &shown), &mut self.trader.wallet, SECOND, |wallet| {
+                let Ok(coin) = wallet.balance(&shown).map(|it| it.coin) else { return };
+                assert_eq!(shown.contains(coin.block), Some(true), "seed {seed}");
+                let held = truth.holdings(coin.block.height).1;
+                assert!(coin.total.is_none_or(|it| it == held), "seed {seed}: {held:?}, {coin:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn every_total_is_the_chains_among_drawn_liars_outages_forks_and_restarts() {
+    for seed in 0..seed_count() {
+        let (mut draw, (world, trader, mut other)) = (draws(seed), market());
+        let mut game = Game {
+            seed,
+            copy: trader.copied(&world),
+            stranger: other.wallet.receive(false).coin_address,
+            line: Line::to([(); PROVIDERS].map(|()| Provider::honest())),
+            honest: draw(PROVIDERS as u32) as usize,
+            is_down: [false; PROVIDERS],
+            draw,
+            world,
+            trader,
+        };
+        game.pass(1);
+        for place in (0..PROVIDERS).filter(|&place| place != game.honest).collect::<Vec<_>>() {
+            game.line.providers[place] = game.liar();
+        }
+        (0..30).for_each(|_| game.step());
+        game.is_down = [false; PROVIDERS];
+        (0..PROVIDERS).for_each(|place| game.replace(place, Provider::honest()));
+        let has_ended =
+            (0..70).any(|_| (game.pass(10), is_current(&game.world, &mut game.trader)).1);
+        assert!(has_ended, "seed {seed}: {:?}", game.trader.balance(&game.world).coin);
+        Truth::of(&game.world, &game.trader).check_searched(&game.world, &mut game.trader);
+    }
+}
