@@ -1,7 +1,7 @@
 # Hearings: one block convicts a false index
 
 A base-coin total waits for every provider that the node hears. A provider kept that say by heartbeats, which cost it nothing, and the wallet could get round a silent one only by [reading every block](unhelpful-providers.md#whole-blocks-without-a-limit).
-The aim is that one provider costs a wallet at most 10 minutes and 10 MB. [The manual](../docs/search.md#a-commitment-that-nobody-opens) has the rule.
+The aim is that one provider costs a wallet at most 10 minutes and 10 MB. [The search by tables](search-by-tables.md) has since replaced hearings.
 
 ## Options
 

@@ -30,7 +30,7 @@ Both take data from another provider, and check it against what the silent one h
 **Filters.** A statement carries the head of a hash chain over 4,096 filters. [The code](attempts/proven-filters.patch) applies to 3ecdc0eb. It fetched one batch at a time after the catch-up, and waited 20 ms a block first,
 so its waits overstate the design's cost. One of its tests fails, because it drops a listing that straddles the cursor.
 
-**Lookups with Merkle proofs,** which were chosen. A statement commits to a trie over each part of the index ([the format](../docs/wire.md#the-commitment-to-the-index)).
+**Lookups with Merkle proofs,** which were chosen. A statement commits to a trie over each part of the index (the format).
 These were the measured bytes of one part's opening, for 2,500 keys and 2,350 entries a block. [They have since shrunk.](#a-mondays-openings)
 
 | Blocks in the part | 8 | 64 | 256 | 512 | 4,096 | 32,768 |

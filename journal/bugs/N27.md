@@ -14,3 +14,5 @@ A [proxy](../proxy.md) now hides the IP address, and gives each provider a circu
 One lookup names all of a wallet's keys, by 24 to 30 bits each. A provider can match a broadcast's inputs and change against those, and two lookups against each other, whatever circuits they came by.
 
 A cure needs either every whole block, which is the download that a lite node exists to avoid, or private information retrieval. That is a new subsystem, and was not built.
+
+**Since the search goes by tables,** [one provider is asked in place of all](../search-by-tables.md#what-each-host-learns), and after an absence of up to two eras it learns only of coins and matches. It can still link those.

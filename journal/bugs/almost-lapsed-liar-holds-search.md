@@ -1,7 +1,7 @@
 # almost-lapsed-liar-holds-search: a silent provider that was always about to lapse held a search for ever
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_is_always_about_to_lapse_holds_no_search`
+- **Test:** `crates/wallet/tests/trading/figures/liars.rs::a_silent_provider_that_is_always_about_to_lapse_holds_no_search`
 - **Found by:** a model that read the code; it has not been shown on real nodes
 
 A provider answered no wallet and signed no commitment. It also said that it lacked the node's block, and took that back for an instant every 30 s. A restore then gave no balance, and other wallets' base-coin totals stayed at an old block. No figure was wrong.

@@ -1,7 +1,7 @@
 # failing-helpers-interrupt-a-slow-one: Liars keep interrupting the only helper that gives whole blocks
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers`
+- **Test:** `crates/wallet/tests/trading/figures/liars.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers`
 - **Found by:** a model that put this test of 0.5.0's back; no release had it
 
 A restore beside one slow honest helper took longer than in 0.5.0.

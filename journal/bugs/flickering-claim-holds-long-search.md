@@ -1,7 +1,7 @@
 # flickering-claim-holds-long-search: A liar that claims an index for a moment each minute holds a long search
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search`
+- **Test:** `crates/wallet/tests/trading/figures/liars.rs::a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search`
 - **Found by:** a model that tried to break a fix; no release had it
 
 After 601 s, the total was for block 259 of 1,501.

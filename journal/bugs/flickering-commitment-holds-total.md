@@ -1,7 +1,7 @@
 # flickering-commitment-holds-total: One liar holds a total by signing the true commitment for a moment in each hearing
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened`
+- **Test:** `crates/wallet/tests/trading/figures/liars.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened`
 - **Found by:** a model that tried to break a fix; no release had it
 
 After 661 s and 17 hearings, the total was still old.

@@ -1,7 +1,7 @@
 # frozen-provider-starves-helper: A frozen provider keeps the helper from answering for a silent one
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one`
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one`
 - **Found by:** a model that tested the core
 
 One provider had long been frozen, and another answered no lookup. Four nodes each waited 45 s for their totals, where a helper takes 1 s.

@@ -41,3 +41,5 @@ Better pacing would not save it. At 4 MB/s each, three providers can give a bloc
 So an ordinary outage would hold nearly every base-coin total for as long as it lasted, where the manual promises 45 s. Giving the total when no block comes would let a liar simply withhold it. The cure was not kept.
 
 **Left to try.** Relays could pass whole blocks on during such an outage, as they do filters. That is a new service of the swarm, and still leaves the bug whenever the liars are most.
+
+**Since the search goes by tables,** relays do pass blocks on, and a wallet reads them [in an outage's first 45 s](../search-by-tables.md#short-gaps). It still reads none once the provider has lapsed, so the bug remains.

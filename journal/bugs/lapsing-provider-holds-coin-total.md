@@ -1,6 +1,6 @@
 # lapsing-provider-holds-coin-total: A provider that keeps lapsing holds the base-coin total for minutes
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most`
 - **Found by:** a model that followed up leads
 
@@ -8,11 +8,12 @@ A provider lacked its index, paused until it had just lapsed, and ran again for 
 
 **Cause.** A lapse cleared the provider's timers, and its return took the total back.
 
-**Fixed in part.** A stopwatch counts the time for which a provider has held the figures. It stands during a lapse, and starts again only once the provider has been searched up to the tip. [Hearings](../hearings.md) has the rule and its cost.
-`a_provider_that_keeps_lapsing_and_returning_holds_no_total` shows that the wait ends.
+**The first fix.** A stopwatch counts the time for which a provider has held the figures. It stands during a lapse, and starts again only once the provider has been searched up to the tip. [Hearings](../hearings.md) has the rule and its cost.
 
 The case as found then still missed its limit of 240 s, because a provider that was building its index got six to seven minutes, however few blocks it lacked. That time now grows with those blocks, and the case passes.
-`a_provider_that_lacks_few_blocks_holds_a_total_for_four_minutes_at_most` shows that. In return, a search of under 425 blocks is read whole sooner beside a very slow rebuild.
+In return, a search of under 425 blocks is read whole sooner beside a very slow rebuild.
 
-**What remains.** Past about 120 blocks the wait can be over 240 s, and at 500 it is six to seven minutes, so that [an honest rebuild costs no whole blocks](index-rebuild-sends-wallets-for-blocks.md).
+**What that left.** Past about 120 blocks the wait can be over 240 s, and at 500 it is six to seven minutes, so that [an honest rebuild costs no whole blocks](index-rebuild-sends-wallets-for-blocks.md).
 That bug's case allows no whole block of 500 within 241 s, so no one patience passes both at that size.
+
+**Fix.** With [one search of tables](../search-by-tables.md), two monitors report a root that has lacked some blocks for 45 s, and their word outlasts a lapse. That ends the wait at any length of gap, with no whole block.

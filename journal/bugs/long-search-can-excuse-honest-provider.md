@@ -1,7 +1,7 @@
 # long-search-can-excuse-honest-provider: In a search of over 1,024 blocks, liars can hide a payment beside an honest provider that is heard and can't be called
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::coin_stays_unknown_in_a_long_search_while_an_honest_provider_answers_no_step`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/hearings.rs::a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part`, `crates/wallet/tests/trading/figures/hearings.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_tries`, `crates/wallet/tests/trading/figures/unhelpful.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned`
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::coin_stays_unknown_while_the_honest_provider_fails_and_liars_give_no_block`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/unhelpful.rs::monitors_that_can_reach_a_provider_leave_it_its_say_in_a_wallet_that_cannot`, `crates/wallet/tests/trading/figures/unhelpful.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_root`, `crates/wallet/tests/trading/figures/pruned.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned`
 - **Found by:** a model, while it built [hearings](../hearings.md); no release had it
 
 Every provider but one hid a payment. The honest one's statements arrived, and the wallet still went on without it in four cases:

@@ -1,7 +1,7 @@
 # padded-filters-flood-every-wallet: one provider makes every wallet fetch 4 MB for each block, through honest relays
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_filters_is_asked_once`
+- **Test:** `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_tables_takes_a_bounded_share_of_the_line`
 - **Found by:** a model that tested bad peers
 
 A liar signed empty filters that were padded to 4 MiB. Relays passed them on, and a metered node fetched over 20 MB for five small blocks.

@@ -1,7 +1,7 @@
 # pruned-helpers-cannot-answer-for-silent-provider: If all other providers are pruned, one that answers only steps can hold a total
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part`
+- **Test:** `crates/wallet/tests/trading/figures/pruned.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part`
 - **Found by:** a model, while it built [hearings](../hearings.md); no release had it
 
 A pruned provider commits only to whole parts, so it has some blocks below its oldest part. No such helper can open or dispute an unpruned provider's commitment to them.

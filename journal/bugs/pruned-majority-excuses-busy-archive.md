@@ -1,7 +1,7 @@
 # pruned-majority-excuses-busy-archive: Beside pruned providers, a busy honest one is excused with no hearing
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_busy_provider_beside_pruned_ones_keeps_its_say_against_a_slow_liar`
+- **Test:** `crates/wallet/tests/trading/figures/pruned.rs::a_busy_provider_beside_pruned_ones_keeps_its_say_against_a_slow_liar`
 - **Found by:** a model that tried to break a fix; no release had it
 
 Three providers were pruned, the honest one was busy, and a slow liar hid a deposit. The total was 40,000 for 540,000.

@@ -1,6 +1,6 @@
 # rescan-beside-rebuild-reads-whole-past: A rescan downloads the whole chain while one honest provider rebuilds its index
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole`
 - **Found by:** a model that followed up leads
 
@@ -8,8 +8,10 @@ A rescan downloaded 13.6 MB of a chain of 14.2 MB, while one honest provider reb
 
 **Cause.** A rescan or a restore could read any number of blocks whole for a provider without a commitment.
 
-**Fixed in part.** A provider that is building its index gets six to seven minutes, and a second for each 50 blocks that it lacks. `no_block_is_read_whole_while_a_provider_builds_its_index_in_time` shows that.
+**The first fix.** A provider that is building its index gets six to seven minutes, and a second for each 50 blocks that it lacks.
 
-**What remains.** A slower build still has blocks read whole. Waiting without end would let one liar hold every total, and [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
+**What that left.** A slower build still has blocks read whole. Waiting without end would let one liar hold every total, and [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
 
 **What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out.
+
+**Fix.** With [one search of tables](../search-by-tables.md), no gap of over 16 blocks is read whole. The total waits for the index, or until two monitors report that the root lacks those blocks.

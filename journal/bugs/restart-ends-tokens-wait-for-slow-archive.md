@@ -1,7 +1,7 @@
 # restart-ends-tokens-wait-for-slow-archive: After a restart, KST no longer waits for the slow provider that has the pruned blocks
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned`
+- **Test:** `crates/wallet/tests/trading/figures/pruned.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned`
 - **Found by:** a model that tried to break a fix
 
 Two liars claimed to be pruned, and the honest provider refused long lookups. A restore rightly gave no KST. After a restart it gave 0, where the wallet had 777 on far keys.

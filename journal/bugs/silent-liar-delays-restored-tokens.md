@@ -1,7 +1,7 @@
 # silent-liar-delays-restored-tokens: one silent liar delays a restore's KST
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens`
+- **Test:** `crates/wallet/tests/trading/figures/liars.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens`
 - **Found by:** a model, when this fault test failed after its change
 
 A provider answered no wallet, and signed a false commitment or none. A restore gave no KST until it had read every block whole, which took a day or more for two years.

@@ -1,7 +1,7 @@
 # silent-provider-costs-whole-blocks: One silent provider can cost a wallet far over 10 MB
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/short_gaps.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole`
 - **Found by:** a model, while it built [hearings](../hearings.md)
 
 No figure is wrong in any of these cases.
@@ -20,3 +20,7 @@ By itself a node [can't tell](false-commitment-holds-long-search.md) that provid
 ## Second reading
 
 The first row holds: only the block shows what a missing filter would have. The cure that was proposed for the second [bounds no liar](false-commitment-holds-long-search.md). The last two rows have no argument against a fix.
+
+**Fix.** With [one search of tables](../search-by-tables.md), a silent provider costs at most one short gap of 16 blocks and twelve blocks before two monitors report it. A true root that it does not open costs nothing, since the wallet searches that root once for all of its signers.
+
+**What remains** are two costs that only a liar can cause. A false hit before the genesis makes a wallet fetch the headers down to it, once, and then convicts its signer. A provider that pads its tables can send 24 MB, and then 8 KB a second until monitors convict it. The only honest provider among liars needs that much for a restore.

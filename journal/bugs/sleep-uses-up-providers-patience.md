@@ -1,7 +1,7 @@
 # sleep-uses-up-providers-patience: A sleep uses up a slow provider's time, so the wallet reads whole blocks on waking
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_sleep_uses_up_none_of_a_providers_time`
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_sleep_uses_up_none_of_a_providers_time`
 - **Found by:** a model that followed up leads
 
 A wallet waited 3 s for a provider and slept for 125 s. On waking it at once downloaded 5.5 MB of whole blocks.

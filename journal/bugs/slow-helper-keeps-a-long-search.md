@@ -1,7 +1,7 @@
 # slow-helper-keeps-a-long-search: a helper that gives each block just in time keeps a search from quicker ones
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one`, `crates/wallet/tests/trading/figures/hearings.rs::a_slow_helper_gives_way_to_a_quick_one`
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_slow_helper_gives_way_to_a_quick_one`
 - **Found by:** a model that read the code; it has not been shown on real nodes
 
 One liar made a wallet read every block whole, and a second gave each block after 19 s. Two years would have taken 55 days.

@@ -1,7 +1,7 @@
 # whole-block-ration-hides-new-deposit: After 16 whole blocks, liars can hide a deposit in the newest block
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks`
+- **Test:** `crates/wallet/tests/trading/figures/short_gaps.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks`
 - **Found by:** a model that tried to break a fix; no release had it
 
 The only honest provider was too busy for searches. Once the wallet had read 16 blocks whole for it, two liars hid a deposit, and the total was 0 for 5,000.

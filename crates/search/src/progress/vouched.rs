@@ -89,7 +89,8 @@ impl Search {
     pub fn found_news(&mut self, height: u32) {
         self.forget_above(height.saturating_sub(1));
         for key in Vec::from_iter(self.findings.skipped.keys().copied()) {
-            let last = self.pruned.get(&key).map_or(height, |first| height.max(first.saturating_sub(1)));
+            let last =
+                self.pruned.get(&key).map_or(height, |first| height.max(first.saturating_sub(1)));
             if self.cursor(&key) > last {
                 self.position.cursors.insert(key, last);
                 self.completeness.whole = self.completeness.whole.min(last);

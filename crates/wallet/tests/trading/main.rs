@@ -57,7 +57,7 @@ mod steps;
 mod telling;
 mod trader;
 mod truth;
-// mod two_years;
+mod two_years;
 mod unmined;
 mod upgrading;
 mod versions;
