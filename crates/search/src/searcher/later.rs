@@ -127,10 +127,11 @@ impl Searcher {
             // The wallet has read the blocks for which it would be awaited.
             let is_passed_over = turn.cursor(&it.key) < turn.progress().whole()
                 && say.is_some_and(|&say| turn.progress().allowed_by(&it.key, say) >= turn.goal());
-            !(track.has_failed() || is_passed_over || say.is_none() && track.is_excused(it))
-                && !it.is_exhausted(turn.wallet)
-                && !turn.progress().is_revisiting(&it.key)
-                && (it.presence != Presence::Lapsed || is_any_pruned)
+            let is_spent = track.has_failed() || it.is_exhausted(turn.wallet);
+            let is_excused = say.is_none() && track.is_excused(it);
+            let is_left_out =
+                is_passed_over || is_excused || turn.progress().is_revisiting(&it.key);
+            !(is_spent || is_left_out) && (it.presence != Presence::Lapsed || is_any_pruned)
         });
         let before = turn.progress().front();
         let extra = (lead.saturating_sub(before) / GRACE_BLOCKS_PER_SECOND).into();
