@@ -48,6 +48,7 @@ impl World {
 }
 
 type Behaviour = Box<dyn FnMut(&World, &Query) -> Option<Answer>>;
+type Signing = Box<dyn FnMut(&World) -> Option<Root>>;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fault {
@@ -58,7 +59,7 @@ pub enum Fault {
 pub struct Provider {
     pub behaviour: Behaviour,
     /// The root of its next statement.
-    pub signs: Box<dyn FnMut(&World) -> Option<Root>>,
+    pub signs: Signing,
     /// Those that the node has had from it, newest first.
     pub roots: Vec<Root>,
     pub is_pruned: bool,
