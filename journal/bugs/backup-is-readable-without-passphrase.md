@@ -1,7 +1,7 @@
 # backup-is-readable-without-passphrase: a backup showed labels and transactions without its passphrase
 
 - **State:** fixed
-- **Test:** `crates/wallet/src/backup/mod.rs::without_its_passphrase_a_backup_shows_neither_history_nor_keys`
+- **Test:** `crates/wallet/src/storage/backup/mod.rs::without_its_passphrase_a_backup_shows_neither_history_nor_keys`
 - **Found by:** a model that reviewed 0.6.0
 
 **Cause.** A backup was the journal in Base64, and the journal encrypts only the seed.

@@ -1,7 +1,7 @@
 # two-chain-export-lacks-offers: exports of both accounts from other software were refused
 
 - **State:** fixed
-- **Test:** `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them`
+- **Test:** `crates/wallet/src/keys/descriptor.rs::descriptors_are_read_as_people_keep_them`
 - **Found by:** a model that read Sparrow's source
 
 Sparrow exports chains 0 and 1 of an account. With both accounts' exports, a watch-only wallet was refused with "missing: offers".

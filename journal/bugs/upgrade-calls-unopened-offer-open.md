@@ -1,7 +1,7 @@
 # upgrade-calls-unopened-offer-open: just after an upgrade, an offer that a fork has removed reads open
 
 - **State:** fixed
-- **Test:** `crates/wallet/src/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again`
+- **Test:** `crates/wallet/src/intents/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again`
 - **Found by:** a model that checked the record of a load
 
 Under 7457b59 an offer was sold, and a fork removed its opening and its sale. After the upgrade it read open until the node had synced.

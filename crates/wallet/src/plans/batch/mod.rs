@@ -6,6 +6,7 @@
 //! is saved whole or not at all.
 
 mod elsewhere;
+#[path = "../../intents/batches.rs"]
 mod placed;
 mod versions;
 

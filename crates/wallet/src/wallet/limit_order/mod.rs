@@ -5,9 +5,11 @@
 //! whether the order has been stopped. How much it has left is read from its [line](line).
 
 mod cancel;
+#[path = "../../history/line.rs"]
 mod line;
 mod reclaim;
 mod rest;
+#[path = "../../history/status.rs"]
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,12 +3,17 @@
 //! An order is planned and checked as any other, and then saved as [`Prepared`]. Of the PSBTs that come
 //! back, the wallet uses only the signatures: what it checks again and sends is the transaction that it saved.
 
+#[path = "../../plans/prepared.rs"]
 mod prepared;
+#[path = "../../keys/review.rs"]
 mod review;
 mod sent;
 mod signatures;
+#[path = "../../plans/stale.rs"]
 mod stale;
+#[path = "../../keys/psbts.rs"]
 mod text;
+#[path = "../../plans/waiting.rs"]
 mod waiting;
 
 use std::collections::BTreeSet;

@@ -6,4 +6,5 @@
 
 mod draft;
 mod ordered;
+#[path = "answers.rs"]
 mod reconcile;

@@ -1,6 +1,7 @@
 //! A wallet's writes as one file. It is sealed whole if the wallet has a passphrase.
 
 mod sealed;
+#[path = "../../keys/backup_text.rs"]
 mod text;
 
 use self::sealed::Lid;

@@ -1,10 +1,13 @@
 //! What a trader can order. A [`Proposal`] takes each order from its key to its signatures.
 
 mod key;
+#[path = "../../plans/overlay.rs"]
 pub(crate) mod overlay;
+#[path = "../../plans/permit.rs"]
 mod permit;
 pub(crate) mod preview;
 mod proposal;
+#[path = "../../plans/series.rs"]
 pub(crate) mod series;
 pub(crate) mod swap;
 
