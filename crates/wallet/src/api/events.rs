@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
-use super::Activity;
-use super::{Block, Kind, State, Units};
-use crate::Error;
+use super::{Activity, Block, Kind, State, Units};
+use crate::base::Error;
 
 /// A place in one history of events, written `NUMBER-HASH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

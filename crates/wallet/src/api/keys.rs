@@ -184,10 +184,10 @@ pub enum AddressKind {
 }
 
 impl AddressKind {
-    pub fn asset(self) -> crate::Asset {
+    pub fn asset(self) -> crate::base::Asset {
         match self {
-            Self::Token => crate::Asset::TOKEN,
-            Self::Coin => crate::Asset::COIN,
+            Self::Token => crate::base::Asset::TOKEN,
+            Self::Coin => crate::base::Asset::COIN,
         }
     }
 

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Activity, Preview, Units};
-use crate::{Side, Wallet};
+use crate::api::{Activity, Preview, Units};
+use crate::base::Side;
 
 /// The live quotes that are to take the place of the wallet's ladder. Its other quotes stay as they are.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -27,14 +27,6 @@ pub struct Ladder {
     /// Reply with a preview, and change nothing.
     #[serde(default)]
     pub dry_run: bool,
-}
-
-impl Ladder {
-    /// What makes a repeat with the same key the same change. Wallets keep its hash for good.
-    pub fn identity_under(&self, wallet: &Wallet, key: Option<&str>) -> impl Serialize + use<'_> {
-        let with = |rate, budget| ("ladder", &self.quotes, self.seconds, rate, budget);
-        wallet.request_under(key, with(self.least_fee_rate, self.fee_budget), with(None, None))
-    }
 }
 
 /// One quote of a ladder.

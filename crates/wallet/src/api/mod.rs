@@ -26,7 +26,7 @@ pub use self::orders::*;
 pub use self::outside::*;
 pub use self::quote::*;
 pub use self::shops::*;
-use crate::amount::excerpt;
+use crate::base::excerpt;
 
 /// A whole number of the smallest unit, as a string. It is negative for what leaves the wallet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, ToSchema)]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Activity, Block, Holding, Payee, Units};
-use crate::PreviewKey;
+use crate::base::PreviewKey;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -126,15 +126,6 @@ impl Requote {
     pub fn identity(&self) -> impl Serialize + use<> {
         Self { fills: None, allow_crossing: false, dry_run: false, ..self.clone() }
     }
-
-    pub fn identity_under(
-        &self,
-        wallet: &crate::Wallet,
-        key: Option<&str>,
-    ) -> impl Serialize + use<> {
-        let without_fees = Self { least_fee_rate: None, fee_budget: None, ..self.clone() };
-        wallet.request_under(key, self.identity(), without_fees.identity())
-    }
 }
 
 /// The body of an order that needs no terms.
@@ -201,7 +192,7 @@ impl Advice {
         let items = if ids.is_empty() {
             String::new()
         } else {
-            format!(", as {}", crate::error::items(ids))
+            format!(", as {}", crate::base::items(ids))
         };
         self.warn(format!("This order is already placed{items}. Nothing more will be signed."));
     }

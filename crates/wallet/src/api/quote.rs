@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Units;
-use crate::limits::USUAL_QUOTE_S;
-use crate::{Error, Posting, Side, Terms};
+use crate::base::{Error, Posting, Side, Terms, USUAL_QUOTE_S};
 
 /// A live quote to post. The node must stay online and its wallet unlocked for it to be filled.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

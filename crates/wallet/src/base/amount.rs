@@ -1,8 +1,7 @@
 //! Amounts as people write them.
 
-use crate::Error;
 use crate::api::Units;
-use crate::typed::{Flaw, Number, refusal};
+use crate::base::{Error, FEE_RATE_KVB, Flaw, Number, refusal};
 
 /// How people count one of the two things that a wallet holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +70,32 @@ impl Units {
 /// As much of a bad value as an error repeats.
 pub(crate) fn excerpt(text: &str) -> String {
     format!("{:.40}", text.trim())
+}
+
+pub(crate) fn amount(Units(units): Units, most: u64) -> Result<u64, Error> {
+    match u64::try_from(units) {
+        Ok(units) if (1..=most).contains(&units) => Ok(units),
+        _ if units <= 0 => Err(Error::BadAmount("an amount must be more than zero".into())),
+        _ => Err(Error::BadAmount(format!("{units} units is more than there can be"))),
+    }
+}
+
+/// From base units for a virtual byte to the same for 1,000.
+pub(crate) fn per_kvb(per_vbyte: f64) -> Result<u64, Error> {
+    let (rate, (low, high)) = ((per_vbyte * 1000.0).round() as u64, FEE_RATE_KVB.into_inner());
+    FEE_RATE_KVB.contains(&rate).then_some(rate).ok_or_else(|| {
+        Error::BadAmount(format!(
+            "a fee rate is {} to {} base units for a virtual byte",
+            low / 1000,
+            high / 1000
+        ))
+    })
+}
+
+/// Unix seconds as RFC 3339.
+pub fn utc(time: u64) -> String {
+    let time = i64::try_from(time).ok().and_then(|time| jiff::Timestamp::from_second(time).ok());
+    time.map(|time| time.to_string()).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use crate::Asset;
 use crate::api::{AddressKind, Units};
+use crate::base::Asset;
 
 /// Base units, as people count them.
 pub(crate) fn coin(units: u64) -> String {
@@ -208,3 +208,7 @@ impl Error {
         Self::Unsafe(cause.to_string())
     }
 }
+
+pub(crate) const COIN_IS_BUSY: Error = Error::KeyUndecided(Cow::Borrowed(
+    "the coin that it names is in another transaction, or waits for a block",
+));

@@ -18,23 +18,19 @@ pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
 pub(crate) const FAR_KEYS: u32 = 10_000;
 /// The far keys that one rescan may add to each chain. The wallet is busy while it derives them.
 pub(crate) const MAX_MORE_KEYS: u32 = 50_000;
-
 /// Argon2id's default cost: the second setting that RFC 9106 recommends.
 pub const DEFAULT_KDF_MEMORY_MIB: u32 = 64;
 pub(crate) const KDF_MEMORY_MIB: RangeInclusive<u32> = 8..=1024;
 pub(crate) const KDF_PASSES: u32 = 3;
-
 /// Fee rates that a trader may name, in base units for 1,000 virtual bytes.
 pub(crate) const FEE_RATE_KVB: RangeInclusive<u64> = 1_000..=2_000_000;
 /// `sendrawtransaction` refuses a transaction whose own fee rate is above this, by default.
 pub(crate) const MAX_RELAYED_FEE_KVB: u64 = 10_000_000;
 /// That leaves this much for the proof in a recovery.
 pub(crate) const MAX_RELAYED_PROOF_BYTES: usize = 99_000;
-
 /// An offer's reserve pays for a cancellation at this many times the estimate, within these rates.
 pub(crate) const RESERVE_ESTIMATES: u64 = 3;
 pub(crate) const RESERVE_RATE_KVB: RangeInclusive<u64> = 10_000..=MAX_ESTIMATE_KVB;
-
 /// Inputs of each kind in one transaction. Twice this stays within the standard 100,000 vbytes.
 pub(crate) const MAX_INPUTS: usize = 700;
 /// Inputs that a maker may bring to a live swap. The taker pays the fee for them.
@@ -87,12 +83,10 @@ pub(crate) const PEGOUT_MATURITY_BLOCKS: u32 = 6;
 pub(crate) const COINBASE_MATURITY_BLOCKS: u32 = 100;
 /// No base chain has more base units than this, so sums of a few stay far from overflow.
 pub(crate) const MAX_COIN: u64 = 1 << 53;
-
 /// Observed blocks remembered until the node shows them.
 pub(crate) const MAX_SEEN_BLOCKS: usize = 4_096;
 /// Bundles with news that are kept until they are saved. A failed save leaves any others to the search.
 pub const UNSAVED_BUNDLE_BYTES: usize = 16_000_000;
-
 /// Events kept for clients that resume a stream.
 pub(crate) const MAX_EVENTS: usize = 10_000;
 /// How many of them a stream takes in one turn at the wallet.
@@ -103,14 +97,12 @@ pub(crate) const COMPACTED_CHANGES: u64 = 20_000;
 pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// An offer with no reserve has cancellations signed ahead with the coins of this many transactions.
 pub(crate) const PRESIGNED_COINS: usize = 32;
-
 /// How many earlier keys' coins a preview weighs when it chooses its own.
 pub(crate) const REMEMBERED_PREVIEWS: usize = 32;
 /// Unasked, a cancellation may pay this many times the fees that its owner has agreed to for the item.
 pub(crate) const RENEWAL_FEE_FACTOR: u64 = 2;
 /// How often its rate is scaled down to fit. A fee is not quite in proportion to its rate.
 pub(crate) const FEE_REDUCTIONS: usize = 3;
-
 /// How long an offer with an end may last.
 pub const OFFER_SECONDS: RangeInclusive<u32> = 1..=366 * 86_400;
 /// The standing lots of one limit order. With its swaps and their own cancellations, the most still
@@ -120,12 +112,10 @@ pub const MAX_LOTS: u32 = 8;
 /// For how long a limit order makes up for parts that fail. What fails later lapses, so that no old
 /// file signs for an order that its owner has forgotten.
 pub const WORKING_SECONDS: u64 = 3_600;
-
 /// How many orders may wait for an outside signer.
 pub const MAX_UNSIGNED_ORDERS: usize = 50;
 /// How many PSBTs one text may hold. An order has up to three, and each account may have its own signer.
 pub(crate) const MAX_PSBTS: usize = 20;
-
 /// BIP329's figure, past which other wallets may cut a label short.
 pub(crate) const MAX_LABEL_CHARS: usize = 255;
 /// A BIP329 file of this size holds about 60,000 labels.

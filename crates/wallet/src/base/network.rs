@@ -1,14 +1,19 @@
 //! What the wallet must know about its network, and addresses on it.
 
+use bitcoin::absolute::LockTime;
 use bitcoin::bech32::{Hrp, segwit};
 use bitcoin::hashes::Hash;
+use bitcoin::transaction::Version;
 use bitcoin::{
-    PubkeyHash, Script, ScriptBuf, ScriptHash, Txid, WitnessProgram, WitnessVersion, base58,
+    OutPoint, Psbt, PubkeyHash, Script, ScriptBuf, ScriptHash, Sequence, Transaction, TxIn, TxOut,
+    Txid, WitnessProgram, WitnessVersion, base58,
 };
-use kestrel_ledger::{Address, AddressError, Owner, is_mixed_case, unpaste};
+use kestrel_ledger::{Address, AddressError, Owner, Tokens, find_nonce, is_mixed_case, unpaste};
 
-use crate::limits::{FAR_KEYS, RING_KEYS};
-use crate::{Asset, Error};
+use crate::api::Units;
+use crate::base::{
+    Asset, Error, FAR_KEYS, MAX_COIN, RING_KEYS, Side, Terms, amount, coin, input, output,
+};
 
 const MWEB_PREFIXES: [&str; 2] = ["ltcmweb1", "tmweb1"];
 const UNGUARDED: &str = "anyone could spend what is sent to this kind of address";
@@ -166,6 +171,59 @@ impl Network {
             )),
         }
     }
+
+    /// An input for an output that may carry tokens. One that spends the genesis transaction shows
+    /// that it is not in the genesis block, so that others can replay it while it is unconfirmed.
+    pub(crate) fn input(&self, from: OutPoint) -> TxIn {
+        match self.genesis_txid == Some(from.txid) {
+            true => TxIn { sequence: LATER_BLOCK, ..input(from) },
+            false => input(from),
+        }
+    }
+
+    /// No ledger applies the genesis block. So a transaction in it is mined, and yet its inputs keep
+    /// their entries and a replay would find tokens on its outputs.
+    pub(crate) fn may_be_in_genesis_block(&self, tx: &Transaction) -> bool {
+        let is_genesis = |it: &&TxIn| self.genesis_txid == Some(it.previous_output.txid);
+        let mut inputs = tx.input.iter().filter(is_genesis).peekable();
+        inputs.peek().is_some()
+            && !(tx.version == Version::TWO && inputs.any(|it| it.sequence == LATER_BLOCK))
+    }
+
+    pub(crate) fn first_without_lock(
+        &self,
+        mut spent: impl Iterator<Item = OutPoint>,
+    ) -> Option<OutPoint> {
+        spent.find(|&from| self.input(from) == input(from))
+    }
+
+    pub(crate) fn locked_until(&self, mut psbt: Psbt, time: u32) -> Result<Psbt, Error> {
+        psbt.unsigned_tx.lock_time = LockTime::from_consensus(time);
+        find_nonce(&mut psbt.unsigned_tx, self.mark).map_err(Error::unsafe_because)?;
+        Ok(psbt)
+    }
+
+    pub(crate) fn carrier_for(&self, to: &kestrel_ledger::Owner) -> TxOut {
+        output(self.dust_for(to.script()).max(self.dust), to.script().into())
+    }
+
+    /// What a maker must bring: tokens, or base coin for the price, a carrier and change.
+    pub(crate) fn cost_of(&self, terms: Terms) -> u64 {
+        match terms.side {
+            Side::Buy => terms.price.saturating_add(2 * self.dust),
+            Side::Sell => terms.tokens.0,
+        }
+    }
+
+    /// The most tokens that stock of this `worth` can trade at a rate.
+    pub(crate) fn affordable(&self, worth: u64, rate: Terms) -> Tokens {
+        if rate.side == Side::Sell {
+            return Tokens(worth);
+        }
+        let coin = worth.saturating_sub(self.cost_of(Terms { price: 0, ..rate }));
+        let affordable = u128::from(coin) * u128::from(rate.tokens.0) / u128::from(rate.price);
+        Tokens(affordable.try_into().unwrap_or(u64::MAX))
+    }
 }
 
 /// Whether the base chain's rules guard this witness program. Later versions have no rules yet.
@@ -177,6 +235,18 @@ fn needs_signature(script: &Script) -> bool {
 pub(crate) fn tidy_address(text: &str) -> String {
     let text = unpaste(text);
     Some(text.to_ascii_lowercase()).filter(|lower| segwit::decode(lower).is_ok()).unwrap_or(text)
+}
+
+/// Keeps a transaction out of the block that holds its input's parent (BIP68).
+const LATER_BLOCK: Sequence = Sequence(1);
+
+impl Network {
+    pub(crate) fn coin_payment(&self, script: ScriptBuf, units: Units) -> Result<TxOut, Error> {
+        let (value, least) = (amount(units, MAX_COIN)?, self.dust_for(&script));
+        (value >= least).then(|| output(value, script)).ok_or_else(|| {
+            Error::BadAmount(format!("full nodes relay no payment of under {}", coin(least)))
+        })
+    }
 }
 
 #[cfg(test)]

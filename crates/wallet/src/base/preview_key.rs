@@ -12,7 +12,7 @@ use bitcoin::bech32::{self, Bech32m, Hrp};
 use kestrel_ledger::unpaste;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::base::Error;
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstkey");
 const MARK: &str = "kstkey1";
@@ -25,7 +25,7 @@ const UNMARKED_VERSION: u8 = 1;
 /// Tells one run of a node from every other.
 pub type RunId = [u8; 8];
 
-/// A key that names a coin is [enforced by the chain](crate::key_coin). One that names none is
+/// A key that names a coin is [enforced by the chain](crate::plans::key_coin). One that names none is
 /// carried out only in the run that gave it out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
@@ -136,7 +136,7 @@ impl TryFrom<String> for PreviewKey {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::limits::MAX_KEY_BYTES;
+    use crate::base::MAX_KEY_BYTES;
 
     #[test]
     fn the_longest_key_fits_the_limit_on_keys() {

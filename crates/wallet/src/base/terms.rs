@@ -3,11 +3,8 @@
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::api::{Kind, Units};
-use crate::check::Net;
-use crate::limits::MAX_COIN;
-use crate::order::amount;
+use crate::base::{Error, MAX_COIN, Net, amount};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -82,5 +79,24 @@ impl Terms {
 
     pub(crate) fn kind(self) -> Kind {
         if self.side == Side::Buy { Kind::Buy } else { Kind::Sell }
+    }
+}
+
+/// A quote to post.
+#[derive(Clone, Copy, Debug)]
+pub struct Posting {
+    pub terms: Terms,
+    /// A fill is at least this much, or all that is left.
+    pub least: Tokens,
+    pub seconds: u32,
+    /// Base units for a virtual byte. The default follows the providers' estimate.
+    pub least_fee_rate: Option<f64>,
+    /// The most to spend on splitting the stock. The preview shows the default.
+    pub fee_budget: Option<Units>,
+}
+
+impl Posting {
+    pub fn new(terms: Terms, least: Tokens, seconds: u32) -> Self {
+        Self { terms, least, seconds, least_fee_rate: None, fee_budget: None }
     }
 }

@@ -2,7 +2,7 @@
 
 use kestrel_ledger::{trim_paste, unpaste};
 
-use crate::Error;
+use crate::base::Error;
 
 /// Base units for a virtual byte, such as `2` or `1,5`.
 pub fn fee_rate(text: &str) -> Result<f64, Error> {
@@ -103,7 +103,14 @@ fn is_spacer(c: char) -> bool {
 }
 
 pub(crate) fn refusal(text: &str, cause: &str) -> Error {
-    Error::BadAmount(format!("{:?} {cause}", crate::amount::excerpt(text)))
+    Error::BadAmount(format!("{:?} {cause}", crate::base::excerpt(text)))
+}
+
+/// A text as one line that can neither command a terminal nor reorder what stands beside it.
+pub(crate) fn one_line(text: &str) -> String {
+    let is_control =
+        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    Vec::from_iter(text.split(is_control).filter(|part| !part.is_empty())).join(" ").trim().into()
 }
 
 #[cfg(test)]
@@ -126,7 +133,7 @@ mod tests {
     #[test]
     fn a_mark_at_the_end_does_not_settle_what_the_other_one_means() {
         for text in ["1.250,", "1,250."] {
-            let refusal = crate::api::Units::parse(text, crate::Asset::COIN).unwrap_err();
+            let refusal = crate::api::Units::parse(text, crate::base::Asset::COIN).unwrap_err();
             assert!(refusal.to_string().contains("two ways"), "{text}");
         }
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
-use crate::Wallet;
+use crate::facts::Facts;
 use crate::keys::Branch;
 
 /// How many transfers are followed from one output, forwards in search of an entry and backwards for
@@ -40,30 +40,32 @@ impl Claims {
 
 /// Reads each transaction once, however many of its inputs and outputs are the wallet's.
 pub(crate) struct Amounts<'a> {
-    wallet: &'a Wallet,
+    facts: Facts<'a>,
     claims: BTreeMap<Txid, Claims>,
     /// The most that each transfer can have left to its remainder.
     surpluses: BTreeMap<Txid, Option<u128>>,
     proved: BTreeMap<Txid, bool>,
 }
 
-impl<'a> Amounts<'a> {
-    pub fn of(wallet: &'a Wallet) -> Self {
+impl<'a> Facts<'a> {
+    pub fn amounts(&self) -> Amounts<'a> {
         let (claims, surpluses, proved) = Default::default();
-        Self { wallet, claims, surpluses, proved }
+        Amounts { facts: *self, claims, surpluses, proved }
     }
+}
 
+impl Amounts<'_> {
     /// The tokens that one of the wallet's outputs is proved to have got.
     pub fn on(&mut self, outpoint: &OutPoint) -> Option<Tokens> {
-        let (wallet, graph) = (self.wallet, &self.wallet.graph);
+        let (facts, graph) = (self.facts, self.facts.graph);
         if let Some(amount) = self.recorded(outpoint) {
             return Some(amount);
         }
-        let (claim, _) = (self.claim(outpoint)?, wallet.own_key(outpoint)?);
+        let (claim, _) = (self.claim(outpoint)?, facts.own_key(outpoint)?);
         if self.most_on(outpoint) == Some(0) {
             return Some(Tokens::ZERO);
         }
-        wallet.history_entries()?;
+        facts.history_entries()?;
         if let Some((txid, spender)) = graph.mined_spender(outpoint) {
             let is_transferred = self.claims(txid)?.is_transfer && spender.moved.is_none();
             let was_recovered = self.was_recovered(outpoint);
@@ -76,12 +78,12 @@ impl<'a> Amounts<'a> {
         // The ledger says nothing about a transaction that a reorganisation has removed.
         graph.txs[&outpoint.txid].block?;
         // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
-        wallet.coverage().has_every_transfer().then_some(Tokens::ZERO)
+        facts.coverage().has_every_transfer().then_some(Tokens::ZERO)
     }
 
     /// The tokens that a transaction is proved to have taken from one of the wallet's outputs.
     pub fn spent(&mut self, txid: Txid, outpoint: &OutPoint) -> Option<Tokens> {
-        let known = &self.wallet.graph.txs[&txid];
+        let known = &self.facts.graph.txs[&txid];
         if let Some(moved) = &known.moved {
             let spent = moved.spent.iter().find(|(from, _)| from == outpoint);
             return Some(spent.map_or(Tokens::ZERO, |(_, amount)| *amount));
@@ -90,7 +92,7 @@ impl<'a> Amounts<'a> {
             return Some(Tokens::ZERO);
         }
         // Only the ledger of a chain that holds the transfer can tell whether it was valid.
-        let entries = known.block.and(self.wallet.history_entries());
+        let entries = known.block.and(self.facts.history_entries());
         let was_void = entries.and_then(|entries| match entries.contains_key(outpoint) {
             true => Some(true),
             false => self.was_recovered(outpoint),
@@ -104,16 +106,16 @@ impl<'a> Amounts<'a> {
 
     /// What an output is proved to have got, or else what it got if the transfers on its way were valid.
     pub fn likely_on(&mut self, outpoint: &OutPoint) -> Option<Tokens> {
-        let wallet = self.wallet;
+        let facts = self.facts;
         self.on(outpoint).or_else(|| match self.claim(outpoint)? {
             Claim::Amount(amount) => Some(amount),
             // Kestrel spells out all the tokens that it spends, and has the other side of a swap do so.
-            _ if wallet.own_key(outpoint)?.branch == Branch::CoinChange
-                && wallet.spends_own(&wallet.graph.txs[&outpoint.txid]) =>
+            _ if facts.own_key(outpoint)?.branch == Branch::CoinChange
+                && facts.spends_own(&facts.graph.txs[&outpoint.txid]) =>
             {
                 Some(Tokens::ZERO)
             }
-            _ => wallet.provenance.withdrawn_amount(outpoint),
+            _ => facts.provenance.withdrawn_amount(outpoint),
         })
     }
 
@@ -132,11 +134,11 @@ impl<'a> Amounts<'a> {
 
     /// What a replay or the ledger says of an output.
     pub fn recorded(&self, outpoint: &OutPoint) -> Option<Tokens> {
-        let wallet = self.wallet;
-        let parent = wallet.graph.txs.get(&outpoint.txid);
-        let entries = wallet.history_entries().unwrap_or(&wallet.entries);
+        let facts = self.facts;
+        let parent = facts.graph.txs.get(&outpoint.txid);
+        let entries = facts.history_entries().unwrap_or(facts.entries);
         let spent = || {
-            let moved = wallet.graph.mined_spender(outpoint)?.1.moved.as_ref()?;
+            let moved = facts.graph.mined_spender(outpoint)?.1.moved.as_ref()?;
             moved.spent.iter().find(|(from, _)| from == outpoint).map(|(_, amount)| *amount)
         };
         (parent.and_then(|parent| parent.created(outpoint.vout)))
@@ -148,19 +150,19 @@ impl<'a> Amounts<'a> {
     /// after more recoveries, on an output that is known to have had the entry. None if it ended on one
     /// that went into a transfer which no replay has shown.
     fn was_recovered(&mut self, from: &OutPoint) -> Option<bool> {
-        let (wallet, mut detached, mut answer) = (self.wallet, vec![*from], Some(false));
+        let (facts, mut detached, mut answer) = (self.facts, vec![*from], Some(false));
         while let Some(from) = detached.pop() {
-            for to in wallet.graph.recovered.get(&from).into_iter().flatten() {
-                if wallet.graph.txs[&to.txid].block.is_none()
-                    || wallet.own_key(to) != wallet.own_key(&from)
+            for to in facts.graph.recovered.get(&from).into_iter().flatten() {
+                if facts.graph.txs[&to.txid].block.is_none()
+                    || facts.own_key(to) != facts.own_key(&from)
                     || !matches!(self.claim(to), Some(Claim::Remainder))
                 {
                     continue;
                 }
-                let spender = wallet.graph.mined_spender(to).filter(|(_, it)| it.moved.is_none());
+                let spender = facts.graph.mined_spender(to).filter(|(_, it)| it.moved.is_none());
                 match self.recorded(to) {
                     Some(amount) if amount > Tokens::ZERO => return Some(true),
-                    None if spender.is_some_and(|(txid, _)| wallet.is_transfer(txid)) => {
+                    None if spender.is_some_and(|(txid, _)| facts.is_transfer(txid)) => {
                         answer = None
                     }
                     _ => {}
@@ -181,17 +183,17 @@ impl<'a> Amounts<'a> {
     }
 
     fn leads_to_entry(&mut self, txid: Txid) -> bool {
-        let (wallet, mut next, mut traced) = (self.wallet, vec![txid], BTreeSet::from([txid]));
+        let (facts, mut next, mut traced) = (self.facts, vec![txid], BTreeSet::from([txid]));
         // Each of these can have been valid only if the first was.
         while let Some(txid) = next.pop().filter(|_| traced.len() <= MAX_TRACED_TRANSFERS) {
-            let outputs = wallet.graph.txs[&txid].outpoints(txid);
-            let own = Vec::from_iter(outputs.filter(|it| wallet.own_key(it).is_some()));
-            if wallet.network.genesis_txid == Some(txid)
+            let outputs = facts.graph.txs[&txid].outpoints(txid);
+            let own = Vec::from_iter(outputs.filter(|it| facts.own_key(it).is_some()));
+            if facts.network.genesis_txid == Some(txid)
                 || own.iter().any(|output| self.recorded(output) > Some(Tokens::ZERO))
             {
                 return true;
             }
-            let children = own.iter().filter_map(|it| Some(wallet.graph.mined_spender(it)?.0));
+            let children = own.iter().filter_map(|it| Some(facts.graph.mined_spender(it)?.0));
             for child in BTreeSet::from_iter(children) {
                 if !traced.contains(&child) && self.is_void_without(child, txid) {
                     traced.insert(child);
@@ -210,14 +212,14 @@ impl<'a> Amounts<'a> {
         let (named, remainder) = (claims.total(), claims.remainder);
         let left = remainder.and_then(|vout| self.recorded(&OutPoint::new(txid, vout)));
         let given = named + u128::from(left.unwrap_or_default().0);
-        let others = self.wallet.graph.txs[&txid].spends().filter(|from| from.txid != parent);
+        let others = self.facts.graph.txs[&txid].spends().filter(|from| from.txid != parent);
         others.map(|from| self.most_on(&from)).sum::<Option<u128>>().is_some_and(|it| it < given)
     }
 
     /// The most that an output can have held, whichever transfers were valid.
     fn most_on(&mut self, outpoint: &OutPoint) -> Option<u128> {
         // A replay's amounts are only those of the wallet's own outputs.
-        if let Some(amount) = self.wallet.own_key(outpoint).and(self.recorded(outpoint)) {
+        if let Some(amount) = self.facts.own_key(outpoint).and(self.recorded(outpoint)) {
             return Some(amount.0.into());
         }
         match self.claim(outpoint)? {
@@ -235,7 +237,7 @@ impl<'a> Amounts<'a> {
         (self.surpluses.len() < MAX_TRACED_TRANSFERS).then_some(())?;
         // It counts towards the limit while its parents are read.
         self.surpluses.insert(txid, None);
-        let inputs = self.wallet.graph.txs[&txid].spends();
+        let inputs = self.facts.graph.txs[&txid].spends();
         let brought: u128 = inputs.map(|from| self.most_on(&from)).sum::<Option<_>>()?;
         self.surpluses.insert(txid, Some(brought.saturating_sub(named)));
         self.surpluses[&txid]
@@ -253,8 +255,8 @@ impl<'a> Amounts<'a> {
 
     fn claims(&mut self, txid: Txid) -> Option<&Claims> {
         if !self.claims.contains_key(&txid) {
-            let (known, network) = (self.wallet.graph.txs.get(&txid)?, &self.wallet.network);
-            let marked = self.wallet.is_marked(txid);
+            let (known, network) = (self.facts.graph.txs.get(&txid)?, self.facts.network);
+            let marked = self.facts.is_marked(txid);
             let claims = match Payload::from_transaction(&known.tx) {
                 Ok(Payload::Transfer { amounts, remainder }) if marked => Claims {
                     amounts: amounts.into_iter().collect(),

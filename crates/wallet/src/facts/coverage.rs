@@ -1,37 +1,23 @@
 //! What the search's [`Coverage`] means for the wallet's history.
 
-use kestrel_ledger::Payload;
-use kestrel_search::Subject;
-pub(crate) use kestrel_search::{Coverage, Gap};
+use std::ops::Range;
 
-use crate::Wallet;
-use crate::graph::{Known, is_recovery};
+use bitcoin::{OutPoint, Txid};
+use kestrel_ledger::Payload;
+use kestrel_search::Coverage;
+
+use crate::base::{Error, Ledger, is_recovery};
+use crate::facts::{Coin, Facts, Held, Known};
 use crate::keys::Branch;
 
-impl Wallet {
-    pub(crate) fn coverage(&self) -> Coverage {
-        let lacks_older = self.older().is_some_and(|(_, findings)| !findings.is_whole());
+impl<'a> Facts<'a> {
+    pub fn coverage(&self) -> Coverage {
+        let lacks_older = self.older_blocks().is_some() && !self.older.is_whole();
         Coverage { lacks_older, ..self.search.coverage() }
     }
 
-    /// The height from which the history may lack items or their amounts, and why.
-    pub(crate) fn incomplete(&self) -> Option<(u32, String)> {
-        let coverage = self.coverage();
-        if coverage.gap.is_some() {
-            return Some((self.network.genesis_height, coverage.why_no_total()?));
-        }
-        if coverage.lacks_older {
-            return Some((self.network.first_coin_height, coverage.why_no_total()?));
-        }
-        let listed = coverage.horizon.unwrap_or(u32::MAX).min(coverage.whole);
-        let is_searching = coverage.is_rescanning || Some(listed) < coverage.tip;
-        let searching = is_searching.then(|| (listed + 1, coverage.searching()));
-        let causes = [self.ahead_of_node(), self.waits_for_most_providers(), searching];
-        causes.into_iter().flatten().min_by_key(|it| it.0)
-    }
-
     /// The same while the node shows a far lower block, which may be on the history's chain or on a fork.
-    fn ahead_of_node(&self) -> Option<(u32, String)> {
+    pub fn ahead_of_node(&self) -> Option<(u32, String)> {
         let (shown, tip) = (self.entries.block()?, self.search.tip()?);
         let is_ancestor = self.search.trail().contains(&shown)
             || self.followed.ancestor_of(tip, shown.height) == Some(shown);
@@ -46,44 +32,96 @@ impl Wallet {
             .then(|| (shared.map_or(self.network.genesis_height, |it| it + 1), why()))
     }
 
-    /// The same if some item has unknown amounts only because most providers are out of reach.
-    pub(crate) fn waits_for_most_providers(&self) -> Option<(u32, String)> {
-        let Coverage { seen, seen_by_most, gap, .. } = self.coverage();
-        let mut later = self.graph.mined_between(seen_by_most, seen).into_iter();
-        let waits = gap.is_none() && later.any(|txid| self.may_lack_inputs(&self.graph.txs[&txid]));
-        waits.then(|| (seen_by_most + 1, format!("Most providers have been searched only up to block {seen_by_most}, so some later amounts are unknown.")))
-    }
-
-    /// Whether an input of this transaction may be the wallet's without its knowing. An input whose
-    /// parent is unknown is a stranger's only if the wallet has seen everything before it.
-    pub(crate) fn may_lack_inputs(&self, known: &Known) -> bool {
-        let is_known = |from| {
-            self.graph.output(&from).is_some()
-                || self.signed_versions(known).any(|(old, _)| old.input_of(&from).is_some())
-        };
-        if known.made.is_some() || known.spends().all(is_known) {
-            return false;
-        }
-        let coverage = self.coverage();
-        // The blocks of a dead fork are never searched, so an unmined transaction's parents may be there.
-        let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.corroborated());
-        let height = known.block.map_or(coverage.seen, |block| block.height);
-        !coverage.has_seen(height)
-            || (coverage.lacks_older || !is_corroborated) && self.looks_own(known)
-            || (coverage.lacks_older || height > coverage.whole) && is_plain_payment(known)
-    }
-
     /// Whether a transaction shows by itself that some copy of the wallet took part in it. Only the
     /// wallet gives itself change, and pays for its recoveries.
-    pub(crate) fn looks_own(&self, known: &Known) -> bool {
+    pub fn looks_own(&self, known: &Known) -> bool {
         let mut paid = self.keys.paid_by(&known.tx);
         self.spends_own(known)
             || paid.any(|key| !matches!(key.branch, Branch::Coin | Branch::Token))
             || is_recovery(&known.tx)
     }
+
+    /// Whether an unconfirmed transaction may be in blocks that no provider has. Full nodes refuse it
+    /// then, as they would one that had lost, so their refusal says nothing.
+    pub fn may_lie_in_gap(&self, txid: Txid) -> bool {
+        self.search.lost_below().is_some()
+            && self.graph.open.contains(&txid)
+            && self.graph.txs[&txid].order < self.search.known_before_loss
+    }
+
+    /// Whether an output may have been spent in blocks that no provider has. The ledger would tell if
+    /// its tokens had moved, but nothing tells of base coin.
+    pub fn may_be_spent_in_gap(&self, output: &OutPoint) -> bool {
+        let Some(below) = self.search.lost_below() else { return false };
+        let block = self.graph.txs.get(&output.txid).and_then(|parent| parent.block);
+        !self.entries.contains_key(output)
+            && (block.is_some_and(|block| block.height < below) || self.may_lie_in_gap(output.txid))
+    }
+
+    /// Whether pruned blocks may hold a spend of a coin, which may have come in those blocks too.
+    pub fn gap_may_hide_spender(&self, coin: &OutPoint) -> bool {
+        let may_have_come = self.search.lost_below().is_some() && self.own_key(coin).is_none();
+        (may_have_come || self.may_be_spent_in_gap(coin))
+            && self.graph.mined_spender(coin).is_none()
+    }
+
+    /// Whether the search has covered a coin's block, and so would have found its spending.
+    pub fn counts_coin(&self, coin: &Coin) -> bool {
+        self.search_covers(coin.height)
+    }
+
+    /// None unless the wallet has its entries at the history's block.
+    pub fn is_in_ledger(&self, lot: &OutPoint) -> Option<bool> {
+        Some(self.entries.at(self.history_block()?)?.contains_key(lot))
+    }
+
+    /// Whether the wallet is at the ledger's block. A node that shows a far lower one is stale, or
+    /// on a lighter fork that the wallet can't tell. Nothing is placed or signed until it moves on.
+    pub fn is_at(&self, ledger: &dyn Ledger) -> bool {
+        self.entries.block() == Some(ledger.block()) && self.has_entries_at_tip()
+    }
+
+    /// False after a start until the node is synced, and while it shows a far lower block. The copy of
+    /// the entries then says nothing about what is unspent at the history's block.
+    pub fn has_entries_at_tip(&self) -> bool {
+        self.entries.block().is_some() && self.entries.block() == self.search.tip()
+    }
+
+    /// The entries at the wallet's tip.
+    pub fn history_entries(&self) -> Option<&'a Held> {
+        self.entries.at(self.search.tip()?)
+    }
+
+    /// Whether the search covers what happens to an output of this height.
+    pub fn search_covers(&self, height: u32) -> bool {
+        self.search.covers(height.max(self.network.genesis_height))
+    }
+
+    /// The height up to which most of the providers that answer have been searched.
+    pub fn scanned(&self) -> u32 {
+        self.search.searched()
+    }
+
+    /// The blocks before the genesis, if a restore must search them.
+    pub fn older_blocks(&self) -> Option<Range<u32>> {
+        let blocks = self.network.first_coin_height..self.network.genesis_height;
+        (self.search.first().is_some() && !blocks.is_empty()).then_some(blocks)
+    }
+
+    /// Refuses unless the node is synced and the wallet has followed it.
+    pub fn current(&self, ledger: &dyn Ledger) -> Result<Coverage, Error> {
+        let is_current = ledger.is_synced() && self.entries.block() == Some(ledger.block());
+        is_current.then(|| self.coverage()).ok_or(Error::Unsynced)
+    }
+
+    /// Also refuses while the search is so far behind that the wallet's coins may have been spent.
+    pub fn check_ready(&self, ledger: &dyn Ledger) -> Result<(), Error> {
+        let is_behind = self.current(ledger)?.is_far_behind();
+        if is_behind { Err(Error::Rescanning(self.scanned())) } else { Ok(()) }
+    }
 }
 
 /// Other software with the wallet's words can make one in any shape, so its shape says nothing.
-fn is_plain_payment(known: &Known) -> bool {
+pub(crate) fn is_plain_payment(known: &Known) -> bool {
     !known.tx.is_coinbase() && Payload::from_transaction(&known.tx).is_err()
 }

@@ -11,8 +11,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
-use crate::limits::MAX_SEEN_BLOCKS;
+use crate::base::{Ledger, MAX_SEEN_BLOCKS};
 
 /// A block whose token data the wallet has read.
 pub(crate) struct Seen {

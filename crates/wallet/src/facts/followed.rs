@@ -3,7 +3,7 @@
 
 use kestrel_chain::{BlockId, Chain};
 
-use crate::Ledger;
+use crate::base::Ledger;
 
 /// It keeps any blocks that the node has since stepped back from. It is not saved.
 #[derive(Default)]

@@ -12,10 +12,9 @@ use kestrel_ledger::{Payload, SpendProof, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Table;
+use crate::base::{Table, is_complete, is_pegout, is_recovery, spends, step};
+use crate::facts::ancestry;
 use crate::keys::{Extent, KeyId, Keychain};
-use crate::pending::ancestry;
-use crate::steps::step;
 
 /// What the wallet knows of a transaction because it signed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,17 +57,6 @@ impl Moved {
     }
 }
 
-pub(crate) fn is_recovery(transaction: &Transaction) -> bool {
-    matches!(Payload::from_transaction(transaction), Ok(Payload::Recovery { .. }))
-}
-
-/// Litecoin pays what leaves its MWEB extension in a transaction whose first output has witness
-/// version 8.
-pub(crate) fn is_pegout(transaction: &Transaction) -> bool {
-    let first = transaction.output.first();
-    first.and_then(|it| it.script_pubkey.witness_version()) == Some(bitcoin::WitnessVersion::V8)
-}
-
 /// The output whose detached entry a recovery asks for, and its own output that is to get it.
 fn recovered_by(transaction: &Transaction) -> Option<(OutPoint, u32)> {
     let Ok(Payload::Recovery { vout, input, proof }) = Payload::from_transaction(transaction)
@@ -76,15 +64,6 @@ fn recovered_by(transaction: &Transaction) -> Option<(OutPoint, u32)> {
         return None;
     };
     Some((Tx::parse(&proof.spender)?.inputs().nth(input as usize)?.outpoint, vout))
-}
-
-pub(crate) fn spends(transaction: &Transaction) -> impl Iterator<Item = OutPoint> {
-    step();
-    transaction.input.iter().map(|input| input.previous_output)
-}
-
-pub(crate) fn is_complete(transaction: &Transaction) -> bool {
-    transaction.input.iter().all(|input| !input.witness.is_empty())
 }
 
 /// Another party's transaction that a swap descends from.
@@ -147,6 +126,13 @@ impl Known {
     /// The index of the input that spends `outpoint`.
     pub fn input_of(&self, outpoint: &OutPoint) -> Option<usize> {
         self.spends().position(|from| from == *outpoint)
+    }
+
+    /// Whether it is a transfer that puts no tokens on its first output, as in a swap and in no
+    /// other transaction of a wallet's.
+    pub fn is_swap(&self) -> bool {
+        let payload = Payload::from_transaction(&self.tx);
+        matches!(payload, Ok(Payload::Transfer { amounts, .. }) if amounts.iter().all(|(vout, _)| *vout > 0))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -523,5 +509,21 @@ impl Graph {
     pub fn placed_above(&self, height: u32) -> impl Iterator<Item = (BlockId, &Contents)> {
         let above = self.blocks.iter().rev().take_while(move |(block, _)| block.height > height);
         above.filter(|(_, contents)| contents.placed).map(|(block, contents)| (*block, contents))
+    }
+
+    /// Any provider can send a spare, so it costs no more than the cancellation that it stands in for.
+    pub fn most_for_spare(&self, lot: &OutPoint) -> u64 {
+        self.last_cancellation(lot).map_or(u64::MAX, |(_, made)| made.fee)
+    }
+
+    /// The last spend of an offer's output that this wallet has signed and sent.
+    pub fn last_cancellation(&self, lot: &OutPoint) -> Option<(&Transaction, &Made)> {
+        let sent = self.spenders(lot).filter(|(_, known)| known.made.is_some());
+        let (_, known) = sent.max_by_key(|(_, known)| known.order)?;
+        Some((&known.tx, known.made.as_ref()?))
+    }
+
+    pub fn coin_proof(&self, outpoint: OutPoint) -> Option<&SpendProof> {
+        self.coin_proofs().find(|(at, _)| *at == outpoint).map(|(_, proof)| proof)
     }
 }

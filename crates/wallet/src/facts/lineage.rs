@@ -9,41 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::psbt::raw::ProprietaryKey;
 use bitcoin::transaction::Version;
-use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, Txid};
+use bitcoin::{OutPoint, Psbt, Transaction, Txid};
 use kestrel_chain::TxMerkleNode;
 use kestrel_ledger::{Entry, View, preview};
 
-use crate::check::require;
-use crate::draft::input;
-use crate::graph::{Graph, Parent, is_recovery, spends};
-use crate::limits::{MAX_PARENT_BYTES, MAX_RELAYED_CHAIN};
-use crate::{Error, Ledger, Wallet};
+use crate::base::{
+    Error, Ledger, MAX_PARENT_BYTES, MAX_RELAYED_CHAIN, is_recovery, require, spends,
+};
+use crate::facts::{Facts, Graph, Parent};
 
 /// Marks the fields in which a proposal carries the taker's parents (BIP174).
 const PSBT_PREFIX: &[u8] = b"KST";
-
-/// Keeps a transaction out of the block that holds its input's parent (BIP68).
-const LATER_BLOCK: Sequence = Sequence(1);
-
-impl Wallet {
-    /// An input for an output that may carry tokens. One that spends the genesis transaction shows
-    /// that it is not in the genesis block, so that others can replay it while it is unconfirmed.
-    pub(crate) fn input(&self, from: OutPoint) -> TxIn {
-        match self.network.genesis_txid == Some(from.txid) {
-            true => TxIn { sequence: LATER_BLOCK, ..input(from) },
-            false => input(from),
-        }
-    }
-
-    /// No ledger applies the genesis block. So a transaction in it is mined, and yet its inputs keep
-    /// their entries and a replay would find tokens on its outputs.
-    fn may_be_in_genesis_block(&self, tx: &Transaction) -> bool {
-        let is_genesis = |it: &&TxIn| self.network.genesis_txid == Some(it.previous_output.txid);
-        let mut inputs = tx.input.iter().filter(is_genesis).peekable();
-        inputs.peek().is_some()
-            && !(tx.version == Version::TWO && inputs.any(|it| it.sequence == LATER_BLOCK))
-    }
-}
 
 /// Unconfirmed transactions, parents first.
 pub(crate) struct Lineage<'a>(Vec<(Txid, &'a Transaction)>);
@@ -154,12 +130,14 @@ pub(crate) struct WithPending<'a> {
 }
 
 impl<'a> WithPending<'a> {
-    pub fn new(wallet: &Wallet, ledger: &'a dyn Ledger, lineage: &Lineage) -> Result<Self, Error> {
+    pub fn new(facts: &Facts, ledger: &'a dyn Ledger, lineage: &Lineage) -> Result<Self, Error> {
         let mut view = Self { ledger, pending: BTreeMap::new(), unsure: BTreeSet::new() };
-        let (height, mark) = (ledger.block().height + 1, Some(wallet.network.mark));
+        let (height, mark) = (ledger.block().height + 1, Some(facts.network.mark));
         for (_, tx) in lineage.transactions().filter(|(_, tx)| !is_recovery(tx)) {
             if let Ok(delta) = preview(&view, height, mark, tx).map_err(Error::unsafe_because)? {
-                if wallet.may_be_in_genesis_block(tx) || spends(tx).any(|it| view.is_unsure(&it)) {
+                if facts.network.may_be_in_genesis_block(tx)
+                    || spends(tx).any(|it| view.is_unsure(&it))
+                {
                     view.unsure.extend(delta.created.iter().map(|(at, _)| at));
                 }
                 view.pending.extend(delta.created);

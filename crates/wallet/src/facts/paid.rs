@@ -4,15 +4,10 @@ use bitcoin::{Transaction, TxOut, Txid};
 use kestrel_ledger::{Owner, Payload};
 
 use crate::api::{Payee, Units};
-use crate::{Destination, Wallet};
+use crate::base::{Destination, stated_tokens};
+use crate::facts::Facts;
 
-/// What a transfer counts out to one output. A void transfer pays nothing, and none pays more.
-pub(crate) fn stated_tokens(payload: &Payload, vout: u32) -> Option<u64> {
-    let Payload::Transfer { amounts, .. } = payload else { return None };
-    amounts.iter().find(|(at, _)| *at == vout).map(|(_, tokens)| tokens.0)
-}
-
-impl Wallet {
+impl Facts<'_> {
     /// The outputs that leave the wallet, each with the tokens that are counted out to it.
     fn paid_out<'a>(&self, tx: &'a Transaction) -> impl Iterator<Item = (&'a TxOut, Option<u64>)> {
         let payload = Payload::from_transaction(tx).ok();
@@ -23,16 +18,16 @@ impl Wallet {
     }
 
     /// The base coin that a payment puts on the outputs that take tokens to others.
-    pub(crate) fn carriers_in(&self, tx: &Transaction) -> Units {
+    pub fn carriers_in(&self, tx: &Transaction) -> Units {
         let carriers = self.paid_out(tx).filter(|(_, tokens)| tokens.is_some());
         Units(carriers.map(|(to, _)| i128::from(to.value.to_sat())).sum())
     }
 
     /// The same for an order that will pay these addresses.
-    pub(crate) fn carriers_for(&self, addresses: &[&str]) -> Units {
+    pub fn carriers_for(&self, addresses: &[&str]) -> Units {
         let carriers = addresses.iter().filter_map(|to| match self.network.destination(to) {
             Ok(Destination::Tokens(owner)) if self.keys.owner(owner.script()).is_none() => {
-                Some(i128::from(self.carrier_for(&owner).value.to_sat()))
+                Some(i128::from(self.network.carrier_for(&owner).value.to_sat()))
             }
             _ => None,
         });
@@ -42,7 +37,7 @@ impl Wallet {
     /// The payees of a payment that was not ordered in this copy of the wallet. None unless its
     /// outputs account for all of `tokens`, its token leg: other software may pay a remainder, or
     /// make a void transfer.
-    pub(crate) fn payees_on_chain(&self, txid: Txid, tokens: Option<i128>) -> Option<Vec<Payee>> {
+    pub fn payees_on_chain(&self, txid: Txid, tokens: Option<i128>) -> Option<Vec<Payee>> {
         let known = Some(&self.graph.txs[&txid]).filter(|known| self.is_all_own(known))?;
         let stated = self.paid_out(&known.tx).filter_map(|(_, tokens)| tokens).map(i128::from);
         let payee = |(to, tokens): (&TxOut, Option<u64>)| {

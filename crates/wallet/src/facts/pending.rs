@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Psbt, Transaction, Txid};
 
-use crate::Wallet;
-use crate::draft::{SIGNATURE_VBYTES, value_of};
-use crate::graph::{Graph, Known};
-use crate::limits::MAX_RELAYED_FEE_KVB;
+use crate::base::{Fee, MAX_RELAYED_FEE_KVB, SIGNATURE_VBYTES, spends, value_of};
+use crate::facts::{Graph, Known};
 
 pub(crate) fn txid_of(graph: &Graph, known: &Known) -> Txid {
     *graph.txs.get_index(known.order).expect("a transaction's order is its place").0
@@ -89,26 +87,33 @@ impl Graph {
         let fees = known().filter_map(|known| whole_fee(self, known));
         (fees.sum(), known().map(|known| known.tx.vsize() as u64).sum())
     }
-}
 
-impl Wallet {
-    /// The swaps that providers have accepted, and that a rival could replace without the wallet's knowing.
-    fn contested_swaps(&self) -> impl Iterator<Item = Txid> {
-        let sent = self.view().iter().filter(|(_, open)| !open.is_withdrawn).map(|(txid, _)| txid);
-        sent.filter(|txid| {
-            let known = &self.graph.txs[txid];
-            self.verdicts.is_accepted(*txid) && known.made.is_some() && !self.is_all_own(known)
-        })
+    /// One of the wallet's transactions without its signatures, to be signed again.
+    pub fn unsigned_copy(&self, tx: &Transaction) -> Option<Psbt> {
+        let mut unsigned = tx.clone();
+        unsigned.input.iter_mut().for_each(|input| input.witness.clear());
+        let mut psbt = Psbt::from_unsigned_tx(unsigned).ok()?;
+        for (input, from) in psbt.inputs.iter_mut().zip(spends(tx)) {
+            input.witness_utxo = self.output(&from).cloned();
+        }
+        Some(psbt)
     }
 
-    pub fn has_contested_swaps(&self) -> bool {
-        self.contested_swaps().next().is_some()
+    /// Miners weigh a transaction together with its unconfirmed ancestors. So it has a rate only if
+    /// it also pays what they lack for that rate.
+    pub fn owed_for_parents(&self, inputs: impl Iterator<Item = OutPoint>, rate: u64) -> u64 {
+        self.owed_for(&ancestry(self, inputs.map(|from| from.txid)), rate)
     }
 
-    /// Queues those again, since only a new verdict tells of a rival before the next block.
-    pub fn recheck_swaps(&mut self) {
-        Vec::from_iter(self.contested_swaps())
-            .into_iter()
-            .for_each(|txid| self.outbox.recheck(txid));
+    /// What some open transactions together lack for a rate.
+    fn owed_for(&self, txids: &[Txid], rate: u64) -> u64 {
+        let (paid, vbytes) = self.weigh(txids);
+        Fee::at(rate).of(vbytes).saturating_sub(paid)
+    }
+
+    /// The most that any choice of inputs can owe for its parents. A maker's input may descend from
+    /// this wallet's earlier swaps or payments, and the taker then pays for those as for its own.
+    pub fn most_for_parents(&self, rate: u64) -> u64 {
+        self.open.iter().map(|&txid| self.owed_for(&[txid], rate)).sum()
     }
 }

@@ -9,15 +9,12 @@ use std::collections::BTreeSet;
 use bitcoin::absolute::LockTime;
 use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, TxOut, Txid};
 use kestrel_ledger::{Payload, find_nonce};
-use kestrel_messages::tags::{LOCK_TIME_OFFSET, TAG_BITS, TAG_PREFIX};
-pub(crate) use kestrel_messages::tags::{is_tag, tag_in};
+use kestrel_messages::tags::{LOCK_TIME_OFFSET, TAG_BITS, TAG_PREFIX, is_tag};
+use serde::Serialize;
 
-use crate::activity::Role;
-use crate::draft::{Draft, input};
-use crate::graph::spends;
-use crate::key_coin::COIN_IS_BUSY;
+use crate::base::{COIN_IS_BUSY, Error, Tagged, input, spends};
+use crate::facts::{Facts, Known};
 use crate::keys::{Branch, KeyId};
-use crate::{Error, RunId, Tagged, Wallet};
 
 /// Gives one key's tags. They differ by the output that is spent, so nobody can copy one.
 pub(crate) struct Tagger([u8; 32]);
@@ -43,56 +40,32 @@ pub(crate) fn may_tag_lock_time(tx: &Transaction, is_own: impl Fn(&OutPoint) -> 
     Tagged::is_in(tx) && spends(tx).all(|from| is_own(&from))
 }
 
-impl Wallet {
+impl Facts<'_> {
     /// Every copy has the salt, also while it is locked, and no transaction reveals it.
-    pub(crate) fn salted(&self, bytes: &[u8]) -> [u8; 32] {
+    fn salted(&self, bytes: &[u8]) -> [u8; 32] {
         let salt = self.keys.internal(KeyId { branch: Branch::CoinChange, index: 0 });
         blake3::keyed_hash(&salt.serialize(), bytes).into()
     }
 
-    pub(crate) fn tagger(&self, key: &str) -> Tagger {
+    pub fn tagger(&self, key: &str) -> Tagger {
         Tagger(self.salted(key.as_bytes()))
     }
 
     /// Gives the tag by which any copy knows that a transaction continues the list whose change it spends.
-    pub(crate) fn continuation(&self) -> Tagger {
+    pub fn continuation(&self) -> Tagger {
         self.tagger("\0continuation")
     }
 
-    /// Names the node's present run. The wallet has no randomness of its own, and needs this to tell
-    /// its orders from equal ones that another copy places on the same coins.
-    pub fn set_run(&mut self, run: RunId) {
-        self.run = run;
-    }
-
     /// Whether an input is the wallet's, and has neither a tag nor the time lock of a recovery.
-    pub(crate) fn can_tag(&self, input: &TxIn) -> bool {
+    pub fn can_tag(&self, input: &TxIn) -> bool {
         self.own_key(&input.previous_output).is_some()
-            && input.sequence == self.input(input.previous_output).sequence
-    }
-
-    /// Tags an order's transaction before it is signed. One with no key that takes another's place keeps
-    /// the tag that it has. If the key has a `coin`, the order is refused unless it spends that coin.
-    pub(crate) fn tag(
-        &self,
-        psbt: &mut Psbt,
-        key: Option<&str>,
-        coin: Option<OutPoint>,
-    ) -> Result<(), Error> {
-        match key {
-            Some(key) => self.put_tag(psbt, &self.tagger(key), coin),
-            None if self.tagged_input(&psbt.unsigned_tx).is_some() => Ok(()),
-            None => {
-                let place = (self.run, self.activities.last_id(), self.waiting.newest());
-                self.put_tag(psbt, &self.tagger(&format!("\0{place:?}")), None)
-            }
-        }
+            && input.sequence == self.network.input(input.previous_output).sequence
     }
 
     /// Puts a tag on one of the wallet's inputs that has no time lock, `coin` if it can. Failing that, a
     /// transaction that has a tag already gets this one in its lock time. Any other has it on the last
     /// input from the genesis transaction, since one lock does for all of those.
-    pub(crate) fn put_tag(
+    pub fn put_tag(
         &self,
         psbt: &mut Psbt,
         tagger: &Tagger,
@@ -106,12 +79,12 @@ impl Wallet {
         let tx = &mut psbt.unsigned_tx;
         let may_use_lock_time = may_tag_lock_time(tx, |from| own.contains(from));
         let places = Vec::from_iter(spends(tx).enumerate().filter(|&(at, from)| {
-            own.contains(&from) && tx.input[at].sequence == self.input(from).sequence
+            own.contains(&from) && tx.input[at].sequence == self.network.input(from).sequence
         }));
         if coin.is_some_and(|coin| places.iter().all(|&(_, from)| from != coin)) {
             return Err(COIN_IS_BUSY);
         }
-        let free = places.iter().filter(|&&(_, from)| self.input(from) == input(from));
+        let free = places.iter().filter(|&&(_, from)| self.network.input(from) == input(from));
         let free = free.min_by_key(|&&(_, from)| Some(from) != coin);
         match free.or(places.last().filter(|_| !may_use_lock_time)) {
             Some(&(at, from)) => tx.input[at].sequence = tagger.tag(from),
@@ -128,32 +101,14 @@ impl Wallet {
     }
 
     /// The wallet's coin on which a transaction has a tag.
-    pub(crate) fn tagged_input(&self, tx: &Transaction) -> Option<OutPoint> {
+    pub fn tagged_input(&self, tx: &Transaction) -> Option<OutPoint> {
         let tagged = tx.input.iter().filter(|input| is_tag(input.sequence));
         tagged.map(|input| input.previous_output).find(|from| self.own_key(from).is_some())
     }
 
-    /// The tag for a swap in which a quote spends these outputs. A quote has no transaction of its own.
-    pub(crate) fn tag_of_quote(
-        &self,
-        quote: u64,
-        spent: impl Iterator<Item = OutPoint>,
-    ) -> Option<Sequence> {
-        let of_order = self.limit_orders.order_of(quote).and_then(|it| self.key_of_order(it));
-        let key = of_order.as_deref().or(self.requests.of_item(quote))?;
-        Some(self.tagger(key).tag(self.first_without_lock(spent)?))
-    }
-
-    pub(crate) fn first_without_lock(
-        &self,
-        mut spent: impl Iterator<Item = OutPoint>,
-    ) -> Option<OutPoint> {
-        spent.find(|&from| self.input(from) == input(from))
-    }
-
     /// If a cancellation leaves out the input that has its order's tag, puts that tag on another. The key's
     /// coin then stays unspent, and nothing else would tell a copy that the order was cancelled.
-    pub(crate) fn carry_tag(&self, order: &Transaction, kept: &mut [(TxIn, TxOut)]) {
+    pub fn carry_tag(&self, order: &Transaction, kept: &mut [(TxIn, TxOut)]) {
         let is_left_out = |input: &&TxIn| {
             is_tag(input.sequence)
                 && self.own_key(&input.previous_output).is_some()
@@ -164,16 +119,24 @@ impl Wallet {
         free.into_iter().for_each(|(kept, _)| kept.sequence = tagged.sequence);
     }
 
-    /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.
-    pub(crate) fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<(), Error> {
-        let versions = self.activities.get(id)?.versions(&self.graph, Role::Deal);
-        let tagged =
-            versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tag(it.sequence));
-        for old in tagged.filter(|it| self.own_key(&it.previous_output).is_some()) {
-            let new =
-                draft.inputs.iter_mut().find(|it| it.0.previous_output == old.previous_output);
-            new.into_iter().for_each(|(new, _)| new.sequence = old.sequence);
-        }
-        Ok(())
+    /// Whether a transaction spends a part's `change` as the next part, or as the cancellation of that.
+    pub fn continues(&self, known: &Known, change: OutPoint) -> bool {
+        let tag = self.continuation().tag(change);
+        known.input_of(&change).is_some_and(|at| known.tx.input[at].sequence == tag)
+    }
+
+    pub fn hash_subject(&self, subject: &impl Serialize) -> [u8; 8] {
+        let subject = postcard::to_stdvec(subject).expect("plain data always encodes");
+        *self.salted(&subject).first_chunk().expect("32 bytes")
+    }
+
+    /// Whether two transactions have one tag on the same coin of the wallet's.
+    pub fn shares_tag(&self, old: &Known, new: &Known) -> bool {
+        let mut tagged = old.tx.input.iter().filter(|input| is_tag(input.sequence));
+        tagged.any(|input| {
+            let same = new.input_of(&input.previous_output).map(|at| &new.tx.input[at]);
+            self.own_key(&input.previous_output).is_some()
+                && same.is_some_and(|same| same.sequence == input.sequence)
+        })
     }
 }

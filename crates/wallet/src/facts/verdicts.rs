@@ -6,8 +6,7 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use kestrel_messages::{Cause, Refusal, Verdict};
 
-use crate::limits::MAX_REASON_CHARS;
-use crate::record::Record;
+use crate::base::MAX_REASON_CHARS;
 
 #[derive(Clone, Default)]
 pub(crate) struct Verdicts {
@@ -83,12 +82,10 @@ impl Verdicts {
         self.saved.insert(txid, self.cause(txid));
     }
 
-    /// The record of a verdict that the file lacks.
-    pub fn unsaved(&self, txid: Txid) -> Option<Record> {
+    /// Whether there is a verdict that the file lacks.
+    pub fn is_unsaved(&self, txid: Txid) -> bool {
         let is_answered = self.is_accepted(txid) || self.is_refused(txid);
-        let refusal = || self.refusal(txid).map(|it| (it.cause, it.reason.clone()));
-        (is_answered && self.saved.get(&txid) != Some(&self.cause(txid)))
-            .then(|| Record::Answered { txid, refusal: refusal() })
+        is_answered && self.saved.get(&txid) != Some(&self.cause(txid))
     }
 
     /// Forgets the verdicts on what is mined or dead, unless a restart would bring them back.

@@ -8,21 +8,14 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
-use kestrel_messages::fit_one_answer;
-use kestrel_messages::proofs::Inclusion;
+use kestrel_messages::query::Query;
+use kestrel_search::shared_height;
 
-use crate::graph::{Known, Parent};
-use crate::limits::{
-    FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_WANTED_ANCESTORS, TRACED_FORK_BLOCKS,
-};
-use crate::lineage::Lineage;
-use crate::query::Query;
-use crate::record::Record;
-use crate::search::shared_height;
-use crate::view::Doubt;
-use crate::{Ledger, Wallet};
+use crate::base::{FINAL_DEPTH, Ledger, MAX_WANTED_ANCESTORS, TRACED_FORK_BLOCKS};
+use crate::facts::Known;
+use crate::history::{Doubt, Reader};
 
 /// A coinbase, and the only height at which a block can hold it (BIP34).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,11 +24,11 @@ pub(crate) struct Reward {
     pub height: u32,
 }
 
-impl Wallet {
+impl Reader<'_> {
     /// The open transactions whose unknown ancestors may have been replaced: providers refuse them or
     /// what spends them, or they have stayed out of the chain for long after a fork. That includes those
     /// that the wallet no longer sends, and so gets no verdict on.
-    pub(crate) fn orphans(&self) -> impl Iterator<Item = Txid> {
+    pub fn orphans(&self) -> impl Iterator<Item = Txid> {
         let is_late = |known: &Known| {
             let fork = self.graph.forks_around(known).1.first().zip(self.search.tip());
             fork.is_some_and(|(fork, tip)| {
@@ -52,7 +45,7 @@ impl Wallet {
 
     /// A height above which lie an orphan's abandoned ancestors, and so their rivals too. No provider
     /// has a say in it, since a liar could show a true ancestor and then keep the search off its rival.
-    pub(crate) fn ancestors_floor(&self, ledger: &dyn Ledger, txid: Txid) -> u32 {
+    pub fn ancestors_floor(&self, ledger: &dyn Ledger, txid: Txid) -> u32 {
         let known = &self.graph.txs[&txid];
         let mut shared =
             self.graph.forks_around(known).1.iter().map(|fork| shared_height(&fork.trail, ledger));
@@ -66,7 +59,7 @@ impl Wallet {
     }
 
     /// The transactions that this one needs, and of which the wallet has no copy.
-    fn unknown_parents(&self, txid: Txid) -> impl Iterator<Item = Txid> {
+    pub fn unknown_parents(&self, txid: Txid) -> impl Iterator<Item = Txid> {
         let known = &self.graph.txs[&txid];
         known.needs(txid).map(|(from, _)| from.txid).filter(move |parent| {
             !self.graph.txs.contains_key(parent)
@@ -74,43 +67,13 @@ impl Wallet {
         })
     }
 
-    pub(crate) fn ask_for_ancestors(&self, txid: Txid, block: BlockId) -> Query {
+    pub fn ask_for_ancestors(&self, txid: Txid, block: BlockId) -> Query {
         let wanted = BTreeSet::from_iter(self.unknown_parents(txid));
         Query::Ancestors { wanted: wanted.into_iter().take(MAX_WANTED_ANCESTORS).collect(), block }
     }
 
-    /// Keeps those of `shown` that are an orphan's ancestors, and gives the bytes of the new ones. If
-    /// there are any, the blocks that may hold their rivals are searched again, and the caller must
-    /// [restate](Wallet::restate_unsettled) once it has taken all its answers.
-    pub(crate) fn trace(&mut self, ledger: &dyn Ledger, txid: Txid, shown: &[Vec<u8>]) -> usize {
-        if !self.graph.open.contains(&txid) || !fit_one_answer(shown) {
-            return 0;
-        }
-        let shown = shown.iter().filter_map(|bytes| Tx::parse(bytes));
-        // A copy that the other side of a swap gave has its signatures, and these have none.
-        let shown = shown.filter(|tx| !tx.is_coinbase() && self.graph.foreign(tx.txid()).is_none());
-        let shown: Vec<Parent> = shown.map(|tx| tx.to_transaction().into()).collect();
-        let orphan = &self.graph.txs[&txid];
-        let wanted = self.unknown_parents(txid).map(|parent| OutPoint::new(parent, 0));
-        let kept = BTreeSet::from_iter(orphan.foreign.iter().map(|it| it.txid));
-        let lineage = Lineage::of(&self.graph, wanted, &shown);
-        let is_new = |txid: &Txid| !self.graph.txs.contains_key(txid) && !kept.contains(txid);
-        let new = lineage.transactions().filter(|(txid, _)| is_new(txid));
-        let parents: Vec<_> = new.map(|(_, tx)| tx.clone()).collect();
-        let bytes: usize = parents.iter().map(|tx| tx.total_size()).sum();
-        let held: usize = orphan.foreign.iter().map(|it| it.tx.total_size()).sum();
-        if parents.is_empty() || held + bytes > MAX_KEPT_ANCESTOR_BYTES {
-            return 0;
-        }
-        let oldest = self.ancestors_floor(ledger, txid) + 1;
-        let first = self.search.first().unwrap_or(self.network.genesis_height);
-        self.record(Record::Descended { txid, parents });
-        self.search.repeat_from(oldest.max(first));
-        bytes
-    }
-
     /// The coinbases among `shown` that an orphan descends from. Call it after [`Wallet::trace`].
-    pub(crate) fn rewards_among(&self, txid: Txid, shown: &[Vec<u8>]) -> Vec<Reward> {
+    pub fn rewards_among(&self, txid: Txid, shown: &[Vec<u8>]) -> Vec<Reward> {
         let wanted = BTreeSet::from_iter(self.unknown_parents(txid));
         let shown = shown.iter().filter_map(|bytes| Tx::parse(bytes));
         let rewards = shown.filter(|tx| tx.is_coinbase() && wanted.contains(&tx.txid()));
@@ -120,24 +83,6 @@ impl Wallet {
             Some(Reward { txid: tx.txid(), height })
         };
         rewards.filter_map(reward).collect()
-    }
-
-    /// Ends an orphan if `proof` shows that the chain has another coinbase in the place of its `reward`.
-    /// That the old block is gone would not do, since a miner may put one coinbase into two rival blocks.
-    pub(crate) fn check_reward(
-        &mut self,
-        ledger: &dyn Ledger,
-        (txid, reward): (Txid, Reward),
-        proof: &Inclusion,
-    ) {
-        if let Some(header) = ledger.header(reward.height)
-            && proof.coinbase_of(&header).is_some_and(|own| own.txid() != reward.txid)
-            && self.graph.open.contains(&txid)
-        {
-            let block = BlockId { height: reward.height, hash: header.block_hash() };
-            self.record(Record::Uprooted { txid, block });
-            self.settle(ledger);
-        }
     }
 }
 

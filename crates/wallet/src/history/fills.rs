@@ -10,24 +10,20 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 
-use crate::activity::{Negotiation, Role};
 use crate::api::State;
-use crate::graph::{Graph, Known};
+use crate::base::{Table, Terms, step};
+use crate::facts::{Graph, Known};
+use crate::history::Listings;
+use crate::intents::{Item, Posted, Quota, Role};
 use crate::keys::Branch;
-use crate::limits::FINAL_DEPTH;
-use crate::order::Item;
-use crate::postings::{Part, Posted, Quota};
-use crate::record::Record;
-use crate::steps::step;
-use crate::{Table, Terms, Wallet};
 
 /// The state of one quota.
 pub(crate) struct Tally {
     /// What the fills that have not failed leave. It is negative after a promise made under a
     /// larger quota.
-    left: i128,
+    pub left: i128,
     /// The part of that which came back only on providers' word.
-    refused: i128,
+    pub refused: i128,
     /// The fills that have not failed and those that have, each with its tokens.
     standing: Vec<(Txid, u64)>,
     failed: Vec<(Txid, u64)>,
@@ -120,12 +116,12 @@ impl Tally {
     }
 }
 
-fn clamped(tokens: i128) -> Tokens {
+pub(crate) fn clamped(tokens: i128) -> Tokens {
     Tokens(tokens.try_into().unwrap_or(0))
 }
 
-impl Wallet {
-    pub(crate) fn tally(&self, posted: &Posted, quota: Quota) -> Tally {
+impl Listings<'_> {
+    pub fn tally(&self, posted: &Posted, quota: Quota) -> Tally {
         let mut tally = self.tally_of_fills(posted, quota);
         if let Some(most) = self.left_for_quote(posted.item) {
             tally.left = tally.left.min(most.0.into());
@@ -134,7 +130,7 @@ impl Wallet {
     }
 
     /// The same, whatever the quote's limit order has left.
-    pub(crate) fn tally_of_fills(&self, posted: &Posted, quota: Quota) -> Tally {
+    pub fn tally_of_fills(&self, posted: &Posted, quota: Quota) -> Tally {
         let (refused, standing, failed) = Default::default();
         let mut tally = Tally { left: quota.tokens.0.into(), refused, standing, failed };
         let fills = posted.fills.iter().skip(quota.first_fill);
@@ -164,12 +160,12 @@ impl Wallet {
 
     /// A chain that holds a failed fill lacks the fills that exclude it. So those are set against
     /// its amount, each token once, and only the rest is still tied to it.
-    pub(crate) fn room(&self, posted: &Posted, quota: Quota) -> Room {
+    pub fn room(&self, posted: &Posted, quota: Quota) -> Room {
         let Tally { left, standing, failed, .. } = self.tally(posted, quota);
         let mut spare = BTreeMap::from_iter(standing.into_iter().filter(|_| !failed.is_empty()));
-        let roots = Roots::of(&self.graph, failed.iter().map(|(swap, _)| *swap));
+        let roots = Roots::of(self.graph, failed.iter().map(|(swap, _)| *swap));
         let (mut doubts, mut excluded) = (BTreeMap::from_iter(failed), Vec::new());
-        for (rival, losers) in roots.rivals(&self.graph) {
+        for (rival, losers) in roots.rivals(self.graph) {
             let mut owed = Vec::from_iter(roots.with_descendants(losers.iter().copied()));
             owed.retain(|txid| doubts.contains_key(txid));
             owed.sort_by_cached_key(|txid| Reverse(self.graph.txs[txid].order));
@@ -194,53 +190,19 @@ impl Wallet {
         Room { left, doubts, roots, excluded }
     }
 
-    /// Keeps quotes and limit orders from making up for the items that a preview said to order again.
-    pub(crate) fn leave_to_owner(&mut self, stops: &[u64]) {
-        for &id in stops {
-            let item = self.activities.get(id).ok();
-            let fill = item.filter(|it| !it.is_restock && !it.is_cancel_asked(&self.graph));
-            if let Some(quote) = fill.and_then(|fill| fill.quote) {
-                self.record(Record::Attached { id, quote, part: Part::Stopped });
-            }
-        }
-        self.stop_orders_of(stops);
-    }
-
-    pub(crate) fn is_final(&self, known: &Known) -> bool {
-        known.block.is_some_and(|block| self.depth(block) >= FINAL_DEPTH)
-    }
-
     /// The terms for `left` of a quote. None if that is too little to pay for.
-    fn rest(&self, posted: &Posted, left: Tokens) -> Option<Terms> {
+    pub fn rest(&self, posted: &Posted, left: Tokens) -> Option<Terms> {
         Some(posted.settings.quoted.rate.part(left)).filter(|it| it.price >= self.network.dust)
     }
 
-    /// Whether an item stands for a quote that takers can trade with.
-    pub(crate) fn is_negotiating(&self, id: u64) -> bool {
-        self.activities.get(id).is_ok_and(|item| item.txs.is_empty() && !item.abandoned)
-    }
-
     /// The last fill takes over the quote's item.
-    pub(crate) fn item_for_fill(&self, posted: &Posted, fill: Terms) -> Item {
+    pub fn item_for_fill(&self, posted: &Posted, fill: Terms) -> Item {
         let left = self.tally(posted, posted.settings.quota).left();
         let left = left.checked_sub(fill.tokens).unwrap_or_default();
         match self.rest(posted, left) {
-            None if self.is_negotiating(posted.item) => Item::Old(posted.item),
+            None if self.activities.is_negotiating(posted.item) => Item::Old(posted.item),
             _ => Item::New { kind: fill.kind(), to: None },
         }
-    }
-
-    /// A swap that was under way outlasts its quote, whose cancelled item shows what stayed unsold.
-    pub(crate) fn shrink_if_withdrawn(&mut self, quote: u64, filled: Tokens) -> Option<()> {
-        let posted = self.postings.get(quote)?;
-        let (id, item) = (posted.item, self.activities.get(posted.item).ok()?);
-        let shown =
-            item.negotiation.as_deref().filter(|_| item.abandoned && item.txs.is_empty())?;
-        let left = shown.terms.tokens.checked_sub(filled).unwrap_or_default();
-        let negotiation = Negotiation { terms: posted.settings.quoted.rate.part(left), ..*shown };
-        self.record(Record::Agreed { id, negotiation });
-        self.announce_again(id);
-        Some(())
     }
 
     /// The transactions that the wallet has learnt of since a quote was posted, and did not sign.
@@ -251,7 +213,7 @@ impl Wallet {
     /// The place of the last transaction that another copy of the wallet has signed since the oldest
     /// running quote was posted. This file may then be an old one that was put back, and every quote
     /// before that transaction long filled or withdrawn.
-    fn last_signed_by_other_copy(&self) -> Option<usize> {
+    pub fn last_signed_by_other_copy(&self) -> Option<usize> {
         let running = self.postings.running().map(|(_, posted)| posted);
         let own =
             self.signed_elsewhere_since(running.min_by_key(|it| it.known_txs)?).filter(|known| {
@@ -264,7 +226,7 @@ impl Wallet {
 
     /// Whether the search may yet show that. Another copy's purchase reaches the ledger before the
     /// search finds the deposit that paid for it.
-    pub(crate) fn may_be_outdated(&self, posted: &Posted) -> bool {
+    pub fn may_be_outdated(&self, posted: &Posted) -> bool {
         let coverage = self.coverage();
         coverage.lag() > 0
             && self.signed_elsewhere_since(posted).any(|known| {
@@ -273,43 +235,29 @@ impl Wallet {
             })
     }
 
-    /// Makes each running quote's item show what is left of it. A quote that has some left again,
-    /// after its last fill took over its item, gets a new item. A refusal is enough for that only
-    /// once a block has gone by without the fill, since a liar's may come before the honest answers.
-    pub(crate) fn review_quotes(&mut self) {
-        let elsewhere = self.last_signed_by_other_copy();
-        let outdated = self.postings.running().filter(|(_, posted)| {
-            elsewhere >= Some(posted.known_txs) || self.has_lost_line(posted.item)
-        });
-        for quote in outdated.map(|(quote, _)| quote).collect::<Vec<_>>() {
-            self.close_quote(quote);
+    /// What the wallet has paid unasked for a quote's splits, and for cancelling its fills. The quotes of
+    /// the ladder share one budget.
+    pub fn spent_of_budget(&self, posted: &Posted) -> u64 {
+        match self.postings.of_item(posted.item).is_some_and(|quote| self.postings.is_rung(quote)) {
+            true => self.spent_on_ladder(),
+            false => self.spent_on(posted),
         }
-        let rest = |posted: &Posted| {
-            let Tally { left, refused, .. } = self.tally(posted, posted.settings.quota);
-            let is_open = self.is_negotiating(posted.item) || posted.filled_at != self.search.tip();
-            self.rest(posted, clamped(left))
-                .filter(|_| is_open || self.rest(posted, clamped(left - refused)).is_some())
-        };
-        let quotes =
-            self.postings.running().map(|(quote, it)| (quote, it.item, it.settings, rest(it)));
-        for (quote, mut id, settings, rest) in quotes.collect::<Vec<_>>() {
-            let Some(terms) = rest else {
-                if self.is_negotiating(id) {
-                    self.record(Record::Abandoned { id });
-                }
-                continue;
-            };
-            if !self.is_negotiating(id) {
-                let listed_at = self.activities.get(id).map_or(0, |it| it.time);
-                id = self.open_activity(Some(terms.kind()), listed_at, None);
-                self.record(Record::Attached { id, quote, part: Part::Successor });
-            }
-            let negotiation = Negotiation { terms, quoted: Some(settings.quoted) };
-            let shown = self.activities.get(id).ok().and_then(|it| it.negotiation.as_deref());
-            if shown != Some(&negotiation) {
-                self.record(Record::Agreed { id, negotiation });
-                self.announce_again(id);
-            }
-        }
+    }
+
+    pub fn spent_on_ladder(&self) -> u64 {
+        self.postings.paying_rungs().map(|rung| self.spent_on(rung)).sum()
+    }
+
+    fn spent_on(&self, posted: &Posted) -> u64 {
+        let splits = posted.splits.iter().filter_map(|&id| self.activities.get(id).ok());
+        let first_versions =
+            splits.filter_map(|split| self.graph.txs[&split.txs.first()?.0].made.as_ref());
+        let fills = posted.cancellations.iter().filter_map(|&id| self.activities.get(id).ok());
+        let cancellations = fills.map(|fill| self.dearest_cancellation(fill));
+        first_versions.map(|made| made.fee).chain(cancellations).sum()
+    }
+
+    pub fn fee_budget_left(&self, posted: &Posted) -> u64 {
+        posted.settings.fee_budget.saturating_sub(self.spent_of_budget(posted))
     }
 }

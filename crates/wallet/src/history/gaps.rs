@@ -1,34 +1,16 @@
 //! Telling from what the search has found that there is more. No lite node can prove that nothing
 //! was left out, but the ledger and the shape of the wallet's own transactions often prove the opposite.
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::OutPoint;
 use kestrel_ledger::Payload;
+use kestrel_search::{Coverage, Gap};
 
-use crate::amounts::Amounts;
-use crate::coverage::{Coverage, Gap};
-use crate::graph::Known;
-use crate::{Offer, Wallet};
+use crate::facts::{Known, is_plain_payment};
+use crate::history::Reader;
+use crate::intents::Offer;
 
-impl Wallet {
-    /// Looks for a gap once the search has reached the tip, which also ends a restore or a rescan.
-    pub(crate) fn review(&mut self) {
-        let (coverage, searched) = (self.coverage(), self.search.searched());
-        let Some(tip) = self.search.tip().filter(|tip| tip.height <= searched) else { return };
-        let behind = Some(coverage.seen_by_most).filter(|&height| height < tip.height);
-        let subject = Some((self.graph.revision, behind));
-        let is_due = self.reviewed != subject || coverage.is_rescanning || coverage.missed_by > 0;
-        if !is_due || !self.has_entries_at_tip() {
-            return;
-        }
-        let gap = self.find_gap();
-        self.search.reviewed(gap);
-        self.reviewed = subject;
-        if gap != coverage.gap {
-            self.adopt_searched(0, tip.height);
-        }
-    }
-
-    pub(crate) fn find_gap(&self) -> Option<Gap> {
+impl Reader<'_> {
+    pub fn find_gap(&self) -> Option<Gap> {
         if let Some(below) = self.search.lost_below() {
             return Some(Gap::Pruned { below });
         }
@@ -47,7 +29,7 @@ impl Wallet {
     }
 
     /// Whether the ledger has an entry that no known transaction made, or lacks one that none spent.
-    pub(crate) fn belies_ledger(&self) -> bool {
+    pub fn belies_ledger(&self) -> bool {
         let parent = |txid| self.graph.txs.get(txid).filter(|known| known.block.is_some());
         let mut gone = self.graph.coins.keys().filter(|coin| !self.entries.contains_key(coin));
         self.has_entries_at_tip()
@@ -59,33 +41,9 @@ impl Wallet {
                 }))
     }
 
-    /// Whether an unconfirmed transaction may be in blocks that no provider has. Full nodes refuse it
-    /// then, as they would one that had lost, so their refusal says nothing.
-    pub(crate) fn may_lie_in_gap(&self, txid: Txid) -> bool {
-        self.search.lost_below().is_some()
-            && self.graph.open.contains(&txid)
-            && self.graph.txs[&txid].order < self.search.known_before_loss
-    }
-
-    /// Whether an output may have been spent in blocks that no provider has. The ledger would tell if
-    /// its tokens had moved, but nothing tells of base coin.
-    pub(crate) fn may_be_spent_in_gap(&self, output: &OutPoint) -> bool {
-        let Some(below) = self.search.lost_below() else { return false };
-        let block = self.graph.txs.get(&output.txid).and_then(|parent| parent.block);
-        !self.entries.contains_key(output)
-            && (block.is_some_and(|block| block.height < below) || self.may_lie_in_gap(output.txid))
-    }
-
-    /// Whether pruned blocks may hold a spend of a coin, which may have come in those blocks too.
-    pub(crate) fn gap_may_hide_spender(&self, coin: &OutPoint) -> bool {
-        let may_have_come = self.search.lost_below().is_some() && self.own_key(coin).is_none();
-        (may_have_come || self.may_be_spent_in_gap(coin))
-            && self.graph.mined_spender(coin).is_none()
-    }
-
     /// Whether a run's proof has shown a token transaction, whose Merkle branch the search has yet to
     /// bring. The ledger need not tell of it, since the tokens may have come and gone again.
-    pub(crate) fn awaits_branches(&self) -> bool {
+    pub fn awaits_branches(&self) -> bool {
         let mut open = self.graph.open.iter().map(|txid| &self.graph.txs[txid]);
         open.any(|known| known.made.is_none() && !known.was_mined && known.moved.is_some())
     }
@@ -107,7 +65,7 @@ impl Wallet {
             return false;
         };
         let own: Vec<_> = known.spends().map(|from| self.own_key(&from).is_some()).collect();
-        if !Self::is_swap(known) || own.chunk_by(|a, b| a == b).count() != 2 {
+        if !known.is_swap() || own.chunk_by(|a, b| a == b).count() != 2 {
             return false;
         }
         let txid = known.tx.compute_txid();
@@ -115,7 +73,7 @@ impl Wallet {
         if is_own(0) {
             // The remainder is left out, since it is unknown until most providers have been searched.
             // Claims do for the inputs, since only the wallet's keys could have spent a void one here.
-            let mut claims = Amounts::of(self);
+            let mut claims = self.amounts();
             let inputs = known.spends().filter(|from| self.own_key(from).is_some());
             let brought = inputs.map(|from| Some(u128::from(claims.likely_spent(txid, &from)?.0)));
             let given = amounts.iter().filter(|(vout, _)| *vout == 1 || is_own(*vout));
@@ -128,5 +86,48 @@ impl Wallet {
         let most_returned = if amounts.len() > 1 { 0 } else { 2 * self.network.dust - 1 + reserve };
         let least_price = known.tx.output[0].value.to_sat().saturating_sub(most_returned);
         self.legs(txid, |_| true).coin.is_some_and(|coin| -coin >= least_price.into())
+    }
+
+    /// The height from which the history may lack items or their amounts, and why.
+    pub fn incomplete(&self) -> Option<(u32, String)> {
+        let coverage = self.coverage();
+        if coverage.gap.is_some() {
+            return Some((self.network.genesis_height, coverage.why_no_total()?));
+        }
+        if coverage.lacks_older {
+            return Some((self.network.first_coin_height, coverage.why_no_total()?));
+        }
+        let listed = coverage.horizon.unwrap_or(u32::MAX).min(coverage.whole);
+        let is_searching = coverage.is_rescanning || Some(listed) < coverage.tip;
+        let searching = is_searching.then(|| (listed + 1, coverage.searching()));
+        let causes = [self.ahead_of_node(), self.waits_for_most_providers(), searching];
+        causes.into_iter().flatten().min_by_key(|it| it.0)
+    }
+
+    /// The same if some item has unknown amounts only because most providers are out of reach.
+    pub fn waits_for_most_providers(&self) -> Option<(u32, String)> {
+        let Coverage { seen, seen_by_most, gap, .. } = self.coverage();
+        let mut later = self.graph.mined_between(seen_by_most, seen).into_iter();
+        let waits = gap.is_none() && later.any(|txid| self.may_lack_inputs(&self.graph.txs[&txid]));
+        waits.then(|| (seen_by_most + 1, format!("Most providers have been searched only up to block {seen_by_most}, so some later amounts are unknown.")))
+    }
+
+    /// Whether an input of this transaction may be the wallet's without its knowing. An input whose
+    /// parent is unknown is a stranger's only if the wallet has seen everything before it.
+    pub fn may_lack_inputs(&self, known: &Known) -> bool {
+        let is_known = |from| {
+            self.graph.output(&from).is_some()
+                || self.signed_versions(known).any(|(old, _)| old.input_of(&from).is_some())
+        };
+        if known.made.is_some() || known.spends().all(is_known) {
+            return false;
+        }
+        let coverage = self.coverage();
+        // The blocks of a dead fork are never searched, so an unmined transaction's parents may be there.
+        let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.corroborated());
+        let height = known.block.map_or(coverage.seen, |block| block.height);
+        !coverage.has_seen(height)
+            || (coverage.lacks_older || !is_corroborated) && self.looks_own(known)
+            || (coverage.lacks_older || height > coverage.whole) && is_plain_payment(known)
     }
 }

@@ -7,18 +7,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{OutPoint, Sequence, Transaction, Txid};
 use kestrel_ledger::Tokens;
 
-use crate::activity::Role;
 use crate::api::Kind;
-use crate::coins::{Coins, Funds, Spendable};
-use crate::graph::{Known, spends};
-use crate::postings::Posted;
-use crate::versions::amounts;
-use crate::{Error, Side, Wallet};
+use crate::base::{Error, Side, spends};
+use crate::facts::{Known, amounts};
+use crate::history::Listings;
+use crate::intents::{Posted, Role};
 
-const COIN_IS_BUSY: Error = Error::OrderHeld("its coin is in a transaction that waits for a block");
+pub(crate) const COIN_IS_BUSY: Error =
+    Error::OrderHeld("its coin is in a transaction that waits for a block");
 
 /// A coin of the line.
 #[derive(Clone, Copy)]
@@ -53,10 +52,10 @@ impl Step {
     }
 }
 
-impl Wallet {
+impl Listings<'_> {
     /// The best of `coins` for a new line to begin at. An unconfirmed one may never exist, and orders
     /// that share a coin wait for each other.
-    pub(super) fn best_root(&self, coins: impl Iterator<Item = OutPoint>) -> Option<OutPoint> {
+    pub fn best_root(&self, coins: impl Iterator<Item = OutPoint>) -> Option<OutPoint> {
         let quoting = self.postings.running().filter_map(|(quote, _)| self.link_of_quote(quote)?);
         let used = Vec::from_iter(quoting.map(|link| link.coin));
         coins.max_by_key(|coin| {
@@ -110,7 +109,7 @@ impl Wallet {
     }
 
     /// The end of the path that is mined or expected to be. None if that path has no coin to go on with.
-    pub(super) fn tip_of(&self, order: u64) -> Option<Link> {
+    pub fn tip_of(&self, order: u64) -> Option<Link> {
         let of_live_orders = self.memo.tips.get_or_init(|| self.tips_of(self.orders_on_lines()));
         of_live_orders.get(&order).copied().unwrap_or_else(|| self.tips_of([order])[&order])
     }
@@ -149,14 +148,14 @@ impl Wallet {
     }
 
     /// The open orders whose lines begin at an output of one of these transactions.
-    pub(crate) fn orders_rooted_in(&self, is_one: impl Fn(Txid) -> bool) -> Vec<u64> {
+    pub fn orders_rooted_in(&self, is_one: impl Fn(Txid) -> bool) -> Vec<u64> {
         let is_rooted = |&order: &u64| self.root_of(order).is_some_and(|it| is_one(it.coin.txid));
         self.orders_on_lines().filter(is_rooted).collect()
     }
 
     /// The open orders whose lines `tx` would end. It replaces the transaction that their first coin
     /// came from, or spends their coin and leaves no change.
-    pub(crate) fn orders_ended_by(&self, tx: &Transaction) -> Vec<u64> {
+    pub fn orders_ended_by(&self, tx: &Transaction) -> Vec<u64> {
         let evicted = self.graph.evicted_by(spends(tx));
         let mut ended = self.orders_rooted_in(|txid| evicted.contains(&txid));
         let mut keys = tx.output.iter().filter_map(|to| self.keys.owner(&to.script_pubkey));
@@ -175,14 +174,8 @@ impl Wallet {
         BTreeSet::from_iter(quoting.chain(self.limit_orders.working.iter().copied())).into_iter()
     }
 
-    /// The coin that the order's next swap or lot must spend.
-    pub(crate) fn line_coin(&self, order: u64) -> Result<OutPoint, Error> {
-        let coin = self.tip_of(order).ok_or(Error::OrderHeld("its coin is gone"))?.coin;
-        find(&Coins::of(self).for_trade(), coin).map(|_| coin).ok_or(COIN_IS_BUSY)
-    }
-
     /// The gate for every transaction of an order: it must spend a coin of the line that has `tokens` left.
-    pub(crate) fn check_line(
+    pub fn check_line(
         &self,
         order: Option<u64>,
         tx: &Transaction,
@@ -202,41 +195,37 @@ impl Wallet {
     }
 
     /// The tip of the line, if an item is the quote of an order.
-    fn link_of_quote(&self, item: u64) -> Option<Option<Link>> {
+    pub fn link_of_quote(&self, item: u64) -> Option<Option<Link>> {
         Some(self.tip_of(self.limit_orders.order_of(item)?))
     }
 
     /// What a quote's order has left beyond its earlier quotes, if it has an order. A block may have
     /// mined a swap that the order had already made up for.
-    pub(crate) fn left_for_quote(&self, item: u64) -> Option<Tokens> {
+    pub fn left_for_quote(&self, item: u64) -> Option<Tokens> {
         let order = self.limit_orders.order_of(item)?;
         let earlier = self.quotes_of(order).take_while(|posted| posted.item != item);
         Some(self.left_beyond(order, earlier))
     }
 
     /// An order's running quotes, oldest first.
-    pub(super) fn quotes_of(&self, order: u64) -> impl Iterator<Item = &Posted> {
+    pub fn quotes_of(&self, order: u64) -> impl Iterator<Item = &Posted> {
         let is_part = move |quote| self.limit_orders.order_of(quote) == Some(order);
         self.postings.running().filter(move |(quote, _)| is_part(*quote)).map(|(_, posted)| posted)
     }
 
-    pub(super) fn left_beyond<'a>(
-        &self,
-        order: u64,
-        quotes: impl Iterator<Item = &'a Posted>,
-    ) -> Tokens {
+    pub fn left_beyond<'a>(&self, order: u64, quotes: impl Iterator<Item = &'a Posted>) -> Tokens {
         let quoted =
             quotes.map(|posted| self.tally_of_fills(posted, posted.settings.quota).left().0);
         Tokens(self.tip_of(order).map_or(0, |link| link.left.0.saturating_sub(quoted.sum())))
     }
 
     /// Whether a quote has an order whose line has ended.
-    pub(crate) fn has_lost_line(&self, item: u64) -> bool {
+    pub fn has_lost_line(&self, item: u64) -> bool {
         matches!(self.link_of_quote(item), Some(None))
     }
 
     /// Why a quote of an order is paused, if it would cross the row of one of the order's own swaps.
-    pub(crate) fn pause_for_row(&self, item: u64) -> Option<&'static str> {
+    pub fn pause_for_row(&self, item: u64) -> Option<&'static str> {
         let order = self.limit_orders.order_of(item)?;
         let may_cross = self.limit_orders.get(order).ok()?.mandate.allow_crossing;
         (!may_cross && self.awaited_row(order).is_some()).then_some(
@@ -245,14 +234,22 @@ impl Wallet {
         )
     }
 
-    /// The output that a quote's next fill must spend, if it has an order. It refuses unless that is in `stock`.
-    pub(crate) fn line_output(&self, item: u64, stock: &Funds) -> Result<Option<Spendable>, Error> {
-        self.pause_for_row(item).map_or(Ok(()), |why| Err(Error::OrderHeld(why)))?;
-        let output = |link: Option<Link>| find(stock, link?.coin);
-        self.link_of_quote(item).map(|link| output(link).ok_or(COIN_IS_BUSY)).transpose()
+    /// The tag for a swap in which a quote spends these outputs. A quote has no transaction of its own.
+    pub fn tag_of_quote(
+        &self,
+        quote: u64,
+        spent: impl Iterator<Item = OutPoint>,
+    ) -> Option<Sequence> {
+        let of_order = self.limit_orders.order_of(quote).and_then(|it| self.key_of_order(it));
+        let key = of_order.as_deref().or(self.requests.of_item(quote))?;
+        Some(self.tagger(key).tag(self.network.first_without_lock(spent)?))
     }
-}
 
-fn find(funds: &Funds, coin: OutPoint) -> Option<Spendable> {
-    funds.coin.iter().chain(&funds.tokens).find(|output| output.outpoint == coin).copied()
+    /// The key whose tag an order's parts get. It is the same in every copy that has saved the order.
+    pub fn key_of_order(&self, order: u64) -> Option<String> {
+        let root = self.limit_orders.get(order).ok()?.root;
+        let time = self.activities.get(order).ok()?.time;
+        let own = || format!("\0order {order} {time} {root}");
+        Some(self.requests.of_item(order).map_or_else(own, String::from))
+    }
 }

@@ -3,17 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Kind, Purpose, State};
-use crate::events::EventLog;
-use crate::graph::Known;
-use crate::postings::Quoted;
-use crate::record::Record;
-use crate::reserve::Presigned;
-use crate::steps::step;
-use crate::{Error, Offer, Terms, Wallet};
+use crate::base::{Error, Terms, step};
+use crate::facts::{Graph, Known};
+use crate::intents::{EventLog, Offer, Presigned, Quoted};
 
 /// What a transaction is to its item. Fee bumps give an item several of one role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,10 +100,10 @@ pub(crate) struct Activities {
     pub listed: BTreeMap<OutPoint, u64>,
     /// Items whose state can change without a reorganisation.
     pub unsettled: BTreeSet<u64>,
-    stale: BTreeSet<u64>,
+    pub stale: BTreeSet<u64>,
     /// The items that were announced before the wallet could tell whose their inputs are. None until the
     /// file has been read, since that is not saved.
-    unread: Option<BTreeSet<u64>>,
+    pub unread: Option<BTreeSet<u64>>,
     pub events: EventLog,
 }
 
@@ -235,141 +230,66 @@ impl Activities {
     pub fn unsettle_all(&mut self) {
         self.stale = (1..=self.last_id()).collect();
     }
+
+    /// Whether an item stands for a quote that takers can trade with.
+    pub fn is_negotiating(&self, id: u64) -> bool {
+        self.get(id).is_ok_and(|item| item.txs.is_empty() && !item.abandoned)
+    }
+
+    /// The item of the offer on `lot`, if that stands.
+    pub fn item_on_offer(&self, lot: &OutPoint) -> Option<u64> {
+        let id = *self.listed.get(lot)?;
+        self.get(id).ok()?.state.is_some_and(is_on_offer).then_some(id)
+    }
 }
 
-impl Wallet {
-    pub(crate) fn open_activity(
-        &mut self,
-        kind: Option<Kind>,
-        time: u64,
-        to: Option<String>,
-    ) -> u64 {
-        self.record(Record::Opened { kind, time, to });
-        self.activities.last_id()
+/// One way in which an item can still complete.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Threat {
+    /// A version of a payment or a swap, or the opening of an offer.
+    pub txid: Txid,
+    /// For an offer, the output that its signature spends.
+    pub lot: Option<OutPoint>,
+}
+
+impl Activity {
+    /// Its transactions of one role, oldest first.
+    pub fn versions<'a>(
+        &self,
+        graph: &'a Graph,
+        role: Role,
+    ) -> impl Iterator<Item = (Txid, &'a Known)> {
+        let versions = self.txs.iter().filter(move |(_, own)| *own == role);
+        versions.map(|(txid, _)| (*txid, &graph.txs[txid]))
     }
 
-    /// Has the next [`Wallet::restate`] look at the items that a transaction bears on.
-    pub(crate) fn unsettle(&mut self, txid: Txid) {
-        let Activities { listed, stale, .. } = &mut self.activities;
-        let known = &self.graph.txs[&txid];
-        stale.extend(
-            known.spends().filter_map(|from| listed.get(&from).copied()).chain(known.activity),
-        );
+    /// Whether the owner's last word is to cancel it. A payment or a swap that has been mined since
+    /// then stands, even if a fork removes it again.
+    pub fn is_cancel_asked(&self, graph: &Graph) -> bool {
+        let asked = self.last_stamp(graph, Role::Cancel).max(self.called_off);
+        asked.is_some()
+            && asked >= self.last_stamp(graph, Role::Deal).filter(|_| self.offers.is_empty())
     }
 
-    /// The same for every item that is under way. One that has ended may be so again, if it has a
-    /// cancellation that can still be mined.
-    pub(crate) fn unsettle_open(&mut self) {
-        let Activities { unsettled, stale, .. } = &mut self.activities;
-        let open = self.graph.open.iter().filter_map(|txid| self.graph.txs[txid].activity);
-        stale.extend(open.chain(unsettled.iter().copied()));
+    pub fn call_off(&mut self, graph: &Graph) {
+        self.called_off = Some(self.last_stamp(graph, Role::Deal).unwrap_or(0));
     }
 
-    /// Announces the changes of every item that is still under way.
-    pub(crate) fn restate_unsettled(&mut self) {
-        self.graph.bury();
-        self.memo.clear();
-        self.unsettle_open();
-        self.restate();
+    pub fn last_stamp(&self, graph: &Graph, role: Role) -> Option<u64> {
+        self.versions(graph, role).map(|(_, known)| known.stamp).max()
     }
 
-    /// Announces an item whose state is the same, since clients read it again only when they hear of it.
-    pub(crate) fn announce_again(&mut self, id: u64) {
-        if let Some(state) = self.activities.get(id).ok().and_then(|item| item.state) {
-            self.record(Record::Changed { id, state, block: self.history_block() });
+    /// The ways in which it can still complete, oldest first.
+    pub fn threats(&self, graph: &Graph) -> Vec<Threat> {
+        if self.offers.is_empty() {
+            let open =
+                self.versions(graph, Role::Deal).filter(|(txid, _)| graph.open.contains(txid));
+            return open.map(|(txid, _)| Threat { txid, lot: None }).collect();
         }
-    }
-
-    /// Announces the states that have changed, and what that means for the quotes.
-    pub(crate) fn restate(&mut self) {
-        self.announce_read();
-        self.restate_stale();
-        self.review_quotes();
-        self.restate_stale();
-        self.restate_orders();
-        self.save_verdicts();
-    }
-
-    /// Announces again the items whose kind and legs have become known, unless a new state does that.
-    fn announce_read(&mut self) {
-        let is_unread = |id| self.activities.get(id).is_ok_and(|item| self.is_unread(item));
-        let Some(unread) = &self.activities.unread else {
-            // A search that has gone back also makes items unread whose events had their kinds.
-            let has_gone_back = self.coverage().is_rescanning || self.search.old_chain().is_some();
-            let all = (1..=self.activities.last_id()).filter(|&id| !has_gone_back && is_unread(id));
-            self.activities.unread = Some(all.collect());
-            return;
-        };
-        for id in Vec::from_iter(unread.iter().copied().filter(|&id| !is_unread(id))) {
-            self.activities.unread.get_or_insert_default().remove(&id);
-            self.activities.stale.insert(id);
-            if self.activities.get(id).is_ok_and(|it| it.state == Some(self.state_of(it).0)) {
-                self.announce_again(id);
-            }
-        }
-    }
-
-    fn is_unread(&self, item: &Activity) -> bool {
-        let mut deals = item.versions(&self.graph, Role::Deal);
-        item.kind.is_none() && deals.any(|(_, it)| !it.dead && self.may_lack_inputs(it))
-    }
-
-    /// Reads the stale items from one view, and reports where that differs from the last report.
-    fn restate_stale(&mut self) {
-        let (mut reports, mut unread) = (Vec::new(), Vec::new());
-        for id in std::mem::take(&mut self.activities.stale) {
-            if self.limit_orders.unsettle(id) {
-                continue;
-            }
-            let activity = self.activities.get(id).expect("only items go stale");
-            let (state, _) = self.state_of(activity);
-            if activity.state != Some(state) {
-                reports.push(Record::Changed { id, state, block: self.history_block() });
-                unread.extend(self.is_unread(activity).then_some(id));
-            }
-            if is_on_offer(state)
-                && let Some((lot, _)) = self.shown_listing(activity)
-            {
-                let saved = self.was_in_ledger(activity, lot);
-                let is_live = self.is_in_ledger(lot).filter(|&is_live| saved != Some(is_live));
-                reports.extend(is_live.map(|is_live| Record::Stocked { id, is_live }));
-            }
-            self.activities.note_restated(id, state);
-        }
-        reports.into_iter().for_each(|report| self.record(report));
-        self.activities.stale.clear();
-        self.activities.unread.get_or_insert_default().extend(unread);
-    }
-
-    /// An item's state, and the transaction that decides it.
-    pub(crate) fn assess(&self, item: &Activity) -> (State, Option<Txid>) {
-        let height = self.history_block().map_or(0, |tip| tip.height);
-        self.read(item).state(height, |spender, lot| self.takes(spender, lot))
-    }
-
-    pub(crate) fn depth(&self, block: BlockId) -> u32 {
-        self.history_block().map_or(0, |tip| tip.height.saturating_sub(block.height))
-    }
-
-    /// The transactions of an item whose fees are paid, are expected to be, or can't be told.
-    pub(crate) fn counted<'a>(&'a self, activity: &Activity) -> impl Iterator<Item = &'a Known> {
-        let is_of_old_chain = self.old_outcome(activity).is_some();
-        // If this copy has signed a version, the view tells which is expected.
-        let is_unknown = |known: &Known| {
-            !known.dead && self.signed_versions(known).next().is_none() && self.fee(known).is_none()
-        };
-        // Of two versions that two chains hold, the history's chain has paid for only one.
-        let old = Vec::from_iter(activity.txs.iter().filter(|it| self.old_block(it.0).is_some()));
-        let shown = activity.txs.iter().filter(move |(txid, role)| {
-            old.iter().all(|(_, its)| its != role) || self.old_block(*txid).is_some()
-        });
-        let all = shown.map(|(txid, _)| (*txid, &self.graph.txs[txid]));
-        let counted = all.filter(move |(txid, it)| match is_of_old_chain {
-            _ if self.old_block(*txid).is_some() => true,
-            true => self.listed_block(State::Confirmed, *txid).is_some(),
-            false => it.block.is_some() || self.view().is_leading(*txid) || is_unknown(it),
-        });
-        counted.map(|(_, known)| known)
+        let lots = self.offers.iter().map(|(lot, _)| *lot);
+        let lots =
+            lots.filter(|lot| !graph.txs[&lot.txid].dead && graph.mined_spender(lot).is_none());
+        lots.map(|lot| Threat { txid: lot.txid, lot: Some(lot) }).collect()
     }
 }
 

@@ -4,12 +4,11 @@ use kestrel_ledger::{trim_paste, unpaste};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use qrcodegen::{QrCode, QrCodeEcc};
 
-use crate::amount::excerpt;
 use crate::api::{AddressKind, LinkRequest, PaymentLink, Units};
-use crate::labels::one_line;
-use crate::limits::MAX_LINK_BYTES;
-use crate::network::tidy_address;
-use crate::{Action, Asset, Destination, Error, Network, order};
+use crate::base::{
+    self, Asset, Destination, Error, MAX_LINK_BYTES, Network, excerpt, one_line, tidy_address,
+};
+use crate::intents::Action;
 
 /// A link for tokens has a scheme of its own, so that no other wallet takes its amount for base coin.
 const TOKEN_SCHEME: &str = "kestrel";
@@ -44,7 +43,7 @@ impl Network {
         }
         let (address, amount) = (tidy_address(&read.to), read.amount.or(request.amount));
         match (amount, destination) {
-            (Some(units), Destination::Tokens(_)) => _ = order::amount(units, u64::MAX)?,
+            (Some(units), Destination::Tokens(_)) => _ = base::amount(units, u64::MAX)?,
             (Some(units), Destination::Coin(script)) => _ = self.coin_payment(script, units)?,
             (None, _) => {}
         }

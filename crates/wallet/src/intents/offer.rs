@@ -14,13 +14,8 @@ use bitcoin::{
 use kestrel_ledger::{Tokens, View, unpaste};
 use serde::{Deserialize, Serialize};
 
-use crate::check::is_signed;
-use crate::draft::{input, transaction};
-use crate::keys::{KeyId, OutputKey, SECP, script};
-use crate::limits::MAX_COIN;
-use crate::record::Record;
-use crate::signing::{Sign, Unsigned};
-use crate::{Error, Ledger, Network, Wallet};
+use crate::base::{Error, MAX_COIN, Network, SECP, input, is_signed, transaction};
+use crate::keys::{KeyId, OutputKey, Sign, Unsigned, script};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstoffer");
 const VERSION: u8 = 1;
@@ -173,28 +168,6 @@ impl Offer {
             .taproot_key_spend_signature_hash(0, &Prevouts::One(0, self.prevout()), SIGHASH)
             .expect("input 0 has its output")
             .into()
-    }
-}
-
-impl Wallet {
-    /// The outputs of the open offers whose price and text a restore has not found.
-    pub fn unpriced_offers(&self) -> Vec<OutPoint> {
-        let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let unpriced = items.flat_map(|item| &item.offers).filter(|(_, offer)| offer.is_none());
-        unpriced.map(|(lot, _)| *lot).filter(|lot| self.entries.contains_key(lot)).collect()
-    }
-
-    /// Takes back the price and text of such an offer, from wherever it was found. Only this wallet's
-    /// key can have signed it, so the source need not be trusted.
-    pub fn recover_offer(&mut self, ledger: &dyn Ledger, offer: &Offer) {
-        let outpoint = offer.outpoint;
-        let id = self.activities.listed.get(&outpoint).copied().filter(|&id| {
-            self.activities.get(id).is_ok_and(|item| item.offers.contains(&(outpoint, None)))
-        });
-        if let Some(id) = id.filter(|_| offer.verify(&self.network, ledger).is_ok()) {
-            self.record(Record::Listed { id, outpoint, offer: Some(offer.clone()) });
-            self.announce_again(id);
-        }
     }
 }
 

@@ -8,7 +8,8 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::{Retraction, Terms};
+use crate::base::{Error, Terms};
+use crate::intents::Retraction;
 
 /// The part of a quote that its item shows.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,7 +108,7 @@ pub(crate) struct Postings {
     /// That of the newest listing.
     pub serial: u64,
     pub retraction: Option<Retraction>,
-    /// How often a quote has been changed since the file was last [compacted](crate::compaction).
+    /// How often a quote has been changed since the file was last [compacted](crate::storage::compaction).
     pub changes: u64,
     pub session: QuoteSession,
     /// Whether the node was synced when the wallet last looked.
@@ -202,5 +203,18 @@ impl Postings {
 
     pub fn of_item(&self, id: u64) -> Option<u64> {
         self.by_item.get(&id).copied()
+    }
+
+    pub fn posted(&self, quote: u64) -> Result<&Posted, Error> {
+        self.get(quote).ok_or(Error::NotFound(quote))
+    }
+
+    pub fn needs_resume(&self, id: u64) -> bool {
+        self.of_item(id).is_some_and(|quote| !self.is_active(quote))
+    }
+
+    /// Whether the owner has posted, changed or resumed a quote since the node started.
+    pub fn is_active(&self, quote: u64) -> bool {
+        self.session.active.contains(&quote)
     }
 }

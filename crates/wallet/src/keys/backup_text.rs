@@ -3,7 +3,8 @@
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use kestrel_ledger::{trim_paste, unpaste};
 
-use crate::{Error, Seed};
+use crate::base::Error;
+use crate::keys::Seed;
 
 const LINE_BYTES: usize = 57;
 /// How many characters are decoded at a time. It is a multiple of four.
@@ -12,7 +13,7 @@ const BATCH_CHARS: usize = 1 << 16;
 const WORDS_BYTES: usize = 4_096;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Form {
+pub(crate) enum Form {
     /// The byte strings are the wallet's writes.
     Plain,
     Sealed,
@@ -29,12 +30,12 @@ impl Form {
 }
 
 /// What Postcard puts before a list or a byte string.
-pub(super) fn length(count: usize) -> Vec<u8> {
+pub(crate) fn length(count: usize) -> Vec<u8> {
     postcard::to_stdvec(&count).expect("a number always encodes")
 }
 
 /// The text of `count` byte strings, one at a time. Its bytes are their Postcard, and then its hash.
-pub(super) fn pieces(
+pub(crate) fn pieces(
     form: Form,
     count: usize,
     strings: impl Iterator<Item = impl AsRef<[u8]>>,
@@ -82,7 +83,7 @@ pub fn is_one(text: &str) -> bool {
     head(&mut lines(text)).starts_with("Kestrelwalletbackup")
 }
 
-pub(super) fn read(text: &str) -> Result<(Form, Vec<u8>), Error> {
+pub(crate) fn read_backup(text: &str) -> Result<(Form, Vec<u8>), Error> {
     let mut lines = lines(text);
     let head = head(&mut lines);
     let (form, mut undecoded) = [Form::Plain, Form::Sealed]
@@ -99,7 +100,7 @@ pub(super) fn read(text: &str) -> Result<(Form, Vec<u8>), Error> {
     Ok((form, bytes))
 }
 
-pub(super) fn strings_in(bytes: &[u8]) -> Result<Vec<&[u8]>, Error> {
+pub(crate) fn strings_in(bytes: &[u8]) -> Result<Vec<&[u8]>, Error> {
     let whole = bytes.split_last_chunk::<32>().filter(|(body, sum)| blake3::hash(body) == **sum);
     whole.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(damaged)
 }
@@ -111,6 +112,6 @@ fn not_a_backup(text: &str) -> Error {
     }.into())
 }
 
-pub(super) fn damaged() -> Error {
+pub(crate) fn damaged() -> Error {
     Error::BadFile("the backup is damaged or cut short".into())
 }

@@ -1,12 +1,12 @@
 //! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
 
-use crate::signing::{Blank, Sign};
-use crate::{Error, Signer, Vault};
+use crate::base::Error;
+use crate::keys::{Blank, Sign, Signer, Vault};
 
 pub(crate) struct Custody {
     vault: Option<Vault>,
     signer: Option<Signer>,
-    /// A [dry run](crate::Wallet::dry_run) is under way, whose signatures are blank.
+    /// A [dry run](crate::wallet::Wallet::dry_run) is under way, whose signatures are blank.
     pub is_dry_run: bool,
     words_backed_up: bool,
     has_extension: bool,

@@ -5,8 +5,8 @@ use bitcoin::bip32::{Fingerprint, KeySource, Xpub};
 use miniscript::descriptor::checksum::Engine;
 use miniscript::descriptor::{DescriptorPublicKey, Wildcard};
 
-use crate::keys::{Branch, SECP, network_kind};
-use crate::typed::unwrapped;
+use crate::base::{SECP, unwrapped};
+use crate::keys::{Branch, network_kind};
 
 const CHECKSUM_CHARS: usize = 8;
 /// Each may take some derivations, and a wallet has five.
@@ -24,7 +24,7 @@ pub(crate) struct PublicKeys {
 
 /// The descriptors of the five branches. Some wallets put `/0/*` under whatever key they are given, so
 /// that is the account's where it is known.
-pub(crate) fn write(keys: PublicKeys, coin_type: u32) -> Vec<String> {
+pub(crate) fn write_descriptors(keys: PublicKeys, coin_type: u32) -> Vec<String> {
     let write = |branch: Branch| {
         let path = branch.path(coin_type);
         let origin = |depth| keys.master.map(|master| (master, path[..depth].into()));
@@ -58,7 +58,7 @@ type Chain = (Xpub, Option<KeySource>, Xpub);
 
 /// The five branches in a text, in any order and among any notes, and their master key if they name it.
 /// Fewer would give a wrong balance, so they are refused.
-pub(crate) fn read(text: &str, coin_type: u32) -> Result<PublicKeys, String> {
+pub(crate) fn read_descriptors(text: &str, coin_type: u32) -> Result<PublicKeys, String> {
     // Editors curl apostrophes, and some JSON writers escape slashes.
     // A note's `#` would follow the last descriptor once the lines are joined.
     let text = unwrapped(&text.replace("# ", "")).replace('’', "'").replace("\\/", "/");
@@ -164,7 +164,7 @@ mod tests {
     }
 
     fn lines(number: u8) -> Vec<String> {
-        write(wallet(number), 1)
+        write_descriptors(wallet(number), 1)
     }
 
     fn account(number: u32) -> Xpriv {
@@ -196,18 +196,24 @@ mod tests {
             by_account.join("\n").replace(";2>", ">"),
             by_account.join("\n# payments\n") + "\n#Tokens and offers",
         ] {
-            assert_eq!(read(&text, 1), Ok(keys), "{text}");
+            assert_eq!(read_descriptors(&text, 1), Ok(keys), "{text}");
         }
         for (accounts, master) in [(None, keys.master), (keys.accounts, None), (None, None)] {
             let keys = PublicKeys { accounts, master, ..keys };
-            assert_eq!(read(&String::from_iter(write(keys, 1).into_iter().rev()), 1), Ok(keys));
+            assert_eq!(
+                read_descriptors(
+                    &String::from_iter(write_descriptors(keys, 1).into_iter().rev()),
+                    1
+                ),
+                Ok(keys)
+            );
         }
     }
 
     #[test]
     fn a_set_that_would_give_a_wrong_balance_is_refused_with_the_cause() {
         let (own, other) = (lines(1), lines(2));
-        let by_chain = write(PublicKeys { accounts: None, ..wallet(1) }, 1);
+        let by_chain = write_descriptors(PublicKeys { accounts: None, ..wallet(1) }, 1);
         for (text, coin_type, cause) in [
             (by_chain[..4].concat(), 1, "missing: offers"),
             (own[..2].concat(), 1, "missing: tokens, token change, offers"),
@@ -220,7 +226,7 @@ mod tests {
             (own.concat().repeat(11), 1, "over 50"),
             ("legal winner".into(), 1, "none starts"),
         ] {
-            let refusal = read(&text, coin_type).unwrap_err();
+            let refusal = read_descriptors(&text, coin_type).unwrap_err();
             assert!(refusal.contains(cause) && !refusal.contains("prv"), "{cause}: {refusal}");
         }
     }

@@ -2,25 +2,21 @@
 //!
 //! Each branch hands out a fixed ring of keys, which every copy of a wallet knows whole. The first
 //! release and other software may go on past the ring, so a wallet that has been paid there, or that
-//! can't tell, also knows *far keys*. What it finds on those is [uncounted](crate::migrate).
+//! can't tell, also knows *far keys*. What it finds on those is [uncounted](crate::plans::migrate).
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
 use bitcoin::key::TapTweak;
-use bitcoin::secp256k1::{All, Secp256k1};
 use bitcoin::{NetworkKind, OutPoint, Script, ScriptBuf, Transaction};
 use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::api::AddressKind;
-use crate::limits::{GAP, LOOKAHEAD, TOKEN_ACCOUNT};
-use crate::ring::Ring;
-use crate::{Signer, Table};
-
-pub(crate) static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+use crate::base::{GAP, LOOKAHEAD, SECP, TOKEN_ACCOUNT, Table};
+use crate::keys::{Ring, Signer};
 
 /// Base coin lives in BIP86's first account, where any taproot wallet finds it. Tokens live in an
 /// account where none looks, so that none detaches them by accident.
@@ -381,10 +377,15 @@ impl Keychain {
     /// Output descriptors for the branches, with which other software can watch the wallet.
     pub fn descriptors(&self, coin_type: u32) -> Vec<String> {
         let (branches, accounts, master) = (self.public, self.accounts, self.fingerprint);
-        crate::descriptor::write(
-            crate::descriptor::PublicKeys { branches, accounts, master },
+        crate::keys::write_descriptors(
+            crate::keys::PublicKeys { branches, accounts, master },
             coin_type,
         )
+    }
+
+    /// The script of the next key on `branch`. It is handed out only if the transaction is signed.
+    pub fn next_script(&self, branch: Branch) -> ScriptBuf {
+        self.script(self.next(branch))
     }
 }
 
@@ -413,7 +414,7 @@ pub(crate) fn owner(taproot: &Script) -> Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Seed;
+    use crate::keys::Seed;
 
     fn keychain() -> Keychain {
         let mut keychain =

@@ -7,9 +7,7 @@ use bitcoin::consensus::encode::deserialize_partial;
 use bitcoin::hex::FromHex;
 use bitcoin::{Psbt, Transaction};
 
-use crate::Error;
-use crate::limits::MAX_PSBTS;
-use crate::typed::unwrapped;
+use crate::base::{Error, MAX_PSBTS, unwrapped};
 
 /// How every PSBT starts, in each encoding.
 const BASE64_MAGIC: &str = "cHNidP8";
@@ -84,7 +82,7 @@ mod tests {
     use bitcoin::{OutPoint, Witness};
 
     use super::*;
-    use crate::draft::{input, output, transaction};
+    use crate::base::{input, output, transaction};
 
     #[test]
     fn a_payees_script_may_hold_the_bytes_that_a_psbt_starts_with() {

@@ -16,13 +16,8 @@ use kestrel_messages::Ending;
 use serde::Serialize;
 
 use crate::api::Units;
-use crate::check::{is_signed, require};
-use crate::draft::value_of;
-use crate::keys::{Branch, KeyId};
-use crate::limits::MAX_COIN;
-use crate::paid::stated_tokens;
-use crate::signing::{Sign, Unsigned};
-use crate::{Error, Network, Signer};
+use crate::base::{Error, MAX_COIN, Network, is_signed, require, stated_tokens, value_of};
+use crate::keys::{Branch, KeyId, Sign, Signer, Unsigned};
 
 const OFFER: TapSighashType = TapSighashType::SinglePlusAnyoneCanPay;
 const UNSEEN_OFFER: &str = "This machine has no ledger, so it can't tell whether the seller's output holds the tokens. If it does not, the coin is paid all the same.";
@@ -71,7 +66,7 @@ struct Inputs {
 
 impl Signer {
     pub fn descriptors(&self, network: &Network) -> Vec<String> {
-        crate::descriptor::write(self.public_keys(), network.coin_type)
+        crate::keys::write_descriptors(self.public_keys(), network.coin_type)
     }
 
     pub fn review(&self, network: &Network, psbt: &Psbt) -> Result<Review, Error> {

@@ -1,5 +1,5 @@
 //! The order in which the wallet's own transactions use one chain's keys: from the first to the last,
-//! and round again. Payers get addresses by [`Handouts`](crate::handouts), which never comes round.
+//! and round again. Payers get addresses by [`Handouts`](crate::keys::handouts), which never comes round.
 
 use std::collections::BTreeSet;
 
@@ -112,7 +112,7 @@ impl Ring {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::limits::GAP;
+    use crate::base::GAP;
 
     #[test]
     fn keys_come_round_in_order_whatever_old_ones_are_paid_again() {

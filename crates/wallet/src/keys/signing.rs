@@ -7,8 +7,8 @@ use bitcoin::secp256k1::{Message, PublicKey, schnorr};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{ScriptBuf, TapSighashType, Transaction, TxOut, Witness, taproot};
 
-use crate::keys::{Branch, KeyId, SECP, network_kind, script};
-use crate::{Error, Seed};
+use crate::base::{Error, SECP};
+use crate::keys::{Branch, KeyId, Seed, network_kind, script};
 
 /// Whatever holds the wallet's private keys.
 pub(crate) trait Sign {
@@ -94,9 +94,9 @@ impl Signer {
         self.branches.each_ref().map(|branch| Xpub::from_priv(&SECP, branch))
     }
 
-    pub(crate) fn public_keys(&self) -> crate::descriptor::PublicKeys {
+    pub(crate) fn public_keys(&self) -> crate::keys::PublicKeys {
         let (accounts, master) = (Some(self.accounts), Some(self.fingerprint));
-        crate::descriptor::PublicKeys { branches: self.public(), accounts, master }
+        crate::keys::PublicKeys { branches: self.public(), accounts, master }
     }
 
     pub(crate) fn script(&self, key: KeyId) -> ScriptBuf {

@@ -4,39 +4,23 @@
 use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
-use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
-use bitcoin::{
-    OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, Witness, XOnlyPublicKey, taproot,
-};
+use bitcoin::{OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, Witness};
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 use kestrel_messages::Ending;
+use kestrel_messages::tags::tag_in;
 
-use crate::activity::Role;
-use crate::draft::{SIGNATURE_VBYTES, value_of};
-use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
-use crate::keys::{KeyId, Keychain, SECP, owner};
-use crate::limits::{MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
-use crate::lineage::{Lineage, WithPending, too_long_chain};
-use crate::order::Permit;
-use crate::pending::{ancestry, cluster, progeny};
-use crate::plan::Plan;
-use crate::signing::{Sign, Unsigned};
-use crate::tags::{may_tag_lock_time, tag_in};
-use crate::{Error, Ledger, Wallet};
-
-/// A change in the wallet's holdings, fee included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Net {
-    pub tokens: i128,
-    pub coin: i128,
-}
-
-impl Net {
-    pub fn after_fee(self, fee: u64) -> Self {
-        Self { coin: self.coin - i128::from(fee), ..self }
-    }
-}
+use crate::base::{
+    Error, Ledger, MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER, Net,
+    SIGNATURE_VBYTES, is_recovery, require, spends, value_of,
+};
+use crate::facts::{
+    Known, Lineage, Made, Moved, Parent, WithPending, ancestry, cluster, may_tag_lock_time,
+    progeny, too_long_chain,
+};
+use crate::intents::Role;
+use crate::keys::{KeyId, Keychain, Sign, Unsigned, owner};
+use crate::plans::{Permit, Plan, Purse};
 
 /// A transaction that has passed the gate. Nothing else can be signed.
 pub(crate) struct Checked {
@@ -80,29 +64,25 @@ impl Checked {
     }
 }
 
-pub(crate) fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
-    if holds { Ok(()) } else { Err(Error::unsafe_because(otherwise)) }
-}
-
 pub(crate) struct Gate<'a> {
-    wallet: &'a Wallet,
+    purse: Purse<'a>,
     ledger: &'a dyn Ledger,
     /// They are not yet signed, and so not in the wallet.
     earlier: Vec<&'a Checked>,
 }
 
 impl<'a> Gate<'a> {
-    pub fn new(wallet: &'a Wallet, ledger: &'a dyn Ledger) -> Self {
-        Self::after(wallet, ledger, [])
+    pub fn new(purse: &Purse<'a>, ledger: &'a dyn Ledger) -> Self {
+        Self::after(purse, ledger, [])
     }
 
     /// The gate for a transaction that may rest on `earlier` ones of the same order.
     pub fn after(
-        wallet: &'a Wallet,
+        purse: &Purse<'a>,
         ledger: &'a dyn Ledger,
         earlier: impl IntoIterator<Item = &'a Checked>,
     ) -> Self {
-        Self { wallet, ledger, earlier: Vec::from_iter(earlier) }
+        Self { purse: *purse, ledger, earlier: Vec::from_iter(earlier) }
     }
 
     pub fn check_plan(&self, plan: &Plan) -> Result<Checked, Error> {
@@ -133,18 +113,18 @@ impl<'a> Gate<'a> {
 
     fn output(&self, at: &OutPoint) -> Option<&'a TxOut> {
         let planned = || self.planned(at.txid)?.psbt.unsigned_tx.output.get(at.vout as usize);
-        self.wallet.graph.output(at).or_else(planned)
+        self.purse.graph.output(at).or_else(planned)
     }
 
     fn own_key(&self, at: &OutPoint) -> Option<KeyId> {
-        self.wallet.keys.owner(&self.output(at)?.script_pubkey)
+        self.purse.keys.owner(&self.output(at)?.script_pubkey)
     }
 
     /// Says why an unconfirmed output's tokens can't be replayed from the ledger.
     fn why_tokens_are_missing(&self, outpoint: &OutPoint) -> Error {
-        let ancestors = ancestry(&self.wallet.graph, [outpoint.txid]);
-        let known = || ancestors.iter().map(|txid| &self.wallet.graph.txs[txid]);
-        if known().any(|it| it.was_mined) && known().any(|it| !self.wallet.is_all_own(it)) {
+        let ancestors = ancestry(self.purse.graph, [outpoint.txid]);
+        let known = || ancestors.iter().map(|txid| &self.purse.graph.txs[txid]);
+        if known().any(|it| it.was_mined) && known().any(|it| !self.purse.is_all_own(it)) {
             let why = "these tokens come from a transaction that a reorganisation removed; try \
                 again once that is mined again";
             return Error::WrongState(why.into());
@@ -156,21 +136,21 @@ impl<'a> Gate<'a> {
     fn keeps_all(&self, tx: &Transaction) -> bool {
         let mut paid = tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
         spends(tx).all(|from| self.own_key(&from).is_some())
-            && paid.all(|output| self.wallet.keys.owner(&output.script_pubkey).is_some())
+            && paid.all(|output| self.purse.keys.owner(&output.script_pubkey).is_some())
     }
 
     /// The entry that an unconfirmed output or an ended offer had, or was to have.
     fn recorded_entry(&self, outpoint: OutPoint) -> Option<(OutPoint, Entry)> {
         let tokens = self.planned_tokens(&outpoint).or_else(|| self.unconfirmed_tokens(outpoint));
-        let tokens = tokens.or_else(|| self.wallet.tokens_of_ended_offer(outpoint));
+        let tokens = tokens.or_else(|| self.purse.tokens_of_ended_offer(outpoint));
         let tokens = tokens.filter(|&tokens| tokens > Tokens::ZERO)?;
         Some((outpoint, Entry::new(tokens, owner(&self.output(&outpoint)?.script_pubkey))))
     }
 
     fn unconfirmed_tokens(&self, outpoint: OutPoint) -> Option<Tokens> {
-        let parent = self.wallet.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
+        let parent = self.purse.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
         // A deposit that only the search found was never replayed, but what spends it was.
-        let spenders = self.wallet.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
+        let spenders = self.purse.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
         let spent = spenders.flat_map(|moved| &moved.spent).find(|(from, _)| *from == outpoint);
         parent.created(outpoint.vout).or(spent.map(|(_, tokens)| *tokens))
     }
@@ -186,7 +166,7 @@ impl<'a> Gate<'a> {
         least: Net,
     ) -> Result<Checked, Error> {
         let parents = self.parents(&foreign);
-        check_chain(self.wallet, &psbt.unsigned_tx, &parents, &self.earlier)?;
+        check_chain(&self.purse, &psbt.unsigned_tx, &parents, &self.earlier)?;
         self.check_signed(psbt, foreign, may_spend, least)
     }
 
@@ -201,7 +181,7 @@ impl<'a> Gate<'a> {
         may_spend: impl Fn(&OutPoint) -> bool,
         least: Net,
     ) -> Result<Checked, Error> {
-        let (tx, wallet, ledger) = (&psbt.unsigned_tx, self.wallet, self.ledger);
+        let (tx, purse, ledger) = (&psbt.unsigned_tx, self.purse, self.ledger);
         let is_ending = Ending::is_form_of(tx) && self.keeps_all(tx);
         require(
             tx.version == Version::TWO
@@ -223,7 +203,7 @@ impl<'a> Gate<'a> {
         let distinct: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
         let parents = self.parents(&foreign);
-        let lineage = Lineage::of(&wallet.graph, spends(tx), &parents);
+        let lineage = Lineage::of(purse.graph, spends(tx), &parents);
         if !is_ending {
             self.check_new(tx)?;
         }
@@ -232,7 +212,7 @@ impl<'a> Gate<'a> {
             return Err(Error::BadOffer("it rests on transactions that exclude each other"));
         }
 
-        let mut view = WithPending::new(wallet, ledger, &lineage)?;
+        let mut view = WithPending::new(&purse, ledger, &lineage)?;
         if self.keeps_all(tx) && !lineage.transactions().any(|(_, tx)| is_recovery(tx)) {
             // If the record of a removed deposit proved wrong, the tokens would at worst be detached.
             spends(tx).filter_map(|from| self.recorded_entry(from)).for_each(|it| view.assume(it));
@@ -247,7 +227,7 @@ impl<'a> Gate<'a> {
             )?;
             let outpoint = &input.previous_output;
             if self.own_key(outpoint).is_some()
-                || self.wallet.keys.owner(&prevout.script_pubkey).is_some()
+                || self.purse.keys.owner(&prevout.script_pubkey).is_some()
             {
                 // An offer's input needs no new signature, and its payout would pass for payment.
                 require(
@@ -259,7 +239,7 @@ impl<'a> Gate<'a> {
                     "it misstates one of this wallet's coins",
                 )?;
                 let parent =
-                    self.wallet.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
+                    self.purse.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
                 let has_tokens = |parent: &Known| match parent.created(outpoint.vout) {
                     Some(tokens) => tokens > Tokens::ZERO,
                     None => self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin()),
@@ -273,7 +253,7 @@ impl<'a> Gate<'a> {
             } else {
                 require(
                     !input.sequence.is_relative_lock_time()
-                        || input.sequence == self.wallet.input(*outpoint).sequence,
+                        || input.sequence == self.purse.network.input(*outpoint).sequence,
                     "the other side's input has a time lock",
                 )?;
                 let entry = view.entry(outpoint);
@@ -291,10 +271,10 @@ impl<'a> Gate<'a> {
         for output in tx.output.iter().filter(|output| !output.script_pubkey.is_op_return()) {
             let value = output.value.to_sat();
             require(
-                value >= self.wallet.network.dust_for(&output.script_pubkey),
+                value >= self.purse.network.dust_for(&output.script_pubkey),
                 "an output is too small for full nodes to relay",
             )?;
-            if self.wallet.keys.owner(&output.script_pubkey).is_some() {
+            if self.purse.keys.owner(&output.script_pubkey).is_some() {
                 net.coin += i128::from(value);
             }
         }
@@ -319,12 +299,12 @@ impl<'a> Gate<'a> {
         let is_unsigned_cancellation = |it: &Known| {
             it.made.is_none()
                 && matches!(
-                    self.wallet.activities.purpose(tx.compute_txid(), it),
+                    self.purse.activities.purpose(tx.compute_txid(), it),
                     Some((_, Role::Cancel))
                 )
         };
         if self
-            .wallet
+            .purse
             .graph
             .txs
             .get(&tx.compute_txid())
@@ -343,7 +323,7 @@ impl<'a> Gate<'a> {
     ) -> Result<Moved, Error> {
         let mut inputs = tx.input.iter().map(|input| input.previous_output);
         let has_payload = tx.output.iter().any(|output| output.script_pubkey.is_op_return());
-        let delta = match preview(view, height, Some(self.wallet.network.mark), tx)
+        let delta = match preview(view, height, Some(self.purse.network.mark), tx)
             .map_err(Error::unsafe_because)?
         {
             Ok(delta) => delta,
@@ -355,25 +335,15 @@ impl<'a> Gate<'a> {
         };
         require(inputs.all(moves), "it would spend a token output as plain coin")?;
         let (spent, created) =
-            (self.wallet.keys.amounts(&delta.spent), self.wallet.keys.amounts(&delta.created));
+            (self.purse.keys.amounts(&delta.spent), self.purse.keys.amounts(&delta.created));
         Ok(Moved::of(tx, tx.compute_txid(), &spent, &created))
     }
 }
 
-impl Wallet {
-    /// What an offer's output held before a mined transaction spent it.
-    pub(crate) fn tokens_of_ended_offer(&self, lot: OutPoint) -> Option<Tokens> {
-        self.activities.listed.get(&lot).and(self.graph.mined_spender(&lot))?;
-        self.amount_on(&lot)
-    }
-
+impl Purse<'_> {
     /// Refuses a transaction whose unconfirmed relatives are too many for full nodes.
-    pub(crate) fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<(), Error> {
+    pub fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<(), Error> {
         check_chain(self, tx, foreign, &[])
-    }
-
-    pub(crate) fn sign(&self, permit: Permit, checked: &Checked) -> Result<Transaction, Error> {
-        checked.signed_by(permit, &self.keys, self.custody.signer()?)
     }
 }
 
@@ -401,18 +371,18 @@ pub(crate) fn sign_inputs(
 /// Refuses one more ancestor, descendant or member of a cluster than full nodes would take. The `earlier`
 /// transactions of its order count as relatives of all its ancestors.
 fn check_chain(
-    wallet: &Wallet,
+    purse: &Purse,
     tx: &Transaction,
     parents: &[Parent],
     earlier: &[&Checked],
 ) -> Result<(), Error> {
-    let (graph, lineage) = (&wallet.graph, Lineage::of(&wallet.graph, spends(tx), parents));
+    let (graph, lineage) = (&purse.graph, Lineage::of(purse.graph, spends(tx), parents));
     check_ancestors(tx, &lineage)?;
     let planned = earlier.iter().map(|it| &it.psbt.unsigned_tx).chain([tx]);
     let evicted = graph.evicted_by(planned.flat_map(spends));
     let earlier_vbytes: u64 = earlier.iter().map(|it| it.sized().vsize() as u64).sum();
     let fit = |mut kin: Vec<Txid>, most| {
-        kin.retain(|txid| !evicted.contains(txid) && !wallet.view().is_outranked(*txid));
+        kin.retain(|txid| !evicted.contains(txid) && !purse.view().is_outranked(*txid));
         fits(tx, kin.len() + earlier.len(), most, graph.weigh(&kin).1 + earlier_vbytes)
     };
     let ancestors = || lineage.transactions().map(|(txid, _)| txid);
@@ -432,28 +402,4 @@ fn check_ancestors(tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
 fn fits(tx: &Transaction, count: usize, most: usize, others: u64) -> bool {
     let vbytes = tx.vsize() as u64 + SIGNATURE_VBYTES * tx.input.len() as u64;
     count < most && (count == 0 || vbytes + others <= MAX_RELAYED_CHAIN_VBYTES)
-}
-
-/// Whether an input's witness is a good taproot key-path signature.
-pub(crate) fn is_signed(
-    hasher: &mut SighashCache<&Transaction>,
-    index: usize,
-    prevouts: &[TxOut],
-) -> bool {
-    let mut verify = || {
-        let witness = &hasher.transaction().input[index].witness;
-        let signature =
-            taproot::Signature::from_slice(witness.nth(0).filter(|_| witness.len() == 1)?).ok()?;
-        // The default type must be left out, never written.
-        (signature.to_vec() == witness[0]).then_some(())?;
-        let key =
-            XOnlyPublicKey::from_slice(prevouts[index].script_pubkey.as_bytes().get(2..)?).ok()?;
-        let digest = hasher.taproot_key_spend_signature_hash(
-            index,
-            &Prevouts::All(prevouts),
-            signature.sighash_type,
-        );
-        SECP.verify_schnorr(&signature.signature, &digest.ok()?.into(), &key).ok()
-    };
-    verify().is_some()
 }

@@ -3,16 +3,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
-use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
+use kestrel_ledger::{Entry, RECOVERY_BLOCKS, View};
+use kestrel_search::Gap;
 
 use crate::api::Units;
-use crate::coverage::Gap;
-use crate::graph::{Coin, is_pegout};
+use crate::base::{
+    COINBASE_MATURITY_BLOCKS, Error, Ledger, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS, Side, is_pegout,
+};
+use crate::facts::{Coin, Lineage, WithPending};
+use crate::history::{COIN_IS_BUSY, Footing, Link, Prospect, Standing};
 use crate::keys::{Branch, KeyId};
-use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS};
-use crate::view::{Footing, Prospect, Standing};
-use crate::{Side, Wallet};
+use crate::plans::Purse;
 
 /// An output that an order may use.
 #[derive(Clone, Copy, Debug)]
@@ -107,7 +110,7 @@ impl Line {
 #[derive(Default)]
 pub(crate) struct Coins {
     outputs: Vec<(Spendable, Line)>,
-    /// Outputs that are in no line, since they are [outside the rings](crate::migrate), and are free to be moved.
+    /// Outputs that are in no line, since they are [outside the rings](crate::plans::migrate), and are free to be moved.
     uncounted: Vec<Spendable>,
     tokens: Sums,
     coin: Sums,
@@ -131,40 +134,35 @@ impl Sums {
 }
 
 impl Coins {
-    pub fn of(wallet: &Wallet) -> Self {
-        Self::within(wallet, MAX_CLUSTER)
-    }
-
-    /// The same, if outputs wait for a block only in a cluster of more than `most`.
-    pub fn within(wallet: &Wallet, most: usize) -> Self {
-        let (mut coins, coverage) = (Self::default(), wallet.coverage());
-        let open = wallet.view().iter().filter(|_| !coverage.is_out_of_step());
+    fn within(purse: &Purse, most: usize) -> Self {
+        let (mut coins, coverage) = (Self::default(), purse.coverage());
+        let open = purse.view().iter().filter(|_| !coverage.is_out_of_step());
         let inputs = |wanted: fn(&Prospect) -> bool| -> BTreeSet<_> {
             let wanted = open.clone().filter(|(_, prospect)| wanted(prospect));
-            wanted.flat_map(|(txid, _)| wallet.graph.txs[&txid].spends()).collect()
+            wanted.flat_map(|(txid, _)| purse.graph.txs[&txid].spends()).collect()
         };
         let spent = inputs(|prospect| matches!(prospect.standing, Standing::Leading(_)));
         let held = inputs(|prospect| prospect.holds_inputs);
-        let overtaken = overtaken_by_ledger(wallet, open.clone().map(|(txid, _)| txid));
+        let overtaken = overtaken_by_ledger(purse, open.clone().map(|(txid, _)| txid));
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
-            Some(KeyId { branch: Branch::Offer, .. }) | None if wallet.is_offered(outpoint) => {
+            Some(KeyId { branch: Branch::Offer, .. }) | None if purse.is_offered(outpoint) => {
                 Line::Offered
             }
             _ if held.contains(outpoint) => Line::Waiting,
             _ if is_searching && line <= Line::Contested => Line::Waiting,
             _ => line,
         };
-        let wanted = BTreeSet::from_iter(wallet.racing_inputs().chain(wallet.waiting.inputs()));
-        let is_promised = |at: &OutPoint| wallet.postings.is_promised(at) || wanted.contains(at);
+        let wanted = BTreeSet::from_iter(purse.racing_inputs().chain(purse.waiting.inputs()));
+        let is_promised = |at: &OutPoint| purse.postings.is_promised(at) || wanted.contains(at);
 
-        let height = wallet.entries.block().map_or(0, |block| block.height);
-        for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {
-            let is_counted = wallet.counts_coin(coin);
+        let height = purse.entries.block().map_or(0, |block| block.height);
+        for (&outpoint, coin, entry) in joined(&purse.graph.coins, purse.entries) {
+            let is_counted = purse.counts_coin(coin);
             if spent.contains(&outpoint) || !is_counted && entry.is_none() {
                 continue;
             }
-            let is_ripe = is_ripe(wallet, &outpoint, coin, height)
+            let is_ripe = is_ripe(purse, &outpoint, coin, height)
                 && entry.is_none_or(|entry| is_mature(entry, height));
             let output = Spendable {
                 outpoint,
@@ -175,28 +173,28 @@ impl Coins {
                 confirmed: true,
                 chain: 0,
                 is_promised: is_promised(&outpoint),
-                may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
+                may_be_spent: purse.may_be_spent_in_gap(&outpoint),
             };
             let line = match is_ripe {
                 false => Line::Maturing,
                 // The search of those blocks finds all payments first, and their spends afterwards.
-                true if coin.height < wallet.network.genesis_height && !wallet.older.is_seen() => {
+                true if coin.height < purse.network.genesis_height && !purse.older.is_seen() => {
                     Line::Waiting
                 }
                 true => Line::Spendable,
             };
-            coins.add(wallet, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
+            coins.add(purse, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
         }
         let is_search_over = matches!(coverage.gap, Some(Gap::Pruned { .. })) && !is_searching;
-        for (outpoint, entry, coin) in joined(&wallet.entries, &wallet.graph.coins) {
+        for (outpoint, entry, coin) in joined(purse.entries, &purse.graph.coins) {
             if coin.is_none()
                 && !spent.contains(outpoint)
                 && !overtaken.contains(&outpoint.txid)
-                && wallet.counts(outpoint)
+                && purse.counts(outpoint)
             {
                 // An entry whose output is not spent waits for the search to find its transaction.
-                let is_pruned = is_search_over && wallet.graph.output(outpoint).is_none();
-                let line = match wallet.is_detached(outpoint) {
+                let is_pruned = is_search_over && purse.graph.output(outpoint).is_none();
+                let line = match purse.is_detached(outpoint) {
                     true => Line::Detached,
                     false if is_pruned => or_claimed(outpoint, None, Line::Pruned),
                     false => or_claimed(outpoint, None, Line::Waiting),
@@ -206,7 +204,7 @@ impl Coins {
         }
         for (txid, &Prospect { standing, cluster, .. }) in open {
             let Standing::Leading(footing) = standing else { continue };
-            let known = &wallet.graph.txs[&txid];
+            let known = &purse.graph.txs[&txid];
             let line = match footing {
                 Footing::Contested if cluster <= most => Line::Contested,
                 Footing::Firm if cluster <= most => Line::Spendable,
@@ -214,15 +212,13 @@ impl Coins {
             };
             let is_recovery = known.moved.as_ref().is_some_and(|moved| moved.is_recovery);
             for (outpoint, to) in known.outpoints(txid).zip(&known.tx.output) {
-                let Some(key) = wallet.keys.owner(&to.script_pubkey) else { continue };
-                if spent.contains(&outpoint) || wallet.graph.mined_spender(&outpoint).is_some() {
+                let Some(key) = purse.keys.owner(&to.script_pubkey) else { continue };
+                if spent.contains(&outpoint) || purse.graph.mined_spender(&outpoint).is_some() {
                     continue;
                 }
                 let (value, tokens) =
                     (to.value.to_sat(), known.created(outpoint.vout).unwrap_or_default().0);
-                if tokens > 0
-                    && overtaken.contains(&txid)
-                    && !wallet.entries.contains_key(&outpoint)
+                if tokens > 0 && overtaken.contains(&txid) && !purse.entries.contains_key(&outpoint)
                 {
                     continue;
                 }
@@ -240,17 +236,17 @@ impl Coins {
                     confirmed: false,
                     chain: cluster,
                     is_promised: is_promised(&outpoint)
-                        || wallet.on_full_chains.contains(&outpoint),
-                    may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
+                        || purse.run.on_full_chains.contains(&outpoint),
+                    may_be_spent: purse.may_be_spent_in_gap(&outpoint),
                 };
-                coins.add(wallet, output, or_claimed(&outpoint, Some(output.key), line), true);
+                coins.add(purse, output, or_claimed(&outpoint, Some(output.key), line), true);
             }
         }
         coins
     }
 
-    fn add(&mut self, wallet: &Wallet, output: Spendable, line: Line, is_counted: bool) {
-        if !wallet.keys.is_in_ring(output.key) {
+    fn add(&mut self, purse: &Purse, output: Spendable, line: Line, is_counted: bool) {
+        if !purse.keys.is_in_ring(output.key) {
             return self.uncounted.extend((line == Line::Spendable).then_some(output));
         }
         self.tokens.add(line, output.tokens);
@@ -312,10 +308,19 @@ impl Coins {
     }
 }
 
-impl Wallet {
+impl Purse<'_> {
+    pub fn coins(&self) -> Coins {
+        self.coins_within(MAX_CLUSTER)
+    }
+
+    /// The same, if outputs wait for a block only in a cluster of more than `most`.
+    pub fn coins_within(&self, most: usize) -> Coins {
+        Coins::within(self, most)
+    }
+
     /// What a payment may spend.
-    pub(crate) fn funds(&self) -> Funds {
-        let mut funds = Coins::of(self).for_payment();
+    pub fn funds(&self) -> Funds {
+        let mut funds = self.coins().for_payment();
         for output in funds.coin.iter_mut().chain(&mut funds.tokens) {
             // Providers may have lied about refusing a swap, and its other side can then take this.
             if self.graph.spenders(&output.outpoint).any(|(_, it)| !it.dead) {
@@ -324,18 +329,60 @@ impl Wallet {
         }
         funds
     }
+
+    /// The coin that the order's next swap or lot must spend.
+    pub fn line_coin(&self, order: u64) -> Result<OutPoint, Error> {
+        let coin = self.tip_of(order).ok_or(Error::OrderHeld("its coin is gone"))?.coin;
+        find(&self.coins().for_trade(), coin).map(|_| coin).ok_or(COIN_IS_BUSY)
+    }
+
+    /// The output that a quote's next fill must spend, if it has an order. It refuses unless that is in `stock`.
+    pub fn line_output(&self, item: u64, stock: &Funds) -> Result<Option<Spendable>, Error> {
+        self.pause_for_row(item).map_or(Ok(()), |why| Err(Error::OrderHeld(why)))?;
+        let output = |link: Option<Link>| find(stock, link?.coin);
+        self.link_of_quote(item).map(|link| output(link).ok_or(COIN_IS_BUSY)).transpose()
+    }
+
+    pub fn can_swap(&self, coin: &OutPoint) -> bool {
+        let funds = self.coins().for_swap();
+        funds.coin.iter().chain(&funds.tokens).any(|output| output.outpoint == *coin)
+    }
+
+    /// What their replacements would have to spend.
+    fn racing_inputs(&self) -> impl Iterator<Item = OutPoint> {
+        let swaps = self.run.racing.iter().filter_map(|id| self.newest_version(*id).ok());
+        swaps.flat_map(|(_, swap)| swap.spends())
+    }
+
+    /// What this wallet may bring to a swap: outputs that the other side can check against its own
+    /// ledger, if need be by replaying their unconfirmed ancestors.
+    pub fn swap_funds(&self, ledger: &dyn Ledger) -> Result<Funds, Error> {
+        self.swap_funds_among(&self.coins(), ledger)
+    }
+
+    pub fn swap_funds_among(&self, coins: &Coins, ledger: &dyn Ledger) -> Result<Funds, Error> {
+        let mut funds = coins.for_swap();
+        let unconfirmed = funds.tokens.iter().filter(|it| !it.confirmed).map(|it| it.outpoint);
+        let view = WithPending::new(self, ledger, &Lineage::of(self.graph, unconfirmed, &[]))?;
+        let is_sure = |at: &OutPoint| view.entry(at).is_some() && !view.is_unsure(at);
+        funds.tokens.retain(|output| output.confirmed || is_sure(&output.outpoint));
+        funds.retain(|it| {
+            it.confirmed || Lineage::of(self.graph, [it.outpoint], &[]).can_be_shown()
+        });
+        Ok(funds)
+    }
 }
 
 /// The leading transactions whose tokens have already moved, in blocks that providers have pruned. Each
 /// was mined there or has lost, so only the ledger tells what is on its outputs. `open` has parents first.
-fn overtaken_by_ledger(wallet: &Wallet, open: impl Iterator<Item = Txid>) -> BTreeSet<Txid> {
+fn overtaken_by_ledger(purse: &Purse, open: impl Iterator<Item = Txid>) -> BTreeSet<Txid> {
     let mut overtaken = BTreeSet::new();
-    for txid in open.filter(|&txid| wallet.may_lie_in_gap(txid) && wallet.view().is_leading(txid)) {
-        let transfer = wallet.graph.txs[&txid].moved.iter().filter(|moved| !moved.is_recovery);
+    for txid in open.filter(|&txid| purse.may_lie_in_gap(txid) && purse.view().is_leading(txid)) {
+        let transfer = purse.graph.txs[&txid].moved.iter().filter(|moved| !moved.is_recovery);
         let is_gone = |(from, _): &(OutPoint, _)| {
             let is_to_come =
-                wallet.graph.open.contains(&from.txid) && !overtaken.contains(&from.txid);
-            !is_to_come && !wallet.entries.contains_key(from)
+                purse.graph.open.contains(&from.txid) && !overtaken.contains(&from.txid);
+            !is_to_come && !purse.entries.contains_key(from)
         };
         if transfer.flat_map(|moved| &moved.spent).any(is_gone) {
             overtaken.insert(txid);
@@ -357,8 +404,8 @@ fn joined<'a, L, R>(
 }
 
 /// Whether the base chain lets an output be spent after the block at `height`.
-fn is_ripe(wallet: &Wallet, outpoint: &OutPoint, coin: &Coin, height: u32) -> bool {
-    let is_pegout = || wallet.graph.txs.get(&outpoint.txid).is_some_and(|it| is_pegout(&it.tx));
+fn is_ripe(purse: &Purse, outpoint: &OutPoint, coin: &Coin, height: u32) -> bool {
+    let is_pegout = || purse.graph.txs.get(&outpoint.txid).is_some_and(|it| is_pegout(&it.tx));
     let Some(depth) = height.checked_sub(coin.height) else { return false };
     match coin.coinbase {
         true => depth >= COINBASE_MATURITY_BLOCKS,
@@ -369,4 +416,13 @@ fn is_ripe(wallet: &Wallet, outpoint: &OutPoint, coin: &Coin, height: u32) -> bo
 /// Whether an entry would count as a token input in the block after `height`.
 fn is_mature(entry: &Entry, height: u32) -> bool {
     entry.recovered.is_none_or(|recovered| recovered.get() + RECOVERY_BLOCKS <= height + 1)
+}
+
+fn find(funds: &Funds, coin: OutPoint) -> Option<Spendable> {
+    funds.coin.iter().chain(&funds.tokens).find(|output| output.outpoint == coin).copied()
+}
+
+/// An output of a swap that is only rehearsed.
+pub(crate) fn made_up(vout: u32) -> OutPoint {
+    OutPoint::new(bitcoin::Txid::all_zeros(), vout)
 }

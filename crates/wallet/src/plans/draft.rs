@@ -6,85 +6,16 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::absolute::LockTime;
-use bitcoin::transaction::Version;
-use bitcoin::{
-    Amount, OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid, Witness,
-};
+use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
 
-use crate::coins::Spendable;
-use crate::error::coin;
-use crate::keys::{Branch, KeyId};
-use crate::limits::{
-    FEE_RATE_KVB, MAX_INPUTS, MAX_RELAYED_FEE_KVB, MAX_RELAYED_VBYTES, MAX_SHARE_INPUTS,
+use crate::base::{
+    Error, Fee, INPUT_VBYTES, MAX_INPUTS, MAX_RELAYED_FEE_KVB, MAX_RELAYED_VBYTES,
+    MAX_SHARE_INPUTS, OUTPUT_VBYTES, coin, output, transaction, value_of,
 };
-use crate::pending::ancestry;
-use crate::{Error, Wallet};
-
-/// A taproot input with its signature: 57.5 virtual bytes, rounded up.
-pub(crate) const INPUT_VBYTES: u64 = 58;
-/// The part of that which signing adds.
-pub(crate) const SIGNATURE_VBYTES: u64 = 17;
-pub(crate) const OUTPUT_VBYTES: u64 = 43;
-
-/// An input that lets its transaction be replaced.
-pub(crate) fn input(outpoint: OutPoint) -> TxIn {
-    TxIn {
-        previous_output: outpoint,
-        sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
-        ..TxIn::default()
-    }
-}
-
-pub(crate) fn output(value: u64, script_pubkey: ScriptBuf) -> TxOut {
-    TxOut { value: Amount::from_sat(value), script_pubkey }
-}
-
-pub(crate) fn transaction(input: Vec<TxIn>, output: Vec<TxOut>) -> Transaction {
-    Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output }
-}
-
-pub(crate) fn value_of<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
-    outputs.into_iter().fold(0, |sum, output| sum.saturating_add(output.value.to_sat()))
-}
-
-/// How a transaction is to be paid for.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Fee {
-    /// Base units for 1,000 virtual bytes, for the transaction and its unconfirmed ancestors.
-    pub rate: u64,
-    pub replaced: Option<Replaced>,
-    /// The [coin of the order's key](crate::key_coin), which is chosen whether or not it is needed.
-    pub key_coin: Option<OutPoint>,
-}
-
-/// What a replacement must beat, by BIP125.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Replaced {
-    /// The fees of all that it evicts. Full nodes want that, and the least rate on top.
-    pub fee: u64,
-    /// The highest rate that one of its rivals has by itself.
-    pub rate: u64,
-}
-
-impl Fee {
-    pub fn at(rate: u64) -> Self {
-        Self { rate, replaced: None, key_coin: None }
-    }
-
-    pub fn of(&self, vbytes: u64) -> u64 {
-        self.with_parents(vbytes, 0)
-    }
-
-    /// The same for a transaction whose unconfirmed ancestors pay `owed` too little for the rate.
-    fn with_parents(&self, vbytes: u64, owed: u64) -> u64 {
-        let at = |rate: u64| (rate * vbytes).div_ceil(1000);
-        let step = *FEE_RATE_KVB.start();
-        let asked = self.replaced.map(|old| (old.fee + at(step)).max(at(old.rate + step)));
-        (at(self.rate) + owed).max(asked.unwrap_or(0))
-    }
-}
+use crate::facts::ancestry;
+use crate::keys::{Branch, KeyId};
+use crate::plans::{Purse, Spendable};
 
 #[derive(Clone, Default)]
 pub(crate) struct Draft {
@@ -174,16 +105,11 @@ pub(crate) struct Funded {
     pub change: bool,
 }
 
-impl Wallet {
-    /// The script of the next key on `branch`. It is handed out only if the transaction is signed.
-    pub(crate) fn next_script(&self, branch: Branch) -> ScriptBuf {
-        self.keys.script(self.keys.next(branch))
-    }
-
+impl Purse<'_> {
     /// The same for the base-coin change of a transaction that `spends` these outputs.
-    pub(crate) fn change_script(&self, spends: impl Iterator<Item = OutPoint>) -> ScriptBuf {
+    pub fn change_script(&self, spends: impl Iterator<Item = OutPoint>) -> ScriptBuf {
         let (branch, unmined) =
-            (Branch::CoinChange, ancestry(&self.graph, spends.map(|it| it.txid)));
+            (Branch::CoinChange, ancestry(self.graph, spends.map(|it| it.txid)));
         let paid = unmined.iter().flat_map(|txid| self.keys.paid_by(&self.graph.txs[txid].tx));
         let paid = paid.filter(|key| key.branch == branch).map(|key| key.index);
         self.keys.script(KeyId { branch, index: self.keys.ring(branch).next_behind(paid) })
@@ -191,7 +117,7 @@ impl Wallet {
 
     /// Adds BIP371's fields, by which a signer finds its keys and knows its change. They are for the
     /// owner alone, so a swap's other side never gets them.
-    pub(crate) fn with_key_origins(&self, mut psbt: Psbt) -> Psbt {
+    pub fn with_key_origins(&self, mut psbt: Psbt) -> Psbt {
         let fields = |output: Option<&TxOut>| {
             let key = self.keys.owner(&output?.script_pubkey)?;
             let (internal, origin) =
@@ -209,13 +135,13 @@ impl Wallet {
         psbt
     }
 
-    pub(crate) fn carrier(&self, branch: Branch) -> TxOut {
-        output(self.network.dust, self.next_script(branch))
+    pub fn carrier(&self, branch: Branch) -> TxOut {
+        output(self.network.dust, self.keys.next_script(branch))
     }
 
-    pub(crate) fn spend(&self, draft: &mut Draft, chosen: &[Spendable]) {
+    pub fn spend(&self, draft: &mut Draft, chosen: &[Spendable]) {
         for coin in chosen {
-            let mut input = self.input(coin.outpoint);
+            let mut input = self.network.input(coin.outpoint);
             if coin.recovered {
                 input.sequence = Sequence::from_height(RECOVERY_BLOCKS as u16);
             }
@@ -224,7 +150,7 @@ impl Wallet {
     }
 
     /// An order that gives no tokens spends no token output, whatever its key names.
-    pub(crate) fn choose_tokens(
+    pub fn choose_tokens(
         &self,
         held: &[Spendable],
         tokens: u64,
@@ -237,7 +163,7 @@ impl Wallet {
     }
 
     /// Adds token inputs for `tokens`, and an output for what they hold beyond that.
-    pub(crate) fn fund_tokens(
+    pub fn fund_tokens(
         &self,
         draft: &mut Draft,
         held: Vec<Spendable>,
@@ -249,7 +175,7 @@ impl Wallet {
     }
 
     /// The same with just these inputs, which must hold enough.
-    pub(crate) fn give_tokens(&self, draft: &mut Draft, chosen: &[Spendable], tokens: u64) {
+    pub fn give_tokens(&self, draft: &mut Draft, chosen: &[Spendable], tokens: u64) {
         self.spend(draft, chosen);
         let change = chosen.iter().map(|output| output.tokens).sum::<u64>() - tokens;
         if change > 0 {
@@ -259,7 +185,7 @@ impl Wallet {
 
     /// Adds inputs from `coins` until they cover the draft's outputs, `more` and the fee. Returns
     /// the fee, which includes room for change, and what is left for that change.
-    pub(crate) fn fund_coin(
+    pub fn fund_coin(
         &self,
         draft: &mut Draft,
         mut coins: Vec<Spendable>,
@@ -286,7 +212,7 @@ impl Wallet {
         let key_coin = coins.iter().find(|coin| Some(coin.outpoint) == fee.key_coin);
         let deficit = key_coin.map_or(0, |coin| input_fee.saturating_sub(coin.value));
         // The choice of coins decides what is owed for their parents, and that may change the choice.
-        let mut allowed = self.owed_for_parents(draft.spends(), fee.rate);
+        let mut allowed = self.graph.owed_for_parents(draft.spends(), fee.rate);
         let (chosen, owed, from_proceeds) = loop {
             let cost = fee.with_parents(vbytes, allowed) + least_change + deficit;
             let short = paid.saturating_add(cost).saturating_sub(brought(draft));
@@ -299,7 +225,7 @@ impl Wallet {
                 None => return Err(self.short_of_coin(short.saturating_add(input_fee), spendable)),
             };
             let inputs = draft.spends().chain(chosen.iter().map(|coin| coin.outpoint));
-            match self.owed_for_parents(inputs, fee.rate) {
+            match self.graph.owed_for_parents(inputs, fee.rate) {
                 owed if owed <= allowed => break (chosen, owed, from_proceeds),
                 owed => allowed = owed,
             }
@@ -330,31 +256,11 @@ impl Wallet {
         Ok(())
     }
 
-    /// Miners weigh a transaction together with its unconfirmed ancestors. So it has a rate only if
-    /// it also pays what they lack for that rate.
-    pub(crate) fn owed_for_parents(
-        &self,
-        inputs: impl Iterator<Item = OutPoint>,
-        rate: u64,
-    ) -> u64 {
-        self.owed_for(&ancestry(&self.graph, inputs.map(|from| from.txid)), rate)
-    }
-
-    /// What some open transactions together lack for a rate.
-    pub(crate) fn owed_for(&self, txids: &[Txid], rate: u64) -> u64 {
-        let (paid, vbytes) = self.graph.weigh(txids);
-        Fee::at(rate).of(vbytes).saturating_sub(paid)
-    }
-
     /// Takes the fee out of a draft's only output, and gives what is left in that.
-    pub(crate) fn fund_from_payment(
-        &self,
-        mut draft: Draft,
-        fee: Fee,
-    ) -> Result<(u64, Funded), Error> {
+    pub fn fund_from_payment(&self, mut draft: Draft, fee: Fee) -> Result<(u64, Funded), Error> {
         let spendable = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
         let least = self.network.dust_for(&draft.outputs[0].script_pubkey);
-        let for_parents = self.owed_for_parents(draft.spends(), fee.rate);
+        let for_parents = self.graph.owed_for_parents(draft.spends(), fee.rate);
         let cost = fee.with_parents(draft.vbytes(), for_parents);
         let value = spendable.checked_sub(cost).filter(|&value| value >= least);
         let value = value.ok_or_else(|| self.short_of_coin(cost + least, spendable))?;
@@ -364,10 +270,10 @@ impl Wallet {
         Ok((value, Funded { psbt, fee: cost, rate: fee.rate, change: false }))
     }
 
-    /// As [`Wallet::fund`], for a payment to the wallet itself that must outbid or pay for far larger
+    /// As [`Purse::fund`], for a payment to the wallet itself that must outbid or pay for far larger
     /// transactions. Full nodes bound the fee for each of its own bytes, so it may have to be padded.
     /// The padding is dust on the key of its change, which tells it from a split.
-    pub(crate) fn fund_padded(
+    pub fn fund_padded(
         &self,
         mut draft: Draft,
         coins: Vec<Spendable>,
@@ -387,8 +293,8 @@ impl Wallet {
         }
     }
 
-    /// The same as [`Wallet::fund`], with change that holds at least `reserve`. It also gives the size.
-    pub(crate) fn fund_leaving(
+    /// The same as [`Purse::fund`], with change that holds at least `reserve`. It also gives the size.
+    pub fn fund_leaving(
         &self,
         mut draft: Draft,
         coins: Vec<Spendable>,
@@ -405,12 +311,7 @@ impl Wallet {
     }
 
     /// Adds base coin, change and the nonce.
-    pub(crate) fn fund(
-        &self,
-        mut draft: Draft,
-        coins: Vec<Spendable>,
-        fee: Fee,
-    ) -> Result<Funded, Error> {
+    pub fn fund(&self, mut draft: Draft, coins: Vec<Spendable>, fee: Fee) -> Result<Funded, Error> {
         let (paid, left) = self.fund_coin(&mut draft, coins, 0, fee)?;
         let change = left >= self.network.dust;
         let output = change.then(|| output(left, self.change_script(draft.spends())));
@@ -421,6 +322,14 @@ impl Wallet {
         check_relay(vbytes, paid)?;
         let psbt = draft.finish(output, self.network.mark)?;
         Ok(Funded { psbt, fee: paid, rate: fee.rate, change })
+    }
+
+    pub fn draft_to_self(&self, inputs: Vec<(TxIn, TxOut)>, tokens: u64) -> Draft {
+        let mut draft = Draft { inputs, ..Draft::default() };
+        if tokens > 0 {
+            draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
+        }
+        draft
     }
 }
 

@@ -1,63 +1,27 @@
-//! Which coin a new preview's key names. Any input of the order would be [safe](crate::key_coin) for
+//! Which coin a new preview's key names. Any input of the order would be [safe](crate::plans::key_coin) for
 //! that order. The choice decides how the key bears on other orders.
-
-use std::collections::VecDeque;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::Serialize;
 
-use crate::activity::Activity;
-use crate::coins::{Coins, Spendable};
-use crate::limits::REMEMBERED_PREVIEWS;
-use crate::{Error, Side, Wallet};
-
-/// The coins that the latest previews have named, oldest first. They are not saved, and not held.
-#[derive(Clone, Default)]
-pub(crate) struct NamedCoins(VecDeque<OutPoint>);
-
-impl NamedCoins {
-    fn note(&mut self, coin: OutPoint) {
-        self.0.retain(|other| *other != coin);
-        self.0.push_back(coin);
-        if self.0.len() > REMEMBERED_PREVIEWS {
-            self.0.pop_front();
-        }
-    }
-
-    fn recency(&self, coin: OutPoint) -> Option<usize> {
-        self.0.iter().position(|other| *other == coin)
-    }
-}
+use crate::base::REMEMBERED_PREVIEWS;
+use crate::intents::Activity;
+use crate::plans::{Purse, Spendable};
 
 /// One way to fund a previewed order.
 pub(crate) struct Funding<T> {
     pub order: T,
     pub fee: u64,
-    /// What [`Wallet::coin_to_name`] gives for it.
+    /// What [`Purse::coin_to_name`] gives for it.
     pub coin: Option<OutPoint>,
 }
 
-impl Wallet {
-    /// Funds a preview that will give out a new key. `fund` is told which coin to include, if any.
-    pub(crate) fn fund_for_new_key<T>(
-        &mut self,
-        subject: &impl Serialize,
-        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
-    ) -> Result<Funding<T>, Error> {
-        let usual = fund(self, None)?;
-        let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
-        let spare = || with(self.spare_coin(usual.coin?)?).filter(|other| other.fee == usual.fee);
-        let chosen = self.coins_of_ended_orders(subject).into_iter().find_map(with).or_else(spare);
-        let chosen = chosen.unwrap_or(usual);
-        chosen.coin.into_iter().for_each(|coin| self.requests.named.note(coin));
-        Ok(chosen)
-    }
-
+impl Purse<'_> {
     /// The free coins of cancelled or conflicted orders, and of refused children. Those that keys name come first, those for `subject`
     /// before others, and then the newest. A fork or another copy could still carry such an order out. The owner may now
     /// be ordering it anew, so the new order spends that coin if it gives that asset, and at most one of the two is mined.
-    fn coins_of_ended_orders(&self, subject: &impl Serialize) -> Vec<OutPoint> {
-        let (funds, subject) = (Coins::of(self).for_trade(), self.hash_subject(subject));
+    pub fn coins_of_ended_orders(&self, subject: &impl Serialize) -> Vec<OutPoint> {
+        let (funds, subject) = (self.coins().for_trade(), self.hash_subject(subject));
         let is_spurned = |it: &Activity| it.txs.iter().any(|it| self.view().is_spurned(it.0));
         let named = funds.coin.iter().chain(&funds.tokens).filter_map(|output| {
             let coin = output.outpoint;
@@ -80,34 +44,8 @@ impl Wallet {
         named.into_iter().rev().take(REMEMBERED_PREVIEWS).map(|(.., coin)| coin).collect()
     }
 
-    /// Funds an order whose key names no coin, or that has no key. It spends one of those coins if it can.
-    pub(crate) fn fund_anew<T>(
-        &self,
-        subject: &impl Serialize,
-        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
-    ) -> Result<Funding<T>, Error> {
-        let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
-        self.coins_of_ended_orders(subject)
-            .into_iter()
-            .find_map(with)
-            .map_or_else(|| fund(self, None), Ok)
-    }
-
-    /// The first of those that a swap on `side` can spend. An order whose key names no coin begins there.
-    pub fn coin_of_ended_order(&self, side: Side, subject: &impl Serialize) -> Option<OutPoint> {
-        let suits = |coin: &OutPoint| {
-            self.can_swap(coin) && (side == Side::Sell || self.is_base_coin(coin))
-        };
-        self.coins_of_ended_orders(subject).into_iter().find(suits)
-    }
-
-    pub(crate) fn can_swap(&self, coin: &OutPoint) -> bool {
-        let funds = Coins::of(self).for_swap();
-        funds.coin.iter().chain(&funds.tokens).any(|output| output.outpoint == *coin)
-    }
-
     /// A coin to take the place of one that another preview has named, so that both orders can be placed.
-    fn spare_coin(&self, usual: OutPoint) -> Option<OutPoint> {
+    pub fn spare_coin(&self, usual: OutPoint) -> Option<OutPoint> {
         let named = &self.requests.named;
         let coins = named.recency(usual).map(|_| self.funds().coin)?;
         let least = coins.iter().find(|coin| coin.outpoint == usual)?.value;
@@ -118,11 +56,7 @@ impl Wallet {
 
     /// The input of a new order that its key should name, which is the `wanted` one if it has that. An
     /// unconfirmed input goes next, so that a cancellation of its parent ends the key with the order.
-    pub(crate) fn coin_to_name(
-        &self,
-        tx: &Transaction,
-        wanted: Option<OutPoint>,
-    ) -> Option<OutPoint> {
+    pub fn coin_to_name(&self, tx: &Transaction, wanted: Option<OutPoint>) -> Option<OutPoint> {
         let inputs = tx.input.iter().filter(|input| self.can_tag(input));
         inputs.map(|input| input.previous_output).max_by_key(|coin| {
             let is_unconfirmed = self.graph.open.contains(&coin.txid);

@@ -1,54 +1,18 @@
 //! Listing the wallet's outputs, and the payments to itself that split and merge them.
 
-use std::cmp::Reverse;
-
 use bitcoin::OutPoint;
-use kestrel_ledger::Payload;
 
-use crate::api::{Holding, Kind, Output, OutputState, Outputs};
-use crate::coins::{Coins, Line, Spendable};
-use crate::draft::{Draft, Fee, INPUT_VBYTES, output};
+use crate::api::{Holding, Kind};
+use crate::base::{Error, Fee, INPUT_VBYTES, MAX_INPUTS, MAX_PARTS, MAX_PAYLOAD_BYTES, output};
 use crate::keys::{Branch, KeyId};
-use crate::limits::{MAX_INPUTS, MAX_PARTS, MAX_PAYLOAD_BYTES};
-use crate::plan::Plan;
-use crate::{Error, Ledger, Wallet};
+use crate::plans::{Draft, Line, Plan, Planner, Purse, Spendable};
 
-impl Wallet {
-    /// What the wallet will hold once its unconfirmed transactions are mined: those with tokens
-    /// first, and the largest first. What was mined after the last whole block counts as unconfirmed.
-    pub fn outputs(&mut self, ledger: &dyn Ledger) -> Result<Outputs, Error> {
-        self.ready(ledger)?;
-        let (coins, (block, incomplete)) = (Coins::of(self), self.last_whole_block(ledger)?);
-        let is_mined = |at| self.graph.coins.get(&at).is_some_and(|it| it.height <= block.height);
-        let describe = |&(output, line): &(Spendable, Line)| Output {
-            outpoint: output.outpoint,
-            address: self.address_of(output.key),
-            label: self.label_of_deposit(&self.keys.script(output.key), output.outpoint.txid),
-            tokens: output.tokens.into(),
-            coin: output.value.into(),
-            confirmed: is_mined(output.outpoint),
-            state: match line {
-                _ if output.is_stranded() => OutputState::Stranded,
-                Line::Spendable => OutputState::Spendable,
-                Line::Contested => OutputState::Swappable,
-                Line::Offered => OutputState::Offered,
-                Line::Maturing => OutputState::Maturing,
-                Line::Waiting | Line::Detached | Line::Pruned | Line::WithTokens => {
-                    OutputState::Waiting
-                }
-            },
-        };
-        let mut outputs: Vec<_> = coins.outputs().iter().map(describe).collect();
-        outputs.sort_by_key(|output| Reverse((output.tokens, output.coin)));
-        Ok(Outputs { block, outputs, incomplete })
-    }
-
-    pub(crate) fn plan_split(
+impl Planner<'_> {
+    pub fn plan_split(
         &self,
         asset: Holding,
         named: Option<OutPoint>,
         parts: u32,
-        fee: Fee,
     ) -> Result<Plan, Error> {
         if !(2..=MAX_PARTS).contains(&parts) {
             return Err(Error::BadAmount(format!(
@@ -57,14 +21,77 @@ impl Wallet {
         }
         let outputs = self.spendable(asset, named.as_slice())?.into_iter();
         let largest = outputs.max_by_key(|output| {
-            (Some(output.outpoint) == fee.key_coin, output.tokens, output.value)
+            (Some(output.outpoint) == self.fee.key_coin, output.tokens, output.value)
         });
         let largest = largest.ok_or_else(|| too_few("an output", asset))?;
-        self.split(largest, parts.into(), self.funds().coin, fee)
+        self.split(largest, parts.into(), self.funds().coin, self.fee)
     }
 
+    /// Joins the `named` outputs, or else as many of the smallest as fit in a transaction.
+    pub fn plan_merge(&self, asset: Holding, named: &[OutPoint]) -> Result<Plan, Error> {
+        let mut outputs = self.spendable(asset, named)?;
+        let stranded = self.stranded();
+        if named.is_empty() {
+            let is_keys = |output: &Spendable| Some(output.outpoint) == self.fee.key_coin;
+            outputs.retain(|output| {
+                is_keys(output) || output.tokens > 0 || output.value > self.fee.of(INPUT_VBYTES)
+            });
+            outputs.sort_by_key(|output| {
+                (!is_keys(output), !output.confirmed, output.tokens, output.value)
+            });
+            outputs.truncate(MAX_INPUTS);
+        }
+        let frees_coin =
+            outputs.iter().any(|it| stranded.iter().any(|its| its.outpoint == it.outpoint));
+        match outputs.len() {
+            0 | 1 if !frees_coin => Err(too_few("two outputs", asset)),
+            ..=MAX_INPUTS => self.merge(&outputs, self.funds().coin),
+            _ => Err(Error::TooManyInputs),
+        }
+    }
+
+    /// Moves the tokens of `outputs` to one output, and their base coin to another.
+    pub fn merge(&self, outputs: &[Spendable], coins: Vec<Spendable>) -> Result<Plan, Error> {
+        let mut draft = Draft::default();
+        self.spend(&mut draft, outputs);
+        if let tokens @ 1.. = outputs.iter().map(|output| output.tokens).sum() {
+            draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
+        }
+        Ok(Plan::new(Kind::Send, None, self.fund(draft, coins, self.fee)?, 0, 0))
+    }
+
+    /// The base coin that plain transactions have sent to token keys. It can hold no tokens on any
+    /// fork, so spending it detaches none.
+    fn stranded(&self) -> Vec<Spendable> {
+        let coins = self.coins();
+        let free = coins.outputs().iter().filter(|(_, line)| *line == Line::Spendable);
+        free.map(|it| it.0).filter(|it| self.can_free(it)).collect()
+    }
+
+    /// The `named` outputs, or all that a payment would choose first and the stranded coin.
+    pub fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>, Error> {
+        let funds = self.funds();
+        let mut outputs = if asset == Holding::Tokens {
+            funds.tokens
+        } else {
+            [funds.coin, self.stranded()].concat()
+        };
+        if named.is_empty() {
+            outputs.retain(|output| !output.is_promised);
+        } else {
+            let wanted = std::collections::BTreeSet::from_iter(named);
+            outputs.retain(|output| wanted.contains(&output.outpoint));
+        }
+        match named.iter().find(|&at| outputs.iter().all(|output| output.outpoint != *at)) {
+            Some(at) => Err(Error::WrongState(format!("{at} is no spendable output of {asset}"))),
+            None => Ok(outputs),
+        }
+    }
+}
+
+impl Purse<'_> {
     /// Divides an output's tokens, or its base coin if it has none, into nearly equal parts.
-    pub(crate) fn split(
+    pub fn split(
         &self,
         whole: Spendable,
         parts: u64,
@@ -103,83 +130,8 @@ impl Wallet {
         Ok(Plan::new(Kind::Send, None, self.fund(draft, coins, fee)?, 0, 0))
     }
 
-    /// Joins the `named` outputs, or else as many of the smallest as fit in a transaction.
-    pub(crate) fn plan_merge(
-        &self,
-        asset: Holding,
-        named: &[OutPoint],
-        fee: Fee,
-    ) -> Result<Plan, Error> {
-        let mut outputs = self.spendable(asset, named)?;
-        let stranded = self.stranded();
-        if named.is_empty() {
-            let is_keys = |output: &Spendable| Some(output.outpoint) == fee.key_coin;
-            outputs.retain(|output| {
-                is_keys(output) || output.tokens > 0 || output.value > fee.of(INPUT_VBYTES)
-            });
-            outputs.sort_by_key(|output| {
-                (!is_keys(output), !output.confirmed, output.tokens, output.value)
-            });
-            outputs.truncate(MAX_INPUTS);
-        }
-        let frees_coin =
-            outputs.iter().any(|it| stranded.iter().any(|its| its.outpoint == it.outpoint));
-        match outputs.len() {
-            0 | 1 if !frees_coin => Err(too_few("two outputs", asset)),
-            ..=MAX_INPUTS => self.merge(&outputs, self.funds().coin, fee),
-            _ => Err(Error::TooManyInputs),
-        }
-    }
-
-    /// Moves the tokens of `outputs` to one output, and their base coin to another.
-    pub(crate) fn merge(
-        &self,
-        outputs: &[Spendable],
-        coins: Vec<Spendable>,
-        fee: Fee,
-    ) -> Result<Plan, Error> {
-        let mut draft = Draft::default();
-        self.spend(&mut draft, outputs);
-        if let tokens @ 1.. = outputs.iter().map(|output| output.tokens).sum() {
-            draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
-        }
-        Ok(Plan::new(Kind::Send, None, self.fund(draft, coins, fee)?, 0, 0))
-    }
-
-    /// The base coin that plain transactions have sent to token keys. It can hold no tokens on any
-    /// fork, so spending it detaches none.
-    fn stranded(&self) -> Vec<Spendable> {
-        let coins = Coins::of(self);
-        let free = coins.outputs().iter().filter(|(_, line)| *line == Line::Spendable);
-        free.map(|it| it.0).filter(|it| self.can_free(it)).collect()
-    }
-
-    pub(crate) fn can_free(&self, output: &Spendable) -> bool {
+    pub fn can_free(&self, output: &Spendable) -> bool {
         output.is_stranded() && output.confirmed && self.is_plain_payment(&output.outpoint)
-    }
-
-    pub(crate) fn is_plain_payment(&self, output: &OutPoint) -> bool {
-        Payload::from_transaction(&self.graph.txs[&output.txid].tx).is_err()
-    }
-
-    /// The `named` outputs, or all that a payment would choose first and the stranded coin.
-    fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>, Error> {
-        let funds = self.funds();
-        let mut outputs = if asset == Holding::Tokens {
-            funds.tokens
-        } else {
-            [funds.coin, self.stranded()].concat()
-        };
-        if named.is_empty() {
-            outputs.retain(|output| !output.is_promised);
-        } else {
-            let wanted = std::collections::BTreeSet::from_iter(named);
-            outputs.retain(|output| wanted.contains(&output.outpoint));
-        }
-        match named.iter().find(|&at| outputs.iter().all(|output| output.outpoint != *at)) {
-            Some(at) => Err(Error::WrongState(format!("{at} is no spendable output of {asset}"))),
-            None => Ok(outputs),
-        }
     }
 }
 

@@ -6,14 +6,10 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, Transaction};
 use kestrel_ledger::Payload;
 
-use crate::coins::{Funds, Spendable};
-use crate::draft::Fee;
-use crate::graph::spends;
+use crate::base::{Error, Fee, MAX_CLUSTER, spends};
+use crate::facts::{cluster, too_long_chain};
 use crate::keys::Branch;
-use crate::limits::MAX_CLUSTER;
-use crate::lineage::too_long_chain;
-use crate::pending::cluster;
-use crate::{Error, Wallet};
+use crate::plans::{Funds, Purse, Spendable};
 
 pub(crate) struct Overlay {
     funds: Funds,
@@ -29,8 +25,8 @@ impl Overlay {
     }
 
     /// What funds the next transaction. It refuses if the change would have to wait for a block.
-    pub fn next(&self, wallet: &Wallet) -> Result<(Funds, Fee), Error> {
-        let kin = cluster(&wallet.graph, self.spent.iter().map(|from| from.txid));
+    pub fn next(&self, purse: &Purse) -> Result<(Funds, Fee), Error> {
+        let kin = cluster(purse.graph, self.spent.iter().map(|from| from.txid));
         match kin.len() + self.transactions <= MAX_CLUSTER {
             true => Ok((self.funds.clone(), self.fee)),
             false => Err(too_long_chain()),
@@ -38,7 +34,7 @@ impl Overlay {
     }
 
     /// Takes a transaction that the wallet has planned, whose payload therefore names all of its tokens.
-    pub fn apply(&mut self, wallet: &Wallet, tx: &Transaction) {
+    pub fn apply(&mut self, purse: &Purse, tx: &Transaction) {
         self.transactions += 1;
         self.spent.extend(spends(tx));
         self.funds.retain(|output| !self.spent.contains(&output.outpoint));
@@ -48,7 +44,7 @@ impl Overlay {
         };
         let txid = tx.compute_txid();
         for (vout, output) in (0..).zip(&tx.output) {
-            let Some(key) = wallet.keys.owner(&output.script_pubkey) else { continue };
+            let Some(key) = purse.keys.owner(&output.script_pubkey) else { continue };
             let tokens = amounts.iter().find(|(at, _)| *at == vout).map_or(0, |(_, it)| it.0);
             let (outpoint, value) = (OutPoint::new(txid, vout), output.value.to_sat());
             let change = Spendable::unconfirmed(outpoint, key, value, tokens);

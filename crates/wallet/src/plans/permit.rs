@@ -1,8 +1,9 @@
 //! The one question before any transaction is signed: whether the wallet stands at a current block.
 
-use crate::{Error, Ledger, Wallet};
+use crate::base::{Error, Ledger};
+use crate::plans::Purse;
 
-/// Only [`Wallet::permit`] makes one, and every signature of a transaction takes one. An order asks once
+/// Only [`Purse::permit`] makes one, and every signature of a transaction takes one. An order asks once
 /// for all of its signatures, so it never stops halfway.
 #[derive(Clone, Copy)]
 pub(crate) struct Permit<'a>(&'a dyn Ledger);
@@ -14,18 +15,13 @@ impl<'a> Permit<'a> {
     }
 }
 
-impl Wallet {
-    /// Also refuses while the node shows an older block than the wallet has followed, or is stopping.
-    pub(crate) fn permit<'a>(&mut self, ledger: &'a dyn Ledger) -> Result<Permit<'a>, Error> {
+impl Purse<'_> {
+    /// It refuses unless the wallet has followed the ledger to a synced block, and is not stopping.
+    pub fn permit<'a>(&self, ledger: &'a dyn Ledger) -> Result<Permit<'a>, Error> {
         if self.requests.is_closed {
             return Err(Error::Stopping);
         }
-        self.ready(ledger)?;
+        self.check_ready(ledger)?;
         if self.is_at(ledger) { Ok(Permit(ledger)) } else { Err(Error::Unsynced) }
-    }
-
-    /// The same for a caller that signs nothing itself, or not yet.
-    pub fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
-        self.permit(ledger).map(drop)
     }
 }

@@ -1,19 +1,17 @@
 //! The transaction that each new order needs, with its coins chosen.
 
-use bitcoin::{OutPoint, ScriptBuf, TxOut};
+use bitcoin::{OutPoint, Psbt, ScriptBuf};
 use kestrel_ledger::Tokens;
+use kestrel_messages::tags::is_tag;
 
-use crate::activity::Role;
 use crate::api::{Kind, Units};
-use crate::batch::Later;
-use crate::check::Net;
-use crate::coins::{Coins, Funds};
-use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
-use crate::error::coin;
+use crate::base::{
+    Destination, Error, Fee, INPUT_VBYTES, Ledger, MAX_COIN, MAX_INPUTS, Net, PreviewKey, amount,
+    output, rests_on,
+};
+use crate::intents::{Action, Item, Offer, Role};
 use crate::keys::Branch;
-use crate::limits::{MAX_COIN, MAX_INPUTS};
-use crate::order::{Item, amount};
-use crate::{Action, Destination, Error, Ledger, Network, Offer, Wallet};
+use crate::plans::{Draft, Funded, Funds, Later, Purse};
 
 pub(crate) struct Plan {
     pub item: Item,
@@ -45,79 +43,68 @@ impl Plan {
     }
 }
 
-impl Network {
-    pub(crate) fn coin_payment(&self, script: ScriptBuf, units: Units) -> Result<TxOut, Error> {
-        let (value, least) = (amount(units, MAX_COIN)?, self.dust_for(&script));
-        (value >= least).then(|| output(value, script)).ok_or_else(|| {
-            Error::BadAmount(format!("full nodes relay no payment of under {}", coin(least)))
-        })
-    }
-}
-
 /// Plans the first transaction of any action, at one fee rate.
 pub(crate) struct Planner<'a> {
-    wallet: &'a Wallet,
-    ledger: &'a dyn Ledger,
+    purse: Purse<'a>,
+    pub(super) ledger: &'a dyn Ledger,
     /// What the trader has named. An amendment's default depends on what it replaces.
-    rate: Option<u64>,
-    fee: Fee,
+    pub(super) rate: Option<u64>,
+    pub(super) fee: Fee,
 }
+rests_on!(Planner.purse: Purse);
 
 impl<'a> Planner<'a> {
     pub fn new(
-        wallet: &'a Wallet,
+        purse: Purse<'a>,
         ledger: &'a dyn Ledger,
         rate: Option<u64>,
         key_coin: Option<OutPoint>,
     ) -> Self {
-        let fee = Fee { key_coin, ..Fee::at(rate.unwrap_or(wallet.fee_estimate())) };
-        Self { wallet, ledger, rate, fee }
+        let fee = Fee { key_coin, ..Fee::at(rate.unwrap_or(purse.fee_estimate())) };
+        Self { purse, ledger, rate, fee }
     }
 
     /// `time` is in Unix seconds.
     pub fn plan(&self, time: u64, action: &Action) -> Result<Plan, Error> {
-        let Self { wallet, ledger, rate, fee } = *self;
+        let fee = self.fee;
         match action {
-            Action::Send { to, amount } => match wallet.network.destination(to)? {
+            Action::Send { to, amount } => match self.network.destination(to)? {
                 Destination::Tokens(owner) => self.pay_tokens(owner, *amount),
                 Destination::Coin(script) => self.pay_coin(script, to, *amount),
             },
-            Action::SendMany(payees) => wallet.plan_batch(payees, fee),
+            Action::SendMany(payees) => self.plan_batch(payees),
             Action::Sell { tokens, price, seconds } => {
-                let ends = seconds.map(|seconds| wallet.end_after(time, seconds)).transpose()?;
+                let ends = seconds.map(|seconds| self.end_after(time, seconds)).transpose()?;
                 let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
-                let (coins, plan) =
-                    (Coins::of(wallet), |funds| wallet.plan_sell(lot, ends, funds, fee));
+                let (coins, plan) = (self.coins(), |funds| self.plan_sell(lot, ends, funds, fee));
                 // An offer that is lost with the purchase of its tokens costs nothing, and nobody can have taken it.
                 plan(coins.for_payment()).or_else(|_| plan(coins.for_trade()))
             }
             Action::Resell { id, tokens, price } => {
                 let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
-                wallet.plan_sell(lot, None, wallet.returned_by_cancellation(*id)?, fee)
+                self.plan_sell(lot, None, self.returned_by_cancellation(*id)?, fee)
             }
             Action::Take(offer) => self.take(offer),
-            Action::Reattach => wallet.plan_reattach(ledger, fee),
-            Action::Cancel(id) => wallet.plan_cancel(*id, rate),
-            Action::Migrate => wallet.plan_migrate(fee),
-            Action::Split { asset, output, parts } => {
-                wallet.plan_split(*asset, *output, *parts, fee)
-            }
-            Action::Merge { asset, outputs } => wallet.plan_merge(*asset, outputs, fee),
-            Action::Bump(id) => wallet.plan_bump(ledger, *id, rate),
+            Action::Reattach => self.plan_reattach(),
+            Action::Cancel(id) => self.canceller().plan_cancel(*id, self.rate),
+            Action::Migrate => self.plan_migrate(),
+            Action::Split { asset, output, parts } => self.plan_split(*asset, *output, *parts),
+            Action::Merge { asset, outputs } => self.plan_merge(*asset, outputs),
+            Action::Bump(id) => self.plan_bump(*id),
             Action::Quote(_) => Err(Error::BadRequest("a quote has no transaction".into())),
         }
     }
 
     fn pay_tokens(&self, to: kestrel_ledger::Owner, units: Option<Units>) -> Result<Plan, Error> {
-        let Self { wallet, fee, .. } = *self;
-        let funds = wallet.funds();
+        let fee = self.fee;
+        let funds = self.funds();
         let all = funds.tokens.iter().map(|output| output.tokens).sum::<u64>().max(1);
         let tokens = units.map_or(Ok(all), |units| amount(units, u64::MAX))?;
         let mut draft = Draft::default();
-        draft.pay_tokens(wallet.carrier_for(&to), tokens);
+        draft.pay_tokens(self.network.carrier_for(&to), tokens);
         let carrier = draft.outputs[0].value.to_sat();
-        wallet.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
-        let funded = wallet.fund(draft, funds.coin, fee)?;
+        self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
+        let funded = self.fund(draft, funds.coin, fee)?;
         Ok(Plan::new(
             Kind::Send,
             Some(to.to_string()),
@@ -128,12 +115,12 @@ impl<'a> Planner<'a> {
     }
 
     fn pay_coin(&self, script: ScriptBuf, to: &str, units: Option<Units>) -> Result<Plan, Error> {
-        let Self { wallet, fee, .. } = *self;
-        let mut coins = wallet.funds().coin;
+        let fee = self.fee;
+        let mut coins = self.funds().coin;
         let mut draft = Draft { outputs: vec![output(0, script.clone())], ..Draft::default() };
         let (value, funded) = if let Some(units) = units {
-            draft.outputs[0] = wallet.network.coin_payment(script, units)?;
-            (draft.outputs[0].value.to_sat(), wallet.fund(draft, coins, fee)?)
+            draft.outputs[0] = self.network.coin_payment(script, units)?;
+            (draft.outputs[0].value.to_sat(), self.fund(draft, coins, fee)?)
         } else {
             coins.retain(|coin| {
                 coin.value > fee.of(INPUT_VBYTES) || Some(coin.outpoint) == fee.key_coin
@@ -141,8 +128,8 @@ impl<'a> Planner<'a> {
             if coins.len() > MAX_INPUTS {
                 return Err(Error::TooManyInputs);
             }
-            wallet.spend(&mut draft, &coins);
-            wallet.fund_from_payment(draft, fee)?
+            self.spend(&mut draft, &coins);
+            self.fund_from_payment(draft, fee)?
         };
         let to = Some(kestrel_ledger::unpaste(to));
         let plan = Plan::new(Kind::Send, to, funded, 0, -i128::from(value));
@@ -150,22 +137,14 @@ impl<'a> Planner<'a> {
     }
 
     fn take(&self, offer: &Offer) -> Result<Plan, Error> {
-        let Self { wallet, ledger, fee, .. } = *self;
-        let funded = wallet.fund(
-            wallet.draft_take(ledger, offer)?,
-            Coins::of(wallet).for_trade().coin,
-            fee,
-        )?;
+        let draft = self.draft_take(self.ledger, offer)?;
+        let funded = self.fund(draft, self.coins().for_trade().coin, self.fee)?;
         Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
     }
 }
 
-impl Wallet {
-    pub(crate) fn carrier_for(&self, to: &kestrel_ledger::Owner) -> TxOut {
-        output(self.network.dust_for(to.script()).max(self.network.dust), to.script().into())
-    }
-
-    pub(crate) fn plan_sell(
+impl Purse<'_> {
+    pub fn plan_sell(
         &self,
         (tokens, price): (u64, u64),
         ends: Option<u64>,
@@ -182,20 +161,73 @@ impl Wallet {
     }
 
     /// The purchase of an offer, still without this wallet's coin.
-    pub(crate) fn draft_take(&self, ledger: &dyn Ledger, offer: &Offer) -> Result<Draft, Error> {
+    pub fn draft_take(&self, ledger: &dyn Ledger, offer: &Offer) -> Result<Draft, Error> {
         if self.own_key(&offer.outpoint).is_some() {
             return Err(Error::BadOffer("it is this wallet's own; cancel it instead"));
         }
-        offer.verify(&self.network, ledger)?;
+        offer.verify(self.network, ledger)?;
         if self.graph.mined_spender(&offer.outpoint).is_some() {
             return Err(Error::BadOffer("its output has been spent"));
         }
         let mut draft = Draft {
-            inputs: vec![(offer.input(&self.network), offer.prevout())],
+            inputs: vec![(offer.input(self.network), offer.prevout())],
             outputs: vec![offer.payout()],
             ..Draft::default()
         };
         draft.pay_tokens(self.carrier(Branch::TokenChange), offer.tokens.0);
         Ok(draft)
+    }
+
+    /// Tags an order's transaction before it is signed. One with no key that takes another's place keeps
+    /// the tag that it has. If the key has a `coin`, the order is refused unless it spends that coin.
+    pub fn tag(
+        &self,
+        psbt: &mut Psbt,
+        key: Option<&str>,
+        coin: Option<OutPoint>,
+    ) -> Result<(), Error> {
+        match key {
+            Some(key) => self.put_tag(psbt, &self.tagger(key), coin),
+            None if self.tagged_input(&psbt.unsigned_tx).is_some() => Ok(()),
+            None => {
+                let place = (self.run.id, self.activities.last_id(), self.waiting.newest());
+                self.put_tag(psbt, &self.tagger(&format!("\0{place:?}")), None)
+            }
+        }
+    }
+
+    /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.
+    pub fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<(), Error> {
+        let versions = self.activities.get(id)?.versions(self.graph, Role::Deal);
+        let tagged =
+            versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tag(it.sequence));
+        for old in tagged.filter(|it| self.own_key(&it.previous_output).is_some()) {
+            let new =
+                draft.inputs.iter_mut().find(|it| it.0.previous_output == old.previous_output);
+            new.into_iter().for_each(|(new, _)| new.sequence = old.sequence);
+        }
+        Ok(())
+    }
+
+    /// Gives a plan its order's tag. A bare key does not fix an offer's price, so the opening then has a
+    /// second tag that does. Otherwise offers at two prices could be signed for one output.
+    pub fn tag_plan(
+        &self,
+        plan: &mut Plan,
+        key: Option<&str>,
+        coin: Option<OutPoint>,
+    ) -> Result<(), Error> {
+        let (psbt, is_new) = (&mut plan.funded.psbt, matches!(plan.item, Item::New { .. }));
+        if is_new || key.is_some() {
+            self.tag(psbt, key, coin)?;
+        }
+        match plan.offer {
+            Some((_, price))
+                if is_new && key.is_some() && PreviewKey::binding_of(key).is_none() =>
+            {
+                self.put_tag(psbt, &self.tagger(&format!("\0{price}")), None)
+            }
+            _ => Ok(()),
+        }
     }
 }

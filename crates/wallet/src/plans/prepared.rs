@@ -3,23 +3,18 @@
 use bitcoin::{Psbt, Transaction};
 use serde::{Deserialize, Serialize};
 
-use super::stale::Footing;
-use crate::activity::Role;
 use crate::api::{Units, UnsignedOrder};
-use crate::check::Net;
-use crate::draft::Funded;
-use crate::order::Item;
-use crate::order::series::Step;
-use crate::plan::Plan;
-use crate::{Action, Network, Offer, Order, PreviewKey};
+use crate::base::{Net, Network, PreviewKey};
+use crate::intents::{Action, Item, Offer, Order, Role};
+use crate::plans::{Footing, Funded, Plan, Step};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepared {
-    pub(super) time: u64,
+    pub time: u64,
     action: SavedAction,
     fee_rate: Option<f64>,
     pub(super) key: Option<String>,
-    pub(super) may_cross: bool,
+    pub may_cross: bool,
     /// The tokens and the coin of its preview.
     legs: [Units; 2],
     item: Item,
@@ -33,12 +28,12 @@ pub(crate) struct Prepared {
     stops: Vec<u64>,
     pub(super) footing: Footing,
     /// It has no signature yet.
-    pub(super) offer: Option<Offer>,
+    pub offer: Option<Offer>,
     ending: Option<SavedPsbt>,
 }
 
 impl Prepared {
-    pub(super) fn new(
+    pub fn new(
         time: u64,
         (order, may_cross): (&Order, bool),
         step: &Step,
@@ -69,23 +64,23 @@ impl Prepared {
         }
     }
 
-    pub(super) fn order(&self) -> Order {
+    pub fn order(&self) -> Order {
         Order { fee_rate: self.fee_rate, key: self.key.clone(), ..self.action.0.clone().into() }
     }
 
     /// Whether an order with its key is a repeat. A key that names a coin holds at any fee.
     pub(crate) fn is_for(&self, order: &Order) -> bool {
-        self.subject() == subject(&order.action)
+        self.subject() == subject_of(&order.action)
             && (self.fee_rate == order.fee_rate
                 || PreviewKey::binding_of(self.key.as_deref()).is_some())
     }
 
-    pub(super) fn subject(&self) -> Subject {
-        subject(&self.action.0)
+    pub fn subject(&self) -> Subject {
+        subject_of(&self.action.0)
     }
 
     /// The plan of its transaction, without the offer that rests on that.
-    pub(super) fn plan(&self) -> Plan {
+    pub fn plan(&self) -> Plan {
         let Self { fee, rate, change, least, is_sweep, .. } = *self;
         let funded = Funded { psbt: self.psbt.0.clone(), fee, rate, change };
         Plan {
@@ -100,17 +95,17 @@ impl Prepared {
         &self.psbt.0.unsigned_tx
     }
 
-    pub(super) fn ending(&self) -> Option<Psbt> {
+    pub fn ending(&self) -> Option<Psbt> {
         self.ending.clone().map(|ending| ending.0)
     }
 
     /// All that its signer must sign.
-    pub(super) fn psbts(&self, network: &Network) -> Vec<Psbt> {
+    pub fn psbts(&self, network: &Network) -> Vec<Psbt> {
         let offer = self.offer.as_ref().map(|offer| offer.psbt(network, self.transaction()));
         [self.psbt.0.clone()].into_iter().chain(offer).chain(self.ending()).collect()
     }
 
-    pub(super) fn describe(
+    pub fn describe(
         &self,
         unsigned: u64,
         psbts: Vec<String>,
@@ -152,10 +147,10 @@ impl Prepared {
 }
 
 /// A hash of what is ordered, at whatever fee.
-pub(super) type Subject = [u8; 16];
+pub(crate) type Subject = [u8; 16];
 
-pub(super) fn subject(action: &Action) -> Subject {
-    crate::filter::hash(&Vec::from(SavedAction(action.tidied())))
+pub(crate) fn subject_of(action: &Action) -> Subject {
+    kestrel_messages::filter::hash(&Vec::from(SavedAction(action.tidied())))
 }
 
 /// It is saved as BIP174's bytes, which no upgrade of a library changes.

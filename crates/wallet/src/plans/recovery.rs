@@ -4,10 +4,8 @@ use bitcoin::Transaction;
 use kestrel_ledger::{Entry, Payload, RECOVERY_BLOCKS, SpendProof};
 
 use crate::api::Kind;
-use crate::draft::{Draft, Fee, output};
-use crate::limits::MAX_RELAYED_PROOF_BYTES;
-use crate::plan::Plan;
-use crate::{Error, Ledger, Wallet};
+use crate::base::{Error, MAX_RELAYED_PROOF_BYTES, output};
+use crate::plans::{Draft, Plan, Planner, Purse};
 
 /// The input and the transaction that have detached the entry which `tx` recovers.
 pub(crate) fn recovered_by(tx: &Transaction) -> Option<(u32, Vec<u8>)> {
@@ -17,9 +15,9 @@ pub(crate) fn recovered_by(tx: &Transaction) -> Option<(u32, Vec<u8>)> {
     }
 }
 
-impl Wallet {
+impl Purse<'_> {
     /// The detached entries for which no recovery is on its way, each with the input that spent it.
-    pub(crate) fn unrecovered(&self) -> impl Iterator<Item = (&Entry, u32, &SpendProof)> {
+    pub fn unrecovered(&self) -> impl Iterator<Item = (&Entry, u32, &SpendProof)> {
         let pending = self.graph.pending();
         let sent = pending.iter().filter(|(txid, _)| !self.view().is_withdrawn(*txid));
         let recovering = Vec::from_iter(sent.filter_map(|(_, known)| recovered_by(&known.tx)));
@@ -32,10 +30,13 @@ impl Wallet {
             (!begun).then_some((entry, input, proof))
         })
     }
+}
 
-    pub(crate) fn plan_reattach(&self, ledger: &dyn Ledger, fee: Fee) -> Result<Plan, Error> {
+impl Planner<'_> {
+    pub fn plan_reattach(&self) -> Result<Plan, Error> {
         let detached = self.unrecovered().map(|(entry, input, proof)| {
-            let wait = (proof.height + RECOVERY_BLOCKS).saturating_sub(ledger.block().height + 1);
+            let wait =
+                (proof.height + RECOVERY_BLOCKS).saturating_sub(self.ledger.block().height + 1);
             (wait, entry, input, proof)
         });
         let proof_bytes = |proof: &SpendProof| {
@@ -73,6 +74,6 @@ impl Wallet {
             fixed_payload: Some(Payload::Recovery { vout: 0, input, proof: proof.clone() }),
             ..Draft::default()
         };
-        Ok(Plan::new(Kind::Reattach, None, self.fund(draft, self.funds().coin, fee)?, 0, 0))
+        Ok(Plan::new(Kind::Reattach, None, self.fund(draft, self.funds().coin, self.fee)?, 0, 0))
     }
 }

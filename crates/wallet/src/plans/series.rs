@@ -6,18 +6,10 @@
 use bitcoin::{OutPoint, Psbt, ScriptBuf, Transaction};
 use kestrel_ledger::{Payload, find_nonce};
 
-use crate::activity::Role;
-use crate::batch::Later;
-use crate::check::{Checked, Gate, Net};
-use crate::coins::Spendable;
-use crate::keys::{Branch, KeyId};
-use crate::order::{Item, Permit};
-use crate::plan::Plan;
-use crate::record::Record;
-use crate::reserve::Presigned;
-use crate::ring::Ring;
-use crate::signing::Sign;
-use crate::{Error, Ledger, Offer, Wallet};
+use crate::base::{Error, Ledger, Net};
+use crate::intents::{Offer, Presigned};
+use crate::keys::{Branch, KeyId, Ring, Sign};
+use crate::plans::{Checked, Gate, Later, Permit, Plan, Purse, Spendable};
 
 /// One transaction that has passed the gate, and the offer on its first output if it opens one.
 pub(crate) struct Step {
@@ -38,30 +30,30 @@ pub(crate) struct Series(Vec<Step>);
 impl Series {
     /// A plan, and the transactions that it says are to follow. Those get the tag of `key`.
     pub fn of(
-        wallet: &Wallet,
+        purse: &Purse,
         ledger: &dyn Ledger,
         mut plan: Plan,
         key: Option<&str>,
     ) -> Result<Self, Error> {
         let (later, mut series) = (std::mem::take(&mut plan.later), Self::default());
-        series.push(wallet, ledger, plan)?;
+        series.push(purse, ledger, plan)?;
         match later {
             Later::None => {}
-            Later::Parts(parts) => parts.append_to(&mut series, wallet, ledger, key)?,
-            Later::Versions(versions) => versions.append_to(&mut series, wallet, ledger)?,
+            Later::Parts(parts) => parts.append_to(&mut series, purse, ledger, key)?,
+            Later::Versions(versions) => versions.append_to(&mut series, purse, ledger)?,
         }
         Ok(series)
     }
 
     /// A saved plan with its saved offer and ending, checked again at the present block.
     pub fn of_saved(
-        wallet: &Wallet,
+        purse: &Purse,
         ledger: &dyn Ledger,
         plan: Plan,
         listing: Option<(Offer, Option<Psbt>)>,
     ) -> Result<Self, Error> {
-        let checked = Gate::new(wallet, ledger).check_plan(&plan)?;
-        let gate = Gate::after(wallet, ledger, [&checked]);
+        let checked = Gate::new(purse, ledger).check_plan(&plan)?;
+        let gate = Gate::after(purse, ledger, [&checked]);
         let listing = listing.map(|(offer, ending)| Listing::new(&gate, offer, ending));
         Ok(Self(vec![Step { plan, listing: listing.transpose()?, checked }]))
     }
@@ -85,32 +77,32 @@ impl Series {
     /// Adds a transaction, which must spend the change of the one before, if there is one.
     pub fn push(
         &mut self,
-        wallet: &Wallet,
+        purse: &Purse,
         ledger: &dyn Ledger,
         mut plan: Plan,
     ) -> Result<(), Error> {
         if !self.0.is_empty() {
-            let change = plan.funded.change.then(|| self.change_script(wallet));
-            self.give_own_keys(wallet, &mut plan.funded.psbt, change)?;
+            let change = plan.funded.change.then(|| self.change_script(purse));
+            self.give_own_keys(purse, &mut plan.funded.psbt, change)?;
         }
-        let checked = self.gate(wallet, ledger).check_plan(&plan)?;
+        let checked = self.gate(purse, ledger).check_plan(&plan)?;
         self.0.push(Step { plan, checked, listing: None });
         let Step { plan, checked, .. } = self.last();
         let Some((tokens, price)) = plan.offer else { return Ok(()) };
         assert!(checked.moved.created.contains(&(0, tokens)), "an opening pays its offer first");
         let lot = (OutPoint::new(checked.txid, 0), &checked.psbt().unsigned_tx.output[0]);
-        let payout = self.free_script(wallet, Branch::CoinChange);
-        let offer = Offer::new(&wallet.network, lot, tokens, price, &payout);
+        let payout = self.free_script(purse, Branch::CoinChange);
+        let offer = Offer::new(purse.network, lot, tokens, price, &payout);
         // No chain holds both the sale and the ending, so those two may pay one key.
-        let mut ending = plan.ends.map(|end| wallet.draft_ending(&offer, end)).transpose()?;
-        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(wallet, psbt, None))?;
-        let listing = Listing::new(&self.gate(wallet, ledger), offer, ending)?;
+        let mut ending = plan.ends.map(|end| purse.draft_ending(&offer, end)).transpose()?;
+        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(purse, psbt, None))?;
+        let listing = Listing::new(&self.gate(purse, ledger), offer, ending)?;
         self.0.last_mut().expect("it was just added").listing = Some(listing);
         Ok(())
     }
 
-    fn gate<'a>(&'a self, wallet: &'a Wallet, ledger: &'a dyn Ledger) -> Gate<'a> {
-        Gate::after(wallet, ledger, self.0.iter().map(|step| &step.checked))
+    fn gate<'a>(&'a self, purse: &'a Purse<'a>, ledger: &'a dyn Ledger) -> Gate<'a> {
+        Gate::after(purse, ledger, self.0.iter().map(|step| &step.checked))
     }
 
     /// Every planner takes the wallet's next keys, which stay the next until the series is recorded. So
@@ -118,13 +110,13 @@ impl Series {
     /// goes to `change`, if that is given.
     fn give_own_keys(
         &self,
-        wallet: &Wallet,
+        purse: &Purse,
         psbt: &mut Psbt,
         change: Option<ScriptBuf>,
     ) -> Result<(), Error> {
         let tx = &mut psbt.unsigned_tx;
         for branch in [Branch::TokenChange, Branch::Offer] {
-            let (next, free) = (wallet.next_script(branch), self.free_script(wallet, branch));
+            let (next, free) = (purse.keys.next_script(branch), self.free_script(purse, branch));
             let new = tx.output.iter_mut().filter(|output| output.script_pubkey == next);
             new.for_each(|output| output.script_pubkey = free.clone());
         }
@@ -132,41 +124,36 @@ impl Series {
             output.script_pubkey = script;
         }
         if Payload::from_transaction(tx).is_ok() {
-            find_nonce(tx, wallet.network.mark).map_err(Error::unsafe_because)?;
+            find_nonce(tx, purse.network.mark).map_err(Error::unsafe_because)?;
         }
         Ok(())
     }
 
-    fn ring(&self, wallet: &Wallet, branch: Branch) -> Ring {
-        wallet.keys.ring_after(branch, self.0.iter().flat_map(Step::paid_scripts))
+    fn ring(&self, purse: &Purse, branch: Branch) -> Ring {
+        purse.keys.ring_after(branch, self.0.iter().flat_map(Step::paid_scripts))
     }
 
-    fn free_script(&self, wallet: &Wallet, branch: Branch) -> ScriptBuf {
-        wallet.keys.script(KeyId { branch, index: self.ring(wallet, branch).next() })
+    fn free_script(&self, purse: &Purse, branch: Branch) -> ScriptBuf {
+        purse.keys.script(KeyId { branch, index: self.ring(purse, branch).next() })
     }
 
-    /// As [`Wallet::change_script`], for a transaction that rests on all of the steps.
-    fn change_script(&self, wallet: &Wallet) -> ScriptBuf {
+    /// As [`Purse::change_script`], for a transaction that rests on all of the steps.
+    fn change_script(&self, purse: &Purse) -> ScriptBuf {
         let (branch, earlier) = (Branch::CoinChange, self.0.iter().map(Step::transaction));
-        let paid = earlier.flat_map(|tx| wallet.keys.paid_by(tx)).filter(|it| it.branch == branch);
-        let index = self.ring(wallet, branch).next_behind(paid.map(|key| key.index));
-        wallet.keys.script(KeyId { branch, index })
+        let paid = earlier.flat_map(|tx| purse.keys.paid_by(tx)).filter(|it| it.branch == branch);
+        let index = self.ring(purse, branch).next_behind(paid.map(|key| key.index));
+        purse.keys.script(KeyId { branch, index })
     }
 
-    /// Signs with the wallet's own keys.
-    pub fn sign<'a>(self, wallet: &Wallet, permit: Permit<'a>) -> Result<Signed<'a>, Error> {
-        self.sign_with(wallet, permit, wallet.custody.signer()?)
-    }
-
-    pub fn sign_with<'a>(
+    pub fn sign<'a>(
         self,
-        wallet: &Wallet,
+        purse: &Purse,
         permit: Permit<'a>,
         signer: &dyn Sign,
     ) -> Result<Signed<'a>, Error> {
         let sign = |Step { plan, checked, listing }| {
-            let tx = checked.signed_by(permit, &wallet.keys, signer)?;
-            let listing = listing.map(|it| it.sign(wallet, permit, signer)).transpose()?;
+            let tx = checked.signed_by(permit, purse.keys, signer)?;
+            let listing = listing.map(|it| it.sign(purse, permit, signer)).transpose()?;
             Ok(SignedStep { plan, checked, tx, listing })
         };
         Ok(Signed { steps: self.0.into_iter().map(sign).collect::<Result<_, _>>()?, permit })
@@ -179,18 +166,18 @@ impl Step {
     }
 
     /// One of its outputs, as the next step would spend it. None unless that is the wallet's.
-    pub fn output(&self, wallet: &Wallet, vout: usize) -> Option<Spendable> {
+    pub fn output(&self, purse: &Purse, vout: usize) -> Option<Spendable> {
         let output = self.transaction().output.get(vout)?;
-        let key = wallet.keys.owner(&output.script_pubkey)?;
+        let key = purse.keys.owner(&output.script_pubkey)?;
         let outpoint = OutPoint::new(self.checked.txid, vout as u32);
         let tokens = self.checked.tokens_on(outpoint.vout).0;
         Some(Spendable::unconfirmed(outpoint, key, output.value.to_sat(), tokens))
     }
 
     /// Its last output, if that is its change in base coin.
-    pub fn change(&self, wallet: &Wallet) -> Option<Spendable> {
+    pub fn change(&self, purse: &Purse) -> Option<Spendable> {
         let last = self.transaction().output.len() - 1;
-        self.output(wallet, last).filter(|_| self.plan.funded.change)
+        self.output(purse, last).filter(|_| self.plan.funded.change)
     }
 
     /// What its preview shows, before the fee. For an opening, that is what the offer trades.
@@ -221,13 +208,13 @@ impl Listing {
 
     pub fn sign(
         self,
-        wallet: &Wallet,
+        purse: &Purse,
         permit: Permit,
         signer: &dyn Sign,
     ) -> Result<SignedListing, Error> {
-        let key = wallet.keys.owner(&self.offer.prevout().script_pubkey);
-        let offer = key.and_then(|key| self.offer.signed_by(&wallet.network, signer, key));
-        let sign = |checked| Presigned::of(permit, checked, &wallet.keys, signer);
+        let key = purse.keys.owner(&self.offer.prevout().script_pubkey);
+        let offer = key.and_then(|key| self.offer.signed_by(purse.network, signer, key));
+        let sign = |checked| Presigned::of(permit, checked, purse.keys, signer);
         Ok(SignedListing {
             offer: offer.ok_or_else(|| Error::unsafe_because("the offer has no signature"))?,
             ending: self.ending.map(sign).transpose()?,
@@ -236,71 +223,18 @@ impl Listing {
 }
 
 pub(crate) struct SignedListing {
-    offer: Offer,
-    ending: Option<Presigned>,
+    pub offer: Offer,
+    pub ending: Option<Presigned>,
 }
 
-impl SignedListing {
-    /// Gives the offer to its item.
-    pub fn record(self, wallet: &mut Wallet, id: u64) {
-        let Self { offer, ending } = self;
-        if let Some(ending) = ending {
-            wallet.issue_paid_keys(&ending.tx);
-            wallet.record(Record::Ending(ending.into()));
-        }
-        let payee = wallet.keys.owner(&offer.payout().script_pubkey);
-        payee.into_iter().for_each(|key| wallet.issue(key));
-        wallet.record(Record::Listed { id, outpoint: offer.outpoint, offer: Some(offer) });
-        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
-        wallet.announce_again(id);
-    }
-}
-
-struct SignedStep {
-    plan: Plan,
-    checked: Checked,
-    tx: Transaction,
-    listing: Option<SignedListing>,
+pub(crate) struct SignedStep {
+    pub plan: Plan,
+    pub checked: Checked,
+    pub tx: Transaction,
+    pub listing: Option<SignedListing>,
 }
 
 pub(crate) struct Signed<'a> {
-    steps: Vec<SignedStep>,
-    permit: Permit<'a>,
-}
-
-impl Signed<'_> {
-    pub fn first(&self) -> &Plan {
-        &self.steps[0].plan
-    }
-
-    /// Records every step and queues it for after the save. It gives their items.
-    pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
-        let mut plans = self.steps.iter().map(|step| &step.plan);
-        let ordered = plans.find(|plan| plan.role == Role::Cancel).map(|plan| plan.funded.rate);
-        let mut ids = Vec::new();
-        for SignedStep { plan, checked, tx, listing } in self.steps {
-            let made = checked.made(plan.funded.fee, plan.funded.change);
-            let id = wallet.item_for(time, &plan.item);
-            wallet.enter(id, plan.role, tx, made, checked.moved);
-            listing.into_iter().for_each(|listing| listing.record(wallet, id));
-            plan.record_effects(wallet, id);
-            ids.push(id);
-        }
-        wallet.reconcile_with(self.permit, &ids, ordered);
-        ids
-    }
-}
-
-impl Plan {
-    /// Records what it means beyond its transaction, which item `id` has.
-    pub(crate) fn record_effects(&self, wallet: &mut Wallet, id: u64) {
-        if self.is_sweep {
-            wallet.record(Record::Swept { id });
-        }
-        self.stops.iter().for_each(|&id| wallet.record(Record::Abandoned { id }));
-    }
-
-    pub(crate) fn opens_item(&self) -> bool {
-        matches!(self.item, Item::New { .. })
-    }
+    pub steps: Vec<SignedStep>,
+    pub permit: Permit<'a>,
 }

@@ -1,18 +1,18 @@
 //! Telling a trader who is short of funds where the rest of them are.
 
 use crate::api::Units;
-use crate::coins::{Coins, Line};
-use crate::{Asset, Error, Wallet};
+use crate::base::{Asset, Error};
+use crate::plans::{Line, Purse};
 
-impl Wallet {
-    pub(crate) fn short_of_tokens(&self, needed: u64, spendable: u64) -> Error {
-        let coins = Coins::of(self);
+impl Purse<'_> {
+    pub fn short_of_tokens(&self, needed: u64, spendable: u64) -> Error {
+        let coins = self.coins();
         let held = held(|lines| coins.tokens().of(lines), spendable, Asset::TOKEN);
         Error::InsufficientTokens { needed, spendable, held }
     }
 
-    pub(crate) fn short_of_coin(&self, needed: u64, spendable: u64) -> Error {
-        let coins = Coins::of(self);
+    pub fn short_of_coin(&self, needed: u64, spendable: u64) -> Error {
+        let coins = self.coins();
         let held = held(|lines| coins.coin().of(lines), spendable, Asset::COIN);
         Error::InsufficientCoin { needed, spendable, held }
     }

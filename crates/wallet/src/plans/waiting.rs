@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
+use kestrel_messages::tags::is_tag;
 
-use super::Prepared;
-use super::prepared::{Subject, subject};
-use crate::graph::spends;
-use crate::tags::is_tag;
-use crate::{Action, Error, Tagged};
+use crate::base::{Error, Tagged, spends};
+use crate::intents::Action;
+use crate::plans::{Prepared, Subject, subject_of};
 
 /// Orders are numbered from 1.
 #[derive(Clone, Default)]
@@ -87,7 +86,7 @@ impl Waiting {
     /// Refuses a key whose PSBTs were given out for another action.
     pub fn require_same_action(&self, key: Option<&str>, action: &Action) -> Result<(), Error> {
         match key.and_then(|key| self.keys.get(key)) {
-            Some(bound) if bound.subject != subject(action) => Err(Error::KeyReused),
+            Some(bound) if bound.subject != subject_of(action) => Err(Error::KeyReused),
             _ => Ok(()),
         }
     }

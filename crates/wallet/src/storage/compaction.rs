@@ -7,11 +7,10 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::activity::Negotiation;
 use crate::api::State;
-use crate::limits::{COMPACTED_CHANGES, MAX_EVENTS, QUOTE_CHANGE_BYTES};
-use crate::record::{self, Record};
-use crate::{Error, Wallet};
+use crate::base::Error;
+use crate::intents::Negotiation;
+use crate::storage::{Record, decode_write, encode_write};
 
 /// What a record says that the next record on the same topic says anew.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +54,7 @@ fn survey(
 ) -> Result<(Place, BTreeMap<Topic, Place>), Error> {
     let (mut count, mut last) = (0, BTreeMap::new());
     for (write, bytes) in writes.iter().enumerate() {
-        for (at, record) in record::decode(bytes.as_ref())?.iter().enumerate() {
+        for (at, record) in decode_write(bytes.as_ref())?.iter().enumerate() {
             last.extend(topic(record).map(|topic| (topic, (write, at))));
             count = events_after(count, record);
             if count == events {
@@ -66,52 +65,40 @@ fn survey(
     Err(Error::BadFile("it lacks some of the wallet's events".into()))
 }
 
-impl Wallet {
-    /// Whether a compaction would take a good part off a file of this size. So all compactions together
-    /// cost no more than a few times what was written.
-    pub fn wants_compaction(&self, file_bytes: u64) -> bool {
-        let old = self.postings.changes.saturating_sub(MAX_EVENTS as u64);
-        old >= COMPACTED_CHANGES.max(file_bytes / 3 / QUOTE_CHANGE_BYTES)
-    }
-
-    /// Fewer writes that open as the same wallet, events and cursors included. `writes` must be all that
-    /// it has saved. It wants no other compaction for a while, whether or not these come to be stored.
-    pub fn compact<'a>(
-        &mut self,
-        writes: &'a [impl AsRef<[u8]>],
-    ) -> Result<Vec<Cow<'a, [u8]>>, Error> {
-        assert!(self.unsaved.is_empty(), "a wallet is saved before it is compacted");
-        self.postings.changes = 0;
-        let (count, hash) = self.activities.events.dropped();
-        let (cut, last) = survey(writes, count)?;
-        let (mut begun, mut negotiating, mut kept) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        let mut stays = |place: Place, record: &Record| match *record {
-            _ if place > cut => true,
-            _ if let Some(topic) = topic(record) => begun.insert(topic) || last[&topic] == place,
-            Record::Changed { id, state: State::Negotiating, .. } => negotiating.insert(id),
-            Record::Changed { id, .. } => {
-                negotiating.remove(&id);
-                true
-            }
-            Record::Logged { .. } => false,
-            _ => true,
-        };
-        for (write, bytes) in writes.iter().enumerate().take(cut.0 + 1) {
-            let (old, mut new) = (record::decode(bytes.as_ref())?, Vec::new());
-            let length = old.len();
-            for (at, record) in old.into_iter().enumerate() {
-                new.extend(stays((write, at), &record).then_some(record));
-                new.extend(((write, at) == cut).then_some(Record::Logged { count, hash }));
-            }
-            match new.len() {
-                0 => {}
-                all if all == length && write < cut.0 => kept.push(bytes.as_ref().into()),
-                _ => kept.push(record::encode(&new).into()),
-            }
+/// Leaves out the old prices that none of the events after the `dropped` ones needs.
+pub(crate) fn compact(
+    writes: &[impl AsRef<[u8]>],
+    dropped: (u64, u64),
+) -> Result<Vec<Cow<'_, [u8]>>, Error> {
+    let (count, hash) = dropped;
+    let (cut, last) = survey(writes, count)?;
+    let (mut begun, mut negotiating, mut kept) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    let mut stays = |place: Place, record: &Record| match *record {
+        _ if place > cut => true,
+        _ if let Some(topic) = topic(record) => begun.insert(topic) || last[&topic] == place,
+        Record::Changed { id, state: State::Negotiating, .. } => negotiating.insert(id),
+        Record::Changed { id, .. } => {
+            negotiating.remove(&id);
+            true
         }
-        kept.extend(writes[cut.0 + 1..].iter().map(|bytes| bytes.as_ref().into()));
-        Ok(kept)
+        Record::Logged { .. } => false,
+        _ => true,
+    };
+    for (write, bytes) in writes.iter().enumerate().take(cut.0 + 1) {
+        let (old, mut new) = (decode_write(bytes.as_ref())?, Vec::new());
+        let length = old.len();
+        for (at, record) in old.into_iter().enumerate() {
+            new.extend(stays((write, at), &record).then_some(record));
+            new.extend(((write, at) == cut).then_some(Record::Logged { count, hash }));
+        }
+        match new.len() {
+            0 => {}
+            all if all == length && write < cut.0 => kept.push(bytes.as_ref().into()),
+            _ => kept.push(encode_write(&new).into()),
+        }
     }
+    kept.extend(writes[cut.0 + 1..].iter().map(|bytes| bytes.as_ref().into()));
+    Ok(kept)
 }
 
 /// Whether the `later` writes have all that the `earlier` ones say, but for quotes' old prices. A copy of
@@ -128,14 +115,14 @@ pub fn continues(later: &[impl AsRef<[u8]>], earlier: &[impl AsRef<[u8]>]) -> bo
 fn lasting(writes: &[impl AsRef<[u8]>]) -> Option<(Vec<u8>, u64)> {
     let (mut bytes, mut events) = (Vec::new(), 0);
     for write in writes {
-        for record in record::decode(write.as_ref()).ok()? {
+        for record in decode_write(write.as_ref()).ok()? {
             events = events_after(events, &record);
             let may_go = matches!(
                 record,
                 Record::Changed { state: State::Negotiating, .. } | Record::Logged { .. }
             );
             if !may_go && topic(&record).is_none() {
-                bytes.extend(record::encode(&[record]));
+                bytes.extend(encode_write(&[record]));
             }
         }
     }

@@ -4,17 +4,15 @@ use bitcoin::bip32::Xpub;
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_chain::BlockId;
 use kestrel_ledger::SpendProof;
+use kestrel_search::{Completeness, Findings, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::activity::{Negotiation, Role};
 use crate::api::{AddressKind, Kind, Purpose, State};
-use crate::entries::HeldChange;
-use crate::graph::{Made, Moved};
-use crate::keys::{Branch, KeyId, OutputKey};
-use crate::postings::{Part, Settings};
-use crate::reserve::Presigned;
-use crate::search::{Completeness, Findings, Position};
-use crate::{Error, Mandate, Offer, ProviderKey, Vault, convert};
+use crate::base::{Error, ProviderKey};
+use crate::facts::{HeldChange, Made, Moved};
+use crate::intents::{Mandate, Negotiation, Offer, Part, Presigned, Role, Settings};
+use crate::keys::{Branch, KeyId, OutputKey, Vault};
+use crate::storage::read_version_1;
 
 const VERSION: u8 = 2;
 
@@ -222,17 +220,17 @@ pub(crate) enum Record {
         public: Box<[Xpub; 5]>,
     },
     /// An order waits for an outside signer, under the next number.
-    Prepared(Box<crate::outside::Prepared>),
+    Prepared(Box<crate::plans::Prepared>),
     /// That order is placed or discarded.
     Unprepared(u64),
     /// An empty label removes the one before it.
     Labelled {
-        subject: crate::labels::Labelled,
-        text: crate::labels::Text,
+        subject: crate::intents::Labelled,
+        text: crate::intents::Text,
     },
-    Batched(crate::batch::Batch),
+    Batched(crate::intents::Batch),
     /// The amounts that are saved from here on rest on these releases.
-    Releases(crate::Releases),
+    Releases(crate::facts::Releases),
     /// The work of the chain up to the tip of the position before this, with its lowest byte first.
     Weighed([u8; 32]),
     /// The owner has cancelled the order that this item is a part of.
@@ -242,7 +240,7 @@ pub(crate) enum Record {
     /// Who had an address before, as an imported file of labels says.
     EarlierPayers {
         script: bitcoin::ScriptBuf,
-        payers: Vec<crate::labels::EarlierPayer>,
+        payers: Vec<crate::intents::EarlierPayer>,
     },
     /// The keys of the base coin's account and of the tokens'.
     Accounts(Box<[Xpub; 2]>),
@@ -283,7 +281,7 @@ pub(crate) enum Record {
     Gave {
         kind: AddressKind,
         index: u32,
-        handout: crate::handouts::Handout,
+        handout: crate::keys::Handout,
     },
     /// No other copy has given out an address from this index on.
     Resumed {
@@ -291,7 +289,7 @@ pub(crate) enum Record {
         from: u32,
     },
     /// What takes the newest listing of the wallet's quotes off the book.
-    Retractable(crate::Retraction),
+    Retractable(crate::intents::Retraction),
     /// The declaration before this also says that the disk is never copied or rolled back.
     BareKeysAllowed,
     /// The amounts that follow are a new ledger's, even if a withdrawn one gave the same.
@@ -300,14 +298,14 @@ pub(crate) enum Record {
     },
 }
 
-pub(crate) fn encode(records: &[Record]) -> Vec<u8> {
+pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {
     postcard::to_stdvec(&(VERSION, records)).expect("plain data always encodes")
 }
 
-pub(crate) fn decode(write: &[u8]) -> Result<Vec<Record>, Error> {
+pub(crate) fn decode_write(write: &[u8]) -> Result<Vec<Record>, Error> {
     let records = match write {
         [VERSION, records @ ..] => postcard::from_bytes(records).ok(),
-        [1, records @ ..] => convert::read_version_1(records).ok(),
+        [1, records @ ..] => read_version_1(records).ok(),
         _ => None,
     };
     records.ok_or_else(newer)

@@ -1,58 +1,13 @@
 //! Handing out addresses to be paid at.
 
-use bitcoin::Script;
-
 use crate::api::{AddressKind, Addresses, Receive};
-use crate::handouts::{Handout, Handouts};
-use crate::keys::{Branch, KeyId, Keychain, owner};
-use crate::labels::{Labels, read_label};
-use crate::record::Record;
-use crate::{Destination, Error, Network, Signer, Wallet};
+use crate::base::Error;
+use crate::intents::Labels;
+use crate::keys::{Branch, Handout, Handouts, KeyId, Keychain};
+use crate::storage::Record;
+use crate::wallet::{Wallet, read_label};
 
 const KINDS: [AddressKind; 2] = [AddressKind::Token, AddressKind::Coin];
-
-impl AddressKind {
-    pub(crate) fn branch(self) -> Branch {
-        match self {
-            Self::Token => Branch::Token,
-            Self::Coin => Branch::Coin,
-        }
-    }
-}
-
-impl Signer {
-    /// The receiving address of this kind at `index`. None outside the ring, where nothing counts.
-    pub fn address(&self, network: &Network, kind: AddressKind, index: u32) -> Option<String> {
-        let key =
-            Some(KeyId { branch: kind.branch(), index }).filter(|_| index < network.ring_keys)?;
-        Some(spell(network, key.branch, &self.script(key)))
-    }
-
-    /// Refuses all but a receiving address in its own form. The same key as the other kind of address
-    /// would put KST where other wallets spend it as plain coin.
-    pub fn find_address(
-        &self,
-        network: &Network,
-        address: &str,
-    ) -> Result<(AddressKind, u32), Error> {
-        let (kind, script) = match network.destination(address)? {
-            Destination::Coin(script) => (AddressKind::Coin, script),
-            Destination::Tokens(owner) => (AddressKind::Token, owner.script().into()),
-        };
-        let is_it = |&index: &u32| self.script(KeyId { branch: kind.branch(), index }) == script;
-        let index = (0..network.ring_keys).find(is_it).ok_or_else(|| {
-            let name = kind.name();
-            Error::BadRequest(format!(
-                "that is none of these keys' {name} addresses, so give it to no payer"
-            ))
-        })?;
-        Ok((kind, index))
-    }
-}
-
-fn spell(network: &Network, branch: Branch, script: &Script) -> String {
-    if branch.is_coin() { network.coin_address(script) } else { owner(script).to_string() }
-}
 
 /// Chooses among the addresses of one receiving chain. It changes nothing, so a refusal uses none up.
 struct Chooser<'a> {
@@ -153,7 +108,9 @@ impl Wallet {
             let most = self.network.ring_keys;
             return Err(Error::BadRequest(format!("`resume_from` must be at most {most}")));
         }
-        if self.coverage().is_rescanning && (fresh && index.is_none() || resume_from.is_some()) {
+        if self.facts().coverage().is_rescanning
+            && (fresh && index.is_none() || resume_from.is_some())
+        {
             // The search has yet to show which addresses other copies' payers have used.
             return Err(Error::Rescanning(self.scanned()));
         }
@@ -209,7 +166,7 @@ impl Wallet {
         self.vault().is_err()
             && self.graph.txs.is_empty()
             && self.entries.is_empty()
-            && !self.coverage().is_rescanning
+            && !self.facts().coverage().is_rescanning
             && self.handouts.iter().all(is_untouched)
     }
 
@@ -217,7 +174,7 @@ impl Wallet {
         let describe = |branch, index: Option<u32>| {
             let key = KeyId { branch, index: index? };
             let is_paid = self.keys.ring(branch).is_paid(key.index);
-            Some((self.address_of(key), self.keys.script(key), is_paid))
+            Some((self.facts().address_of(key), self.keys.script(key), is_paid))
         };
         let (token_address, token_script, token_reused) =
             describe(Branch::Token, token_index).unwrap_or_default();
@@ -233,10 +190,5 @@ impl Wallet {
             token_reused,
             coin_reused,
         }
-    }
-
-    /// A key's address, in the form in which the wallet hands it out.
-    pub(crate) fn address_of(&self, key: KeyId) -> String {
-        spell(&self.network, key.branch, &self.keys.script(key))
     }
 }

@@ -1,22 +1,15 @@
 //! Undoes the cancellation of a limit order, if it fails or is only a preview.
 //!
-//! Other orders are planned whole as a [series](crate::order::series). But whether a part needs a
+//! Other orders are planned whole as a [series](crate::plans::series). But whether a part needs a
 //! cancellation is read from the view that the earlier ones have left, so those must be recorded first.
 //! Nothing leaves the wallet before the next save.
 
-use crate::activity::Activities;
-use crate::batch::Batches;
-use crate::ending::Endings;
-use crate::graph::Graph;
-use crate::idempotency::Requests;
+use crate::base::Error;
+use crate::facts::{Graph, Provenance, Verdicts};
+use crate::intents::{Activities, Batches, Endings, LimitOrders, Postings, Requests};
 use crate::keys::Keychain;
-use crate::limit_order::LimitOrders;
-use crate::outbox::Outbox;
-use crate::outside::Waiting;
-use crate::postings::Postings;
-use crate::provenance::Provenance;
-use crate::verdicts::Verdicts;
-use crate::{Error, Wallet};
+use crate::plans::Waiting;
+use crate::wallet::{Outbox, Wallet};
 
 /// All that an order can change. Following the chain changes more, and must not happen meanwhile.
 struct Checkpoint {

@@ -7,76 +7,13 @@
 //! | Up to a42652a4 | Writes have version 1, with records that have since been retired |
 //! | Up to a72569ad | Whom an address was given to. After the last address, they gave paid ones to further payers |
 
-use std::collections::BTreeMap;
+use kestrel_search::Gap;
 
-use bitcoin::{OutPoint, Txid};
-use serde::Deserialize;
-
-use crate::coverage::Gap;
-use crate::handouts::{Handout, Handouts};
-use crate::keys::{Branch, DerivedKeys, KeyId};
-use crate::limits::FINAL_DEPTH;
-use crate::postings::{Quota, Settings};
-use crate::record::Record;
-use crate::{ProviderKey, Wallet};
-
-/// The records of version 1 that [`Record`] lacks. All others have kept their order and their fields.
-#[derive(Deserialize)]
-#[expect(dead_code, reason = "most are read only to be skipped")]
-enum Retired {
-    Missed(bool),
-    Judged(Txid, Option<String>),
-    Recounted(u64),
-    Unheard(BTreeMap<ProviderKey, u64>),
-    Copied(bool),
-    Refused(Tagged),
-    Withheld(ProviderKey, Vec<Tagged>),
-    Released,
-    Returned,
-}
-
-/// Their numbers in version 1.
-const RETIRED: [u8; 9] = [17, 34, 40, 42, 43, 44, 45, 46, 47];
-
-/// An input of another copy's order, as version 1 saved it.
-type Tagged = (Txid, OutPoint, u32);
-
-/// Reads a list of records. Each begins with its number, in one byte.
-pub(crate) fn read_version_1(bytes: &[u8]) -> postcard::Result<Vec<Record>> {
-    let (count, rest) = postcard::take_from_bytes::<usize>(bytes)?;
-    let (mut bytes, mut left, mut records) = (rest.to_vec(), rest.len(), Vec::new());
-    for _ in 0..count {
-        let next = &mut bytes[rest.len() - left..];
-        let number = next.first_mut().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
-        let (record, after) = match RETIRED.binary_search(number) {
-            Ok(place) => {
-                *number = place as u8;
-                let (retired, after) = postcard::take_from_bytes::<Retired>(next)?;
-                (retired.successor(), after)
-            }
-            Err(retired_below) => {
-                *number -= retired_below as u8;
-                postcard::take_from_bytes(next).map(|(record, after)| (Some(record), after))?
-            }
-        };
-        records.extend(record);
-        left = after.len();
-    }
-    Ok(records)
-}
-
-impl Retired {
-    fn successor(self) -> Option<Record> {
-        match self {
-            Self::Judged(txid, error) => {
-                let refusal = error.as_deref().map(kestrel_messages::Refusal::from);
-                Some(Record::Answered { txid, refusal: refusal.map(|it| (it.cause, it.reason)) })
-            }
-            Self::Copied(true) => Some(Record::Copied),
-            _ => None,
-        }
-    }
-}
+use crate::base::FINAL_DEPTH;
+use crate::intents::{Quota, Settings};
+use crate::keys::{Branch, DerivedKeys, Handout, Handouts, KeyId};
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 impl Wallet {
     /// Brings a file that has just been replayed up to date. It adds nothing to a current one.
@@ -84,7 +21,7 @@ impl Wallet {
         if !self.is_ringed {
             self.put_on_rings(earlier);
         }
-        if self.coverage().first.is_some() {
+        if self.facts().coverage().first.is_some() {
             self.handouts.iter_mut().for_each(Handouts::presume_copy);
         }
         self.search_skipped_blocks();
@@ -142,7 +79,7 @@ impl Wallet {
             self.search.presume(Some(Gap::Unfound));
             self.rescan(0);
         } else {
-            self.search.presume(self.find_gap());
+            self.search.presume(self.reader().find_gap());
         }
     }
 
@@ -168,7 +105,7 @@ impl Wallet {
     fn upgrade_quotes(&mut self) {
         let old = (1..=self.activities.last_id()).filter_map(|id| {
             let negotiation = self.activities.get(id).ok()?.negotiation.as_ref()?;
-            let is_old = self.is_negotiating(id) && self.postings.of_item(id).is_none();
+            let is_old = self.activities.is_negotiating(id) && self.postings.of_item(id).is_none();
             Some((id, negotiation.quoted.filter(|_| is_old)?, negotiation.terms.tokens))
         });
         for (quote, quoted, tokens) in old.collect::<Vec<_>>() {

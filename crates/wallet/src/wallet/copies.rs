@@ -2,9 +2,10 @@
 //!
 //! Nothing tells a disk image that it is a copy, so only the owner's word lets a file enforce bare keys.
 
-use crate::graph::Known;
-use crate::record::Record;
-use crate::{Error, Ledger, Wallet};
+use crate::base::{Error, Ledger};
+use crate::facts::Known;
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 #[derive(Default)]
 pub(crate) struct Copies {
@@ -53,7 +54,8 @@ impl Wallet {
 
     /// Whether the wallet was restored or copied, and has not been declared the only copy since.
     fn is_copy(&self) -> bool {
-        self.copies.is_copy || self.copies.declared_at.is_none() && self.coverage().first.is_some()
+        self.copies.is_copy
+            || self.copies.declared_at.is_none() && self.facts().coverage().first.is_some()
     }
 
     /// Why the wallet believes that it has another copy, if it does.
@@ -69,18 +71,9 @@ impl Wallet {
         let (txid, _) = learnt.find(|(txid, known)| {
             // A signer may have sent one of this copy's own orders.
             is_later(known)
-                && self.is_signed_elsewhere(known)
+                && self.reader().is_signed_elsewhere(known)
                 && self.waiting.with_transaction(txid).is_empty()
         })?;
         Some(format!("another copy of this wallet signed transaction {txid}"))
-    }
-
-    /// A buyer spends the wallet's offer too, but with a signature that may be this copy's.
-    fn is_signed_elsewhere(&self, known: &Known) -> bool {
-        known.made.is_none()
-            && known.spends().any(|from| {
-                self.own_key(&from).is_some()
-                    && !(self.is_offered(&from) && self.takes(known, &from))
-            })
     }
 }

@@ -4,12 +4,8 @@
 use bitcoin::{Amount, OutPoint, ScriptBuf, TapSighashType, Transaction, TxIn, Witness};
 use kestrel_ledger::{Payload, Tokens, find_nonce};
 
-use crate::draft::{Fee, input, output, transaction};
-use crate::keys::{Branch, KeyId};
-use crate::limits::FALLBACK_FEE_KVB;
-use crate::order::fee_rate;
-use crate::signing::Unsigned;
-use crate::{Error, Network, Seed, Signer};
+use crate::base::{Error, FALLBACK_FEE_KVB, Fee, Network, input, output, per_kvb, transaction};
+use crate::keys::{Branch, KeyId, Seed, Signer, Unsigned};
 
 const FUNDING: KeyId = KeyId { branch: Branch::Coin, index: 0 };
 const CHANGE: KeyId = KeyId { branch: Branch::CoinChange, index: 0 };
@@ -44,7 +40,7 @@ impl Issuer {
         supply: Tokens,
         per_vbyte: Option<f64>,
     ) -> Result<Transaction, Error> {
-        let rate = per_vbyte.map_or(Ok(FALLBACK_FEE_KVB), fee_rate)?;
+        let rate = per_vbyte.map_or(Ok(FALLBACK_FEE_KVB), per_kvb)?;
         let witness = Witness::from_slice(&[[0; SIGNATURE_BYTES]]);
         let sized = |(from, _): &(_, _)| TxIn { witness: witness.clone(), ..input(*from) };
         let dust = self.network.dust;

@@ -3,83 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Script, ScriptBuf, Txid};
-use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ImportedLabels, Label};
-use crate::limits::{MAX_LABEL_CHARS, MAX_LABELS_FILE_BYTES};
-use crate::record::Record;
-use crate::{Destination, Error, Wallet};
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Labelled {
-    /// A script's token address and its base-coin address share one label.
-    Script(ScriptBuf),
-    /// An item keeps its label when a higher fee replaces its transaction.
-    Item(u64),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Text {
-    label: String,
-    /// The address by which a script was named, if that was a token address.
-    token_address: Option<String>,
-}
-
-/// The payer who had an address until an [earlier release](crate::convert) gave it to another.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct EarlierPayer {
-    /// The last block whose deposits are that payer's.
-    until: u32,
-    label: Option<String>,
-}
-
-#[derive(Default)]
-pub(crate) struct Labels {
-    texts: BTreeMap<Labelled, Text>,
-    /// The label that each address had last, which was its earlier payer's.
-    removed: BTreeMap<ScriptBuf, String>,
-    /// Oldest first.
-    earlier: BTreeMap<ScriptBuf, Vec<EarlierPayer>>,
-}
-
-impl Labels {
-    pub fn set(&mut self, subject: Labelled, text: Text) {
-        if !text.label.is_empty() {
-            self.texts.insert(subject, text);
-        } else if let (Some(old), Labelled::Script(script)) = (self.texts.remove(&subject), subject)
-        {
-            self.removed.insert(script, old.label);
-        }
-    }
-
-    /// Notes that an address goes to another payer after the block at height `until`.
-    pub fn pass_on(&mut self, script: ScriptBuf, until: u32) {
-        let (label, payers) =
-            (self.removed.remove(&script), self.earlier.entry(script).or_default());
-        payers.pop_if(|last| last.label == label);
-        payers.push(EarlierPayer { until, label });
-    }
-
-    pub fn set_earlier(&mut self, script: ScriptBuf, payers: Vec<EarlierPayer>) {
-        self.earlier.insert(script, payers);
-    }
-
-    pub fn get(&self, subject: &Labelled) -> Option<String> {
-        self.texts.get(subject).map(|text| text.label.clone())
-    }
-
-    /// The label of whoever had an address at the `block` of a deposit.
-    fn of_deposit(&self, script: &Script, block: Option<BlockId>) -> Option<String> {
-        let mut payers = self.earlier.get(script).into_iter().flatten();
-        let earlier = block.and_then(|block| payers.find(|payer| block.height <= payer.until));
-        earlier.map_or_else(|| self.of_script(script), |payer| payer.label.clone())
-    }
-
-    pub fn of_script(&self, script: &Script) -> Option<String> {
-        self.get(&Labelled::Script(script.into()))
-    }
-}
+use crate::base::{Destination, Error, MAX_LABEL_CHARS, MAX_LABELS_FILE_BYTES, one_line};
+use crate::intents::{EarlierPayer, Labelled, Text};
+use crate::storage::Record;
+use crate::wallet::{Report, Wallet};
 
 /// One line of a BIP329 file. Other wallets add fields, which are ignored.
 #[derive(Serialize, Deserialize)]
@@ -95,13 +25,6 @@ struct Bip329 {
     /// Kestrel's own field too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier_payers: Vec<EarlierPayer>,
-}
-
-/// A text as one line that can neither command a terminal nor reorder what stands beside it.
-pub(crate) fn one_line(text: &str) -> String {
-    let is_control =
-        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    Vec::from_iter(text.split(is_control).filter(|part| !part.is_empty())).join(" ").trim().into()
 }
 
 pub(crate) fn read_label(text: &str) -> Result<String, String> {
@@ -121,22 +44,14 @@ impl Wallet {
     pub fn set_label(&mut self, Label { address, item, label }: Label) -> Result<Label, Error> {
         let label = read_label(&label).map_err(Error::BadRequest)?;
         let (subject, token_address) = match (address, item) {
-            (Some(address), None) => self.labelled_address(&address)?,
+            (Some(address), None) => self.report().labelled_address(&address)?,
             (None, Some(id)) => self.activities.get(id).map(|_| (Labelled::Item(id), None))?,
             _ => return Err(Error::BadRequest("give either `address` or `item`".into())),
         };
         let text = Text { label, token_address };
-        let kept = self.describe_label(&subject, &text);
+        let kept = self.report().describe_label(&subject, &text);
         self.record(Record::Labelled { subject, text });
         Ok(kept)
-    }
-
-    /// No address had been given to a payer before the genesis, though its deposits may be found later.
-    pub(crate) fn label_of_deposit(&self, script: &Script, txid: Txid) -> Option<String> {
-        match self.graph.txs.get(&txid) {
-            Some(known) if self.precedes_genesis(known) => None,
-            known => self.labels.of_deposit(script, known.and_then(|it| it.block)),
-        }
     }
 
     pub(crate) fn label_own_script(&mut self, script: ScriptBuf, label: String) {
@@ -144,42 +59,13 @@ impl Wallet {
         self.record(Record::Labelled { subject: Labelled::Script(script), text });
     }
 
-    fn labelled_address(&self, address: &str) -> Result<(Labelled, Option<String>), Error> {
-        Ok(match self.network.destination(address)? {
-            Destination::Coin(script) => (Labelled::Script(script), None),
-            Destination::Tokens(owner) => {
-                (Labelled::Script(owner.script().into()), Some(owner.to_string()))
-            }
-        })
-    }
-
-    pub(crate) fn labels_of<'a>(
-        &self,
-        addresses: impl Iterator<Item = &'a String>,
-    ) -> Option<String> {
-        // Reading an address takes a while, and most wallets have no labels.
-        let addresses = addresses.take_while(|_| !self.labels.texts.is_empty());
-        let labels = addresses.filter_map(|it| self.labels.get(&self.labelled_address(it).ok()?.0));
-        let labels = Vec::from_iter(BTreeSet::from_iter(labels));
-        (!labels.is_empty()).then(|| labels.join(", "))
-    }
-
     /// Those of addresses come first.
     pub fn labels(&self) -> Vec<Label> {
-        self.labels.texts.iter().map(|(subject, text)| self.describe_label(subject, text)).collect()
-    }
-
-    fn describe_label(&self, subject: &Labelled, text: &Text) -> Label {
-        let label = text.label.clone();
-        match subject {
-            Labelled::Item(id) => Label { address: None, item: Some(*id), label },
-            Labelled::Script(script) => {
-                let own = self.keys.owner(script).map(|key| self.address_of(key));
-                let named = own.or_else(|| text.token_address.clone());
-                let address = named.or_else(|| self.network.address_of(script));
-                Label { address, item: None, label }
-            }
-        }
+        self.labels
+            .texts
+            .iter()
+            .map(|(subject, text)| self.report().describe_label(subject, text))
+            .collect()
     }
 
     /// The labels as BIP329. Other wallets can't read a token address, so each is written as the base
@@ -188,7 +74,7 @@ impl Wallet {
         let records = self.labels.texts.iter().filter_map(|(subject, text)| {
             let (kind, reference) = match subject {
                 Labelled::Script(script) => ("addr", self.network.address_of(script)?),
-                Labelled::Item(id) => ("tx", self.own_txid(*id)?.to_string()),
+                Labelled::Item(id) => ("tx", self.report().own_txid(*id)?.to_string()),
             };
             let Text { label, token_address } = text.clone();
             let (kind, label) = (kind.into(), Some(label));
@@ -208,14 +94,6 @@ impl Wallet {
             .collect()
     }
 
-    /// The transaction that stands for an item alone. For an offer that is its opening, since one
-    /// purchase may take several offers.
-    fn own_txid(&self, id: u64) -> Option<Txid> {
-        let item = self.activities.get(id).ok()?;
-        let opening = self.listing(item).map(|(lot, _)| lot.txid);
-        opening.or_else(|| self.state_of(item).1).or(item.txs.first().map(|(txid, _)| *txid))
-    }
-
     /// Adds the labels of a BIP329 file, and replaces none. A file with a bad line adds nothing.
     pub fn import_labels(&mut self, file: &str) -> Result<ImportedLabels, Error> {
         if file.len() > MAX_LABELS_FILE_BYTES {
@@ -224,7 +102,8 @@ impl Wallet {
         }
         let lines = file.trim_start_matches('\u{feff}').lines().zip(1..);
         let records = lines.filter(|(line, _)| !line.trim().is_empty()).map(|(line, number)| {
-            self.read_record(line)
+            self.report()
+                .read_record(line)
                 .map_err(|cause| Error::BadRequest(format!("line {number} of the labels: {cause}")))
         });
         let (mut counts, mut texts) = (ImportedLabels::default(), BTreeMap::<_, Text>::new());
@@ -256,6 +135,54 @@ impl Wallet {
             }
         }
         Ok(counts)
+    }
+}
+
+impl Report<'_> {
+    /// No address had been given to a payer before the genesis, though its deposits may be found later.
+    pub fn label_of_deposit(&self, script: &Script, txid: Txid) -> Option<String> {
+        match self.graph.txs.get(&txid) {
+            Some(known) if self.precedes_genesis(known) => None,
+            known => self.labels.of_deposit(script, known.and_then(|it| it.block)),
+        }
+    }
+
+    fn labelled_address(&self, address: &str) -> Result<(Labelled, Option<String>), Error> {
+        Ok(match self.network.destination(address)? {
+            Destination::Coin(script) => (Labelled::Script(script), None),
+            Destination::Tokens(owner) => {
+                (Labelled::Script(owner.script().into()), Some(owner.to_string()))
+            }
+        })
+    }
+
+    pub fn labels_of<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Option<String> {
+        // Reading an address takes a while, and most wallets have no labels.
+        let addresses = addresses.take_while(|_| !self.labels.texts.is_empty());
+        let labels = addresses.filter_map(|it| self.labels.get(&self.labelled_address(it).ok()?.0));
+        let labels = Vec::from_iter(BTreeSet::from_iter(labels));
+        (!labels.is_empty()).then(|| labels.join(", "))
+    }
+
+    fn describe_label(&self, subject: &Labelled, text: &Text) -> Label {
+        let label = text.label.clone();
+        match subject {
+            Labelled::Item(id) => Label { address: None, item: Some(*id), label },
+            Labelled::Script(script) => {
+                let own = self.keys.owner(script).map(|key| self.address_of(key));
+                let named = own.or_else(|| text.token_address.clone());
+                let address = named.or_else(|| self.network.address_of(script));
+                Label { address, item: None, label }
+            }
+        }
+    }
+
+    /// The transaction that stands for an item alone. For an offer that is its opening, since one
+    /// purchase may take several offers.
+    fn own_txid(&self, id: u64) -> Option<Txid> {
+        let item = self.activities.get(id).ok()?;
+        let opening = self.listing(item).map(|(lot, _)| lot.txid);
+        opening.or_else(|| self.state_of(item).1).or(item.txs.first().map(|(txid, _)| *txid))
     }
 
     /// None for a record that is sound, and of no use to this wallet.

@@ -1,35 +1,45 @@
 //! The wallet's state, and the one path by which it changes: a record is applied, then saved.
 
+mod addresses;
+mod atomic;
+mod convert;
+mod copies;
+mod issue;
+mod labels;
+mod limit_order;
+mod order;
+mod outbox;
+mod outside;
+mod quote;
+mod reports;
+mod restate;
+mod storing;
+mod sync;
+
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 
-use bitcoin::bip32::Xpub;
-use kestrel_search::OlderFindings;
+use kestrel_search::{OlderFindings, Search};
 
-use crate::activity::{Activities, Activity};
+pub(crate) use self::copies::*;
+pub use self::issue::*;
+pub(crate) use self::labels::*;
+pub use self::limit_order::*;
+pub use self::order::*;
+pub use self::outbox::*;
+pub use self::outside::*;
+pub use self::quote::*;
+pub use self::reports::*;
+pub use self::sync::*;
 use crate::api::{Change, Info};
-use crate::batch::Batches;
-use crate::copies::Copies;
-use crate::custody::Custody;
-use crate::descriptor;
-use crate::ending::Endings;
-use crate::entries::Entries;
-use crate::followed::Followed;
-use crate::graph::Graph;
-use crate::handouts::Handouts;
-use crate::idempotency::Requests;
-use crate::keys::{DerivedKeys, KeyId, Keychain};
-use crate::labels::Labels;
-use crate::limit_order::{LimitOrders, Tips};
-use crate::outbox::Outbox;
-use crate::outside::Waiting;
-use crate::postings::{Part, Postings};
-use crate::provenance::Provenance;
-use crate::record::{self, Birth, Record};
-use crate::search::{Search, trail_of};
-use crate::verdicts::Verdicts;
-use crate::view::{ItemView, View};
-use crate::{Error, Ledger, Network, ProviderKey, Signer, Vault};
+use crate::base::{Error, Network, ProviderKey, RunId};
+use crate::facts::{Entries, Facts, Followed, Graph, Provenance, Verdicts};
+use crate::history::{Listings, Memo, Reader};
+use crate::intents::{
+    Activities, Activity, Batches, Endings, Labels, LimitOrders, Part, Postings, Requests,
+};
+use crate::keys::{Custody, DerivedKeys, Handouts, KeyId, Keychain, Signer, Vault};
+use crate::plans::{Purse, Run, Waiting};
+use crate::storage::{Record, encode_write};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
 #[derive(Clone, Copy, Debug)]
@@ -43,146 +53,83 @@ pub enum Origin {
 
 /// Each part owns its state. The wallet's own methods are the rules that span several of them.
 pub struct Wallet {
-    pub(crate) network: Network,
-    pub(crate) custody: Custody,
-    pub(crate) keys: Keychain,
+    network: Network,
+    custody: Custody,
+    keys: Keychain,
     /// For each [`AddressKind`](crate::api::AddressKind).
-    pub(crate) handouts: [Handouts; 2],
-    pub(crate) graph: Graph,
-    pub(crate) entries: Entries,
-    pub(crate) provenance: Provenance,
-    pub(crate) followed: Followed,
-    pub(crate) activities: Activities,
-    pub(crate) batches: Batches,
-    pub(crate) labels: Labels,
-    pub(crate) postings: Postings,
-    pub(crate) limit_orders: LimitOrders,
-    pub(crate) endings: Endings,
-    pub(crate) requests: Requests,
-    pub(crate) waiting: Waiting,
-    pub(crate) copies: Copies,
-    pub(crate) verdicts: Verdicts,
-    pub(crate) outbox: Outbox,
-    /// See [`Wallet::set_run`]. It is not saved.
-    pub(crate) run: crate::RunId,
-    /// See [`Wallet::set_racing`]. It is not saved, since a restart ends every race.
-    pub(crate) racing: Vec<u64>,
-    /// See [`Wallet::note_full_chain`]. It is not saved.
-    pub(crate) on_full_chains: std::collections::BTreeSet<bitcoin::OutPoint>,
+    handouts: [Handouts; 2],
+    graph: Graph,
+    entries: Entries,
+    provenance: Provenance,
+    followed: Followed,
+    activities: Activities,
+    batches: Batches,
+    labels: Labels,
+    postings: Postings,
+    limit_orders: LimitOrders,
+    endings: Endings,
+    requests: Requests,
+    waiting: Waiting,
+    copies: Copies,
+    verdicts: Verdicts,
+    outbox: Outbox,
+    run: Run,
     /// The height up to which the history's blocks are certified. It is not saved.
-    pub(crate) certified: Option<u32>,
-    pub(crate) memo: Memo,
-    pub(crate) search: Search,
-    pub(crate) older: OlderFindings,
+    certified: Option<u32>,
+    memo: Memo,
+    search: Search,
+    older: OlderFindings,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
-    pub(crate) reviewed: Option<(u64, Option<u32>)>,
-    /// False only until a file is [converted](crate::convert).
-    pub(crate) is_ringed: bool,
-    pub(crate) fee_rates: BTreeMap<ProviderKey, u64>,
-    pub(crate) unsaved: Vec<Record>,
-}
-
-/// What is worked out when it is first read, and dropped whenever a fact or an intent changes.
-#[derive(Default)]
-pub(crate) struct Memo {
-    view: OnceLock<View>,
-    pub tips: OnceLock<Tips>,
-}
-
-impl Memo {
-    pub fn clear(&mut self) {
-        *self = Self::default();
-    }
+    reviewed: Option<(u64, Option<u32>)>,
+    /// False only until a file is [converted](crate::wallet::convert).
+    is_ringed: bool,
+    fee_rates: BTreeMap<ProviderKey, u64>,
+    unsaved: Vec<Record>,
 }
 
 impl Wallet {
-    /// A wallet that is unlocked, and yet to be saved. `vault` holds the seed of `signer`.
-    pub fn create(network: Network, vault: Vault, signer: Signer, origin: Origin) -> Self {
-        let birth = Birth { network: network.id, vault, public: signer.public() };
-        let mut wallet = Self::born(network, Some(birth.vault.clone()), birth.public);
-        wallet.unsaved.push(Record::Born(birth.into()));
-        wallet.unlock(signer).expect("the keys are the signer's");
-        wallet.begun_at(origin)
-    }
-
-    /// A watch-only wallet that is yet to be saved, from any text that holds its five descriptors.
-    pub fn watch(network: Network, descriptors: &str) -> Result<Self, Error> {
-        let descriptor::PublicKeys { branches: public, accounts, master } =
-            descriptor::read(descriptors, network.coin_type).map_err(Error::BadDescriptors)?;
-        let mut wallet = Self::born(network, None, public);
-        wallet.unsaved.push(Record::Watched { network: network.id, public: public.into() });
-        master.into_iter().for_each(|master| wallet.record(Record::Fingerprint(master)));
-        accounts.into_iter().for_each(|keys| wallet.record(Record::Accounts(keys.into())));
-        Ok(wallet.begun_at(Origin::Restored))
-    }
-
-    fn begun_at(mut self, origin: Origin) -> Self {
-        self.record(Record::Ringed);
-        self.search = match origin {
-            Origin::New { height } => Search::after(height),
-            Origin::Restored => {
-                // Words don't say which release has used them.
-                self.record(Record::ReachedFar);
-                self.record(Record::Copied);
-                Search::restoring(self.network.genesis_height)
-            }
-        };
-        self.derive();
-        self
-    }
-
-    /// Notes the chain that a new wallet's height is of, so that its first sync can tell a fork.
-    pub fn made_on(&mut self, ledger: &dyn Ledger) {
-        self.record(Record::MadeOn(trail_of(ledger)));
-    }
-
-    /// Rebuilds a wallet from all that [`Wallet::save`] has written. It is locked, if it can be.
-    pub fn open(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
-        Self::reopen(network, writes, None)
-    }
-
-    /// The same, with the keys of an `earlier` copy that could not be saved. Converting a file
-    /// can take seconds to derive them.
-    pub fn reopen(
-        network: Network,
-        writes: &[Vec<u8>],
-        earlier: Option<&DerivedKeys>,
-    ) -> Result<Self, Error> {
-        let (first, rest) = writes.split_first().ok_or(Error::NoWallet)?;
-        let mut records = record::decode(first)?.into_iter();
-        let (made_for, vault, public) = match records.next() {
-            Some(Record::Born(birth)) => (birth.network, Some(birth.vault), birth.public),
-            Some(Record::Watched { network, public }) => (network, None, *public),
-            _ => return Err(Error::BadFile("it has no keys".into())),
-        };
-        if made_for != network.id {
-            return Err(Error::BadFile("it belongs to another network".into()));
+    fn facts(&self) -> Facts<'_> {
+        let Self { network, keys, graph, entries, provenance, followed, .. } = self;
+        let Self { search, older, verdicts, fee_rates, .. } = self;
+        Facts {
+            network,
+            keys,
+            graph,
+            entries,
+            provenance,
+            followed,
+            search,
+            older,
+            verdicts,
+            fee_rates,
         }
-        let mut wallet = Self::born(network, vault, public);
-        wallet.keys.is_ring_unsearched =
-            !records.as_slice().iter().any(|record| matches!(record, Record::Ringed));
-        for records in [Ok(records.collect())]
-            .into_iter()
-            .chain(rest.iter().map(|write| record::decode(write)))
-        {
-            for record in records? {
-                wallet
-                    .apply(record)
-                    .ok_or_else(|| Error::BadFile("its records disagree".into()))?;
-            }
+    }
+
+    fn reader(&self) -> Reader<'_> {
+        let Self { activities, batches, endings, requests, memo, .. } = self;
+        Reader { facts: self.facts(), activities, batches, endings, requests, memo }
+    }
+
+    fn listings(&self) -> Listings<'_> {
+        Listings {
+            reader: self.reader(),
+            postings: &self.postings,
+            limit_orders: &self.limit_orders,
         }
-        wallet.recount_all();
-        wallet.graph.bury();
-        wallet.convert(earlier);
-        wallet.activities.unsettle_all();
-        wallet.restate();
-        if let Ok(vault) = wallet.vault()
-            && !vault.is_encrypted()
-        {
-            wallet.unlock(Signer::new(&vault.open("")?, network.coin_type))?;
-        }
-        wallet.resend();
-        Ok(wallet)
+    }
+
+    fn purse(&self) -> Purse<'_> {
+        let Self { waiting, run, .. } = self;
+        Purse { listings: self.listings(), waiting, run, has_seed: self.vault().is_ok() }
+    }
+
+    fn maker(&self) -> Maker<'_> {
+        Maker { purse: self.purse() }
+    }
+
+    fn report(&self) -> Report<'_> {
+        let (Self { labels, custody, certified, .. }, shared) = (self, SharedStock::default());
+        Report { maker: self.maker(), labels, custody, certified: *certified, shared }
     }
 
     pub fn derived_keys(&self) -> DerivedKeys {
@@ -192,53 +139,6 @@ impl Wallet {
     /// Saves memory in a program that holds many copies of one wallet, as a simulation does.
     pub fn share_keys_with(&mut self, copy: &Self) {
         self.keys.share_with(&copy.keys);
-    }
-
-    /// Opens a backup. The wallet may have been used since, so it signs nothing until it has caught up.
-    pub fn restore(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
-        let mut wallet = Self::open(network, writes)?;
-        wallet.rescan(u32::MAX);
-        wallet.record(Record::Copied);
-        // No block tells whether a quote has since been withdrawn, or how much of it is left.
-        wallet.withdraw_all();
-        // The listing is another node's, which may still be running.
-        wallet.set_listed_stake(None);
-        Ok(wallet)
-    }
-
-    fn born(network: Network, vault: Option<Vault>, public: [Xpub; 5]) -> Self {
-        Self {
-            network,
-            custody: Custody::new(vault),
-            keys: Keychain::new(public, network.ring_keys, network.far_keys),
-            handouts: Default::default(),
-            graph: Graph::default(),
-            activities: Activities::default(),
-            batches: Batches::default(),
-            labels: Labels::default(),
-            postings: Postings::default(),
-            limit_orders: LimitOrders::default(),
-            endings: Endings::default(),
-            search: Search::default(),
-            older: OlderFindings::default(),
-            certified: None,
-            memo: Memo::default(),
-            reviewed: None,
-            is_ringed: false,
-            requests: Requests::default(),
-            waiting: Waiting::default(),
-            copies: Copies::default(),
-            entries: Entries::default(),
-            provenance: Provenance::default(),
-            followed: Followed::default(),
-            fee_rates: BTreeMap::new(),
-            verdicts: Verdicts::default(),
-            run: Default::default(),
-            racing: Vec::new(),
-            on_full_chains: Default::default(),
-            outbox: Outbox::default(),
-            unsaved: Vec::new(),
-        }
     }
 
     /// Hands `write` what has changed, if anything has. It must add the bytes to the file in one
@@ -252,13 +152,13 @@ impl Wallet {
         self.record_search(!self.unsaved.is_empty());
         if !self.unsaved.is_empty() {
             self.keep_entries();
-            write(&record::encode(&self.unsaved))?;
+            write(&encode_write(&self.unsaved))?;
             self.unsaved = Vec::new();
         }
         Ok(())
     }
 
-    pub(crate) fn record(&mut self, record: Record) {
+    fn record(&mut self, record: Record) {
         self.apply(record.clone()).expect("the wallet's own records refer to what it holds");
         let moved = match record {
             Record::Mined { txid, .. } => vec![txid],
@@ -391,7 +291,7 @@ impl Wallet {
             Record::Uprooted { txid, block } => self.graph.uproot(txid, block)?,
             Record::Proven { block, outpoint, proof } => {
                 // Release 0.5.0 also kept the proof of tokens that were sent to a coin address.
-                if crate::voucher::shows_base_coin(&proof, outpoint) {
+                if crate::intents::shows_base_coin(&proof, outpoint) {
                     self.graph.keep_coin_proof(block, outpoint, proof)
                 }
             }
@@ -455,18 +355,8 @@ impl Wallet {
         }
     }
 
-    pub(crate) fn view(&self) -> &View {
-        self.memo
-            .view
-            .get_or_init(|| View::of(&self.graph, &self.verdicts, &self.activities, &self.keys))
-    }
-
-    pub(crate) fn read<'a>(&'a self, item: &'a Activity) -> ItemView<'a> {
-        ItemView { item, items: &self.activities, graph: &self.graph, view: self.view() }
-    }
-
-    /// Notes a key that one of the wallet's transactions pays. Receiving addresses are [handed out](crate::handouts).
-    pub(crate) fn issue(&mut self, key: KeyId) {
+    /// Notes a key that one of the wallet's transactions pays. Receiving addresses are [handed out](crate::keys::handouts).
+    fn issue(&mut self, key: KeyId) {
         if key.branch.address_kind().is_none() && !self.keys.is_issued(key) {
             self.record(Record::Issued(key));
         }
@@ -529,18 +419,24 @@ impl Wallet {
             held: false,
             words_backed_up: self.custody.words_backed_up(),
             has_extension: self.custody.has_extension(),
-            restored: self.coverage().first.is_some(),
+            restored: self.facts().coverage().first.is_some(),
             other_copy: self.sign_of_other_copy(),
             takes_bare_keys: self.takes_bare_keys(),
             block: self.search.tip(),
             scanned: self.search.searched(),
             rescanning_from: self.search.rescanning_from(),
-            gaps: self.gaps(),
-            fee_rate: self.fee_estimate() as f64 / 1000.0,
+            gaps: self.report().gaps(),
+            fee_rate: self.facts().fee_estimate() as f64 / 1000.0,
             descriptors: self.keys.descriptors(self.network.coin_type),
             offers_without_reserve: self.offers_without_reserve(),
             old_descriptors: self.keys.accounts.is_none(),
             descriptor_range: [0, self.network.ring_keys - 1],
         }
+    }
+
+    /// Names the node's present run. The wallet has no randomness of its own, and needs this to tell
+    /// its orders from equal ones that another copy places on the same coins.
+    pub fn set_run(&mut self, run: RunId) {
+        self.run.id = run;
     }
 }

@@ -3,20 +3,17 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use kestrel_messages::query::Query;
+use kestrel_messages::tags::is_tag;
 use kestrel_messages::{Pace, Replaces, Submission, Verdict};
 
-use crate::Wallet;
-use crate::activity::{Activity, Role};
-use crate::api::{Refused, RefusedPart};
-use crate::graph::{Graph, Known, is_complete};
+use crate::base::{MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, is_complete};
+use crate::facts::{Graph, Lineage, ancestry, progeny, txid_of};
+use crate::history::View;
+use crate::intents::Role;
 use crate::keys::Branch;
-use crate::limits::{MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CLUSTER};
-use crate::lineage::Lineage;
-use crate::pending::{ancestry, progeny, txid_of};
-use crate::query::Query;
-use crate::record::Record;
-use crate::tags::is_tag;
-use crate::view::View;
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 /// A transaction, after its unconfirmed ancestors and whatever clears its way. A provider may have
 /// missed or dropped those, and parcels overtake each other.
@@ -42,7 +39,7 @@ pub(crate) struct Outbox {
     queued: BTreeSet<Txid>,
     /// Those that are queued only to learn whether a rival has outbid them.
     rechecks: BTreeSet<Txid>,
-    /// Those with a longer [backlog](crate::view::Prospect::backlog) than a parcel holds, which no full
+    /// Those with a longer [backlog](crate::history::Prospect::backlog) than a parcel holds, which no full
     /// node could take yet. A fork may undo thousands of swaps that rest on each other.
     held: Vec<Txid>,
     /// The verdicts on these tell whether they are what keeps a cancellation out of the mempools.
@@ -113,7 +110,7 @@ impl Wallet {
             return None;
         }
         let mut outbox = std::mem::take(&mut self.outbox);
-        let transactions = outbox.pop(&self.graph, self.view());
+        let transactions = outbox.pop(&self.graph, self.reader().view());
         self.outbox = outbox;
         let transactions = transactions?;
         let (txid, replaces) =
@@ -136,7 +133,7 @@ impl Wallet {
             let item = self.graph.txs.get(&txid).and_then(|known| known.activity);
             for input in &tx.input {
                 let coin = input.previous_output;
-                if self.own_key(&coin).is_none_or(|key| key.branch == Branch::Offer) {
+                if self.facts().own_key(&coin).is_none_or(|key| key.branch == Branch::Offer) {
                     coins.insert(coin);
                     continue;
                 }
@@ -163,14 +160,14 @@ impl Wallet {
 
     /// The items with a transaction that the wallet sends, and that has had no verdict since the start.
     pub fn unanswered_items(&self) -> BTreeSet<u64> {
-        self.items_sending(|txid| {
+        self.reader().items_sending(|txid| {
             !self.verdicts.is_accepted(txid) && !self.verdicts.is_refused(txid)
         })
     }
 
     /// Those, and the items with a transaction that providers refuse.
     pub fn unaccepted_items(&self) -> BTreeSet<u64> {
-        self.items_sending(|txid| !self.verdicts.is_accepted(txid))
+        self.reader().items_sending(|txid| !self.verdicts.is_accepted(txid))
     }
 
     /// Signs nothing more until the wallet is opened again, since its node would not send that.
@@ -178,21 +175,16 @@ impl Wallet {
         self.requests.is_closed = true;
     }
 
-    fn items_sending(&self, is_such: impl Fn(Txid) -> bool) -> BTreeSet<u64> {
-        let sent = self.view().iter().filter(|(txid, open)| !open.is_withdrawn && is_such(*txid));
-        let known = sent.map(|(txid, _)| &self.graph.txs[&txid]);
-        known
-            .filter(|it| it.made.is_some() && it.is_complete())
-            .filter_map(|it| it.activity)
-            .collect()
-    }
-
     /// Saves refusals, so that no item changes at a start, and the verdicts on what is no longer sent,
     /// which no start would learn again.
     pub(crate) fn save_verdicts(&mut self) {
-        let records = Vec::from_iter(self.view().iter().filter_map(|(txid, open)| {
+        let records = Vec::from_iter(self.reader().view().iter().filter_map(|(txid, open)| {
             match open.is_withdrawn || self.verdicts.is_refused(txid) {
-                true => self.verdicts.unsaved(txid),
+                true => self.verdicts.is_unsaved(txid).then(|| {
+                    let refusal =
+                        self.verdicts.refusal(txid).map(|it| (it.cause, it.reason.clone()));
+                    Record::Answered { txid, refusal }
+                }),
                 false => {
                     self.verdicts.has_saved_refusal(txid).then_some(Record::RefusalEnded { txid })
                 }
@@ -222,19 +214,23 @@ impl Wallet {
             }
             let verdict = match verdict {
                 _ if !self.graph.open.contains(&txid) => continue,
-                Verdict::Refused(_) if self.may_lie_in_gap(txid) => Verdict::Accepted,
+                Verdict::Refused(_) if self.facts().may_lie_in_gap(txid) => Verdict::Accepted,
                 verdict => verdict,
             };
             let is_news = self.verdicts.note(txid, verdict.clone());
             has_news |= is_news;
-            let stand_ins = Vec::from_iter(self.stand_ins(txid).iter().map(|it| it.tx.clone()));
+            let stand_ins =
+                Vec::from_iter(self.reader().stand_ins(txid).iter().map(|it| it.tx.clone()));
             self.outbox.stand_ins.extend(stand_ins);
             match verdict {
                 Verdict::Unanswered => self.outbox.push(txid),
                 Verdict::Accepted => accepted.push(txid),
                 Verdict::Refused(_) if is_news => {
-                    displaced.extend(self.displaced_by(txid));
-                    self.raised_by(txid).into_iter().for_each(|parent| self.outbox.push(parent));
+                    displaced.extend(self.reader().displaced_by(txid));
+                    self.reader()
+                        .raised_by(txid)
+                        .into_iter()
+                        .for_each(|parent| self.outbox.push(parent));
                 }
                 Verdict::Refused(_) => {}
             }
@@ -250,64 +246,14 @@ impl Wallet {
         }
     }
 
-    /// What a child was to pay for. If the child is refused, mempools may well have dropped those too,
-    /// and the next bump must know that.
-    fn raised_by(&self, child: Txid) -> Vec<Txid> {
-        let item = self.graph.txs[&child].activity.and_then(|id| self.activities.get(id).ok());
-        let parents = self.graph.txs[&child].spends().map(|from| from.txid);
-        ancestry(&self.graph, parents.filter(|_| item.is_some_and(|item| item.raises.is_some())))
+    pub fn has_contested_swaps(&self) -> bool {
+        self.reader().contested_swaps().next().is_some()
     }
 
-    /// The earlier transactions that this one was to replace.
-    fn displaced_by(&self, txid: Txid) -> impl Iterator<Item = Txid> {
-        let (graph, known) = (&self.graph, &self.graph.txs[&txid]);
-        // A swap that has lost another row has not been refused for this one's sake.
-        let has_lost = move |rival: &Known| {
-            Self::is_swap(known)
-                && rival.activity == known.activity
-                && rival.spends().next() != known.spends().next()
-        };
-        let older = graph.rivals(known).filter(move |it| it.order < known.order && !has_lost(it));
-        older.map(|rival| txid_of(graph, rival))
-    }
-
-    /// Says so if a transaction is out of the mempools only because too many others come before it.
-    pub(crate) fn waits_its_turn(&self, txid: Txid) -> Option<&'static str> {
-        let open = self.view().get(txid).filter(|open| !open.is_withdrawn)?;
-        let is_backlogged = open.backlog >= MAX_PARCEL_TRANSACTIONS
-            || open.cluster > MAX_RELAYED_CLUSTER && open.rests_on_refusal && open.backlog > 0;
-        is_backlogged.then_some(
-            "it rests on more unmined transactions than full nodes take at once, and the node sends \
-             it again as those are mined",
-        )
-    }
-
-    /// What providers refuse of an item whose state `decisive` decides, and the transaction to show
-    /// for it. That is one which they accept, if there is any.
-    pub(crate) fn refusal_of(
-        &self,
-        activity: &Activity,
-        decisive: Option<Txid>,
-    ) -> (Option<Txid>, Option<Box<Refused>>) {
-        let is_open = |txid: &Txid| self.graph.open.contains(txid);
-        let role = activity.txs.iter().find(|(txid, _)| Some(*txid) == decisive && is_open(txid));
-        let Some(&(txid, role)) = role else { return (decisive, None) };
-        let newest = activity.txs.iter().rfind(|(txid, its)| *its == role && is_open(txid));
-        let (of, refused) = match (self.verdicts.is_refused(txid), role) {
-            (false, _) => (RefusedPart::Bump, newest.map_or(txid, |it| it.0)),
-            (true, Role::Cancel) => (RefusedPart::Cancellation, txid),
-            (true, _) => (RefusedPart::Order, txid),
-        };
-        let uncancelled = self.read(activity).version(Role::Deal).filter(|(deal, _)| {
-            of == RefusedPart::Cancellation && !self.verdicts.is_refused(*deal)
-        });
-        let shown = uncancelled.map_or(txid, |(deal, _)| deal);
-        let refusal = self.verdicts.refusal(refused).map(|refusal| Refused {
-            of,
-            fee_to_beat: refusal.fee_to_beat.map(Into::into),
-            fee_rate_needed: self.rate_to_unpin(refused).map(|rate| rate as f64 / 1000.0),
-            reason: refusal.reason.clone(),
-        });
-        (Some(shown), refusal.map(Box::new))
+    /// Queues those again, since only a new verdict tells of a rival before the next block.
+    pub fn recheck_swaps(&mut self) {
+        Vec::from_iter(self.reader().contested_swaps())
+            .into_iter()
+            .for_each(|txid| self.outbox.recheck(txid));
     }
 }

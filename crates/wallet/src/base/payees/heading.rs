@@ -4,9 +4,7 @@
 
 use kestrel_ledger::trim_paste;
 
-use super::{on_line, split};
-use crate::amount::excerpt;
-use crate::{Asset, Error};
+use crate::base::{Asset, Error, excerpt, on_line, split};
 
 const TOKEN_UNITS: &str = "kst token tokens";
 const COIN_UNITS: &str = "coin coins ltc btc litecoin litecoins bitcoin bitcoins";
@@ -14,16 +12,20 @@ const AMOUNT_WORDS: &str = "amount amounts amt value sum total quantity qty pay 
     due owed net gross price salary wage wages bonus reward refund share balance base whole to in of or and \
     betrag summe menge montant somme importe cantidad monto valor quantia importo bedrag belopp kwota \
     tutar jumlah сумма 金额 金額 数量 금액";
+
 const REMARKS: &str = "january february march april may june july august september october november \
     december final draft revised";
+
 const ADDRESS_WORDS: &str = "address addr to payee recipient";
 /// These may also begin a title.
 const PAYEE_WORDS: &str =
     "wallet account destination receiver adresse adres dirección indirizzo empfänger";
+
 /// A title that begins with one of these states the unit.
 const UNIT_WORDS: &str = "unit units currency";
 const NOTE_WORDS: &str = "name names label note notes memo comment comments description reference ref \
     invoice email payee recipient employee customer date id nom nombre notiz verwendungszweck";
+
 /// These may stand beside those, as in `Invoice no.`
 const NOTE_QUALIFIERS: &str = "no nr number first last full e mail order due payment";
 /// A title is free text, so it is only searched for what other wallets and accounts count in.
@@ -31,6 +33,7 @@ const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lite
     thousands thousandths percent cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros \
     dollar pound pounds sterling yen yuan peso pesos franc francs rupee rupees ruble rubles roubles zloty krona kronor \
     krone kroner lira reais naira baht doge dogecoin ether \u{fffd}";
+
 const OPENING_BRACKETS: [char; 10] = ['(', '[', '{', '【', '〔', '〖', '《', '〈', '「', '『'];
 const CLOSING_BRACKETS: [char; 10] = [')', ']', '}', '】', '〕', '〗', '》', '〉', '」', '』'];
 
@@ -64,7 +67,7 @@ impl Named {
 }
 
 #[derive(Default)]
-pub(super) struct Heading {
+pub(crate) struct Heading {
     /// Above the amounts. The first of these three that names an asset gives the unit.
     column: Named,
     /// In a title's brackets, or after its `in`.

@@ -4,10 +4,9 @@ mod heading;
 
 use kestrel_ledger::trim_paste;
 
-use self::heading::Heading;
+pub(crate) use self::heading::*;
 use crate::api::{Payee, Units};
-use crate::typed::refusal;
-use crate::{Asset, Error, Network};
+use crate::base::{Asset, Error, Network, refusal};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', ' '];
 /// No address is shorter.
@@ -100,11 +99,11 @@ fn is_date(cell: &str) -> bool {
     ['-', '/', '.'].into_iter().any(|mark| groups(mark).count() >= 3)
 }
 
-fn on_line(number: usize, cause: Error) -> Error {
+pub(crate) fn on_line(number: usize, cause: Error) -> Error {
     cause.within(&format!("line {number}"))
 }
 
-fn split(line: &str, separator: char) -> Vec<String> {
+pub(crate) fn split(line: &str, separator: char) -> Vec<String> {
     let mut reader = csv::ReaderBuilder::new();
     let mut reader =
         reader.has_headers(false).delimiter(separator as u8).from_reader(line.as_bytes());

@@ -2,61 +2,11 @@
 
 use bitcoin::{OutPoint, Txid};
 
-use super::{Doubt, View};
-use crate::activity::{Activities, Activity, Role};
 use crate::api::State;
-use crate::graph::{Graph, Known};
-use crate::limits::FINAL_DEPTH;
-
-/// One way in which an item can still complete.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Threat {
-    /// A version of a payment or a swap, or the opening of an offer.
-    pub txid: Txid,
-    /// For an offer, the output that its signature spends.
-    pub lot: Option<OutPoint>,
-}
-
-impl Activity {
-    /// Its transactions of one role, oldest first.
-    pub fn versions<'a>(
-        &self,
-        graph: &'a Graph,
-        role: Role,
-    ) -> impl Iterator<Item = (Txid, &'a Known)> {
-        let versions = self.txs.iter().filter(move |(_, own)| *own == role);
-        versions.map(|(txid, _)| (*txid, &graph.txs[txid]))
-    }
-
-    /// Whether the owner's last word is to cancel it. A payment or a swap that has been mined since
-    /// then stands, even if a fork removes it again.
-    pub fn is_cancel_asked(&self, graph: &Graph) -> bool {
-        let asked = self.last_stamp(graph, Role::Cancel).max(self.called_off);
-        asked.is_some()
-            && asked >= self.last_stamp(graph, Role::Deal).filter(|_| self.offers.is_empty())
-    }
-
-    pub fn call_off(&mut self, graph: &Graph) {
-        self.called_off = Some(self.last_stamp(graph, Role::Deal).unwrap_or(0));
-    }
-
-    fn last_stamp(&self, graph: &Graph, role: Role) -> Option<u64> {
-        self.versions(graph, role).map(|(_, known)| known.stamp).max()
-    }
-
-    /// The ways in which it can still complete, oldest first.
-    pub fn threats(&self, graph: &Graph) -> Vec<Threat> {
-        if self.offers.is_empty() {
-            let open =
-                self.versions(graph, Role::Deal).filter(|(txid, _)| graph.open.contains(txid));
-            return open.map(|(txid, _)| Threat { txid, lot: None }).collect();
-        }
-        let lots = self.offers.iter().map(|(lot, _)| *lot);
-        let lots =
-            lots.filter(|lot| !graph.txs[&lot.txid].dead && graph.mined_spender(lot).is_none());
-        lots.map(|lot| Threat { txid: lot.txid, lot: Some(lot) }).collect()
-    }
-}
+use crate::base::FINAL_DEPTH;
+use crate::facts::{Graph, Known};
+use crate::history::{Doubt, View};
+use crate::intents::{Activities, Activity, Role, Threat};
 
 /// An item, with all that is needed to read it.
 pub(crate) struct ItemView<'a> {

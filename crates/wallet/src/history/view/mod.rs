@@ -13,12 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Txid;
 
-pub(crate) use self::item::{ItemView, Threat};
-use self::settle::Rank;
-use crate::Table;
-use crate::activity::Activities;
-use crate::graph::Graph;
-use crate::steps::step;
+pub(crate) use self::item::*;
+pub(crate) use self::settle::*;
+use crate::base::{Table, step};
+use crate::facts::Graph;
+use crate::intents::Activities;
 
 /// How an open transaction has fared against those that conflict with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -5,18 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Txid};
 use kestrel_messages::Cause;
 
-use super::{Doubt, Footing, Prospect, Standing, View};
-use crate::Table;
-use crate::activity::{Activities, Activity, Role};
-use crate::graph::{Graph, Known, spends};
+use crate::base::{MAX_RELAYED_CLUSTER, Table, spends};
+use crate::facts::{Graph, Known, Verdicts, cluster, progeny};
+use crate::history::{Doubt, Footing, Prospect, Standing, View};
+use crate::intents::{Activities, Activity, Role, Threat};
 use crate::keys::Keychain;
-use crate::limits::MAX_RELAYED_CLUSTER;
-use crate::pending::{cluster, progeny};
-use crate::verdicts::Verdicts;
 
 /// The one ranking of conflicting transactions. Earlier fields weigh more, and the greater wins.
 #[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
+pub(crate) struct Rank {
     /// Nothing in its ancestry is missing, ended, or a swap that was refused or has lapsed.
     is_viable: bool,
     /// The least in its ancestry.
@@ -366,7 +363,7 @@ impl<'a> Pass<'a> {
     /// Whether this is a cancellation that may never be possible, or never be needed.
     fn is_standby(&self, node: &Node) -> bool {
         node.item_as(Role::Cancel).is_some_and(|item| {
-            let is_void = |threat: &super::Threat| {
+            let is_void = |threat: &Threat| {
                 self.nodes.get(&threat.txid).is_some_and(|swap| self.is_refused_swap(swap))
             };
             node.found.inherits_doubt

@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use crate::Error;
-use crate::limits::{KDF_MEMORY_MIB, KDF_PASSES};
+use crate::base::{Error, KDF_MEMORY_MIB, KDF_PASSES};
 
 /// A mnemonic and its optional BIP39 passphrase, here called the extension.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,7 +34,7 @@ impl Seed {
     /// Reads words as people keep them: in any case, numbered or not, with any separators, cut to
     /// four letters as on metal backups, and among labels and notes. It refuses rather than guess.
     pub fn from_words(text: &str, extension: &str) -> Result<Self, Error> {
-        if crate::backup::is_one(text) {
+        if crate::keys::is_one(text) {
             let cause = "it is a backup; choose \"From a backup\" on the page, or give it to the API as `backup`";
             return Err(Error::BadSeed(cause.into()));
         }

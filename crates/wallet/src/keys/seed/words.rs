@@ -18,12 +18,10 @@ pub(super) const ADVICE: [&str; 3] = [
 
 const TWO_WAYS: &str = "it can be read two ways";
 const MAYBE_A_TITLE: &str = "some of its words may be a title or a note";
-
 const FEWEST_WORDS: usize = 12;
 const MOST_WORDS: usize = 24;
 /// The lengths of seeds differ by this many words, so fewer stray ones can't go unnoticed.
 const LENGTH_STEP: usize = 3;
-
 /// The words of the list that titles and labels are made of.
 const TITLE_WORDS: [&str; 18] = [
     "account", "coin", "copy", "key", "list", "main", "master", "note", "number", "old", "order",
@@ -33,6 +31,7 @@ const TITLE_WORDS: [&str; 18] = [
 /// Words of titles that are not in the list, and are no slips of words that are.
 const OTHER_TITLE_WORDS: [&str; 9] =
     ["backup", "bip", "kestrel", "kst", "mnemonic", "my", "recovery", "wallet", "words"];
+
 /// What ends a label, if a whole seed follows on its line. A colon ends one anywhere.
 const LABEL_ENDS: [&str; 4] = ["=", " - ", "\u{2013}", "\u{2014}"];
 

@@ -2,30 +2,28 @@
 
 use bitcoin::{OutPoint, Txid};
 
-use super::Batch;
-use crate::activity::Role;
 use crate::api::Payee;
-use crate::error::items;
-use crate::key_coin::{KeyLine, MAY_YET_BE_MINED};
-use crate::{Error, Wallet};
+use crate::base::{Error, items};
+use crate::intents::{Batch, Role};
+use crate::plans::{KeyLine, MAY_YET_BE_MINED, Purse};
 
 impl KeyLine<'_> {
     /// The batch that another copy has placed with the key. It refuses while the wallet knows only
     /// the first of its transactions, or can't tell which items will have them.
     pub(crate) fn batch_elsewhere(&self, payees: &[Payee]) -> Result<Option<Batch>, Error> {
         let path = self.parts_from(self.named, false);
-        let is_signed_here = |txid: &Txid| self.wallet.graph.txs[txid].made.is_some();
+        let is_signed_here = |txid: &Txid| self.purse.graph.txs[txid].made.is_some();
         let Some(&last) = path.last().filter(|_| !path.iter().all(is_signed_here)) else {
             return Ok(None);
         };
         let (mut batch, mut rest) = (Batch { parts: Vec::new(), cut_short: None }, payees);
-        for (txid, draft) in path.iter().zip(self.wallet.pack(payees)?) {
-            let id = self.wallet.graph.txs[txid]
+        for (txid, draft) in path.iter().zip(self.purse.pack(payees)?) {
+            let id = self.purse.graph.txs[txid]
                 .activity
-                .filter(|_| !self.wallet.coverage().is_rescanning);
+                .filter(|_| !self.purse.coverage().is_rescanning);
             let own =
                 rest.split_off(..draft.outputs.len()).expect("the drafts are of these payees");
-            batch.parts.push((id.ok_or(Error::Rescanning(self.wallet.scanned()))?, own.to_vec()));
+            batch.parts.push((id.ok_or(Error::Rescanning(self.purse.scanned()))?, own.to_vec()));
         }
         if rest.is_empty() {
             if self.may_move_to_other_items(&batch) {
@@ -43,10 +41,10 @@ impl KeyLine<'_> {
     /// A client may pay the other payees anew once it is told that their coin is spent. So that waits
     /// until the spender is final.
     fn fate_of_parts_after(&self, last: Txid) -> String {
-        let change = self.wallet.coin_change(last, &self.wallet.graph.txs[&last]);
+        let change = self.purse.coin_change(last, &self.purse.graph.txs[&last]);
         let open = "another copy may have signed payments to the others, which may yet be mined";
-        match change.and_then(|change| self.wallet.graph.mined_spender(&change)) {
-            Some((txid, spender)) if self.wallet.is_final(spender) => {
+        match change.and_then(|change| self.purse.graph.mined_spender(&change)) {
+            Some((txid, spender)) if self.purse.is_final(spender) => {
                 format!("transaction {txid} has spent the coin for the others")
             }
             Some((txid, _)) => format!("{open} until transaction {txid} is final"),
@@ -61,22 +59,22 @@ impl KeyLine<'_> {
     fn may_move_to_other_items(&self, batch: &Batch) -> bool {
         let items = batch.items();
         self.coins().into_iter().filter(|&change| change != self.named).any(|change| {
-            self.wallet.graph.txs[&change.txid].activity.is_none_or(|id| !items.contains(&id))
-                && !self.wallet.is_gone_for_good(change)
+            self.purse.graph.txs[&change.txid].activity.is_none_or(|id| !items.contains(&id))
+                && !self.purse.is_gone_for_good(change)
         })
     }
 
     /// The parts that follow from `coin`: the mined ones, and then the longest chain that can still be
     /// mined. A key may name the change of another list, so only the key's own tag shows a first part.
     fn parts_from(&self, coin: OutPoint, is_change_of_part: bool) -> Vec<Txid> {
-        let parts = self.wallet.graph.spenders(&coin).filter(|&(txid, known)| {
+        let parts = self.purse.graph.spenders(&coin).filter(|&(txid, known)| {
             let is_tagged = self.tagger.has_tagged(txid, &known.tx)
-                || is_change_of_part && self.wallet.continues(known, coin);
-            is_tagged && !known.dead && !self.wallet.only_takes_back(known)
+                || is_change_of_part && self.purse.continues(known, coin);
+            is_tagged && !known.dead && !self.purse.only_takes_back(known)
         });
         let paths = parts.map(|(txid, known)| {
             // A higher fee may have used up the last part's change.
-            let change = self.wallet.coin_change(txid, known);
+            let change = self.purse.coin_change(txid, known);
             let later = change.map(|change| self.parts_from(change, true));
             [vec![txid], later.unwrap_or_default()].concat()
         });
@@ -85,10 +83,10 @@ impl KeyLine<'_> {
 }
 
 /// The reply to the key of another copy's list whose first part, item `id`, has failed.
-pub(crate) fn refusal_of_failed_list(wallet: &Wallet, id: u64) -> Error {
-    let item = wallet.activities.get(id).into_iter();
-    let mut versions = item.flat_map(|item| item.versions(&wallet.graph, Role::Deal));
-    let is_final = versions.all(|(txid, _)| wallet.is_gone_for_good(OutPoint::new(txid, 0)));
+pub(crate) fn refusal_of_failed_list(purse: &Purse, id: u64) -> Error {
+    let item = purse.activities.get(id).into_iter();
+    let mut versions = item.flat_map(|item| item.versions(purse.graph, Role::Deal));
+    let is_final = versions.all(|(txid, _)| purse.is_gone_for_good(OutPoint::new(txid, 0)));
     let caveat = if is_final { "" } else { MAY_YET_BE_MINED };
     Error::KeyUsedElsewhere(format!("a list that failed whole in item {id}{caveat}"))
 }

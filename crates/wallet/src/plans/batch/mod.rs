@@ -2,34 +2,24 @@
 //!
 //! A payload names only about 15 token amounts, so a batch may take several transactions, each with its
 //! own item. The first gathers all the funds, and each later one spends the change of the one before. So
-//! none can be short of funds, and all lie on the [line](crate::key_coin) of the order's key. A batch
+//! none can be short of funds, and all lie on the [line](crate::plans::key_coin) of the order's key. A batch
 //! is saved whole or not at all.
 
 mod elsewhere;
-#[path = "../../intents/batches.rs"]
-mod placed;
 mod versions;
 
 use kestrel_ledger::Tokens;
 
-pub(crate) use self::elsewhere::refusal_of_failed_list;
-pub(crate) use self::placed::{Batch, Batches};
-use self::versions::Versions;
+pub(crate) use self::elsewhere::*;
+pub(crate) use self::versions::*;
 use crate::api::{Kind, Payee};
-use crate::coins::Spendable;
-use crate::draft::{Draft, Fee, value_of};
-use crate::graph::spends;
-use crate::keys::Branch;
-use crate::limits::{
-    MAX_CLUSTER, MAX_COIN, MAX_PAYEES, MAX_PAYLOAD_BYTES, MAX_RELAYED_CHAIN_VBYTES,
+use crate::base::{
+    Destination, Error, Fee, Ledger, MAX_CLUSTER, MAX_COIN, MAX_PAYEES, MAX_PAYLOAD_BYTES,
+    MAX_RELAYED_CHAIN_VBYTES, amount, spends, value_of,
 };
-use crate::order::amount;
-use crate::order::series::Series;
-use crate::pending::cluster;
-use crate::plan::Plan;
-use crate::record::Record;
-use crate::rehearsal::made_up;
-use crate::{Destination, Error, Ledger, Wallet};
+use crate::facts::cluster;
+use crate::keys::Branch;
+use crate::plans::{Draft, Plan, Planner, Purse, Series, Spendable, made_up};
 
 /// The transactions that follow a plan's own. They spend its change, and so are planned once it has its txid.
 #[derive(Default)]
@@ -53,20 +43,20 @@ impl Parts {
     pub fn append_to(
         self,
         series: &mut Series,
-        wallet: &Wallet,
+        purse: &Purse,
         ledger: &dyn Ledger,
         key: Option<&str>,
     ) -> Result<(), Error> {
         let (rate, mut payees, mut tokens) = (series.first().plan.funded.rate, self.first, None);
         for draft in self.drafts {
             // A part's token change follows its payments.
-            tokens = series.last().output(wallet, payees).filter(|it| it.tokens > 0).or(tokens);
-            let coin = series.last().change(wallet).expect("every part has change");
-            let (mut plan, _) = plan_later_part(wallet, &draft, (tokens, coin), rate)?;
+            tokens = series.last().output(purse, payees).filter(|it| it.tokens > 0).or(tokens);
+            let coin = series.last().change(purse).expect("every part has change");
+            let (mut plan, _) = plan_later_part(purse, &draft, (tokens, coin), rate)?;
             let psbt = &mut plan.funded.psbt;
-            wallet.put_tag(psbt, &wallet.continuation(), Some(coin.outpoint))?;
-            key.map_or(Ok(()), |key| wallet.put_tag(psbt, &wallet.tagger(key), None))?;
-            series.push(wallet, ledger, plan)?;
+            purse.put_tag(psbt, &purse.continuation(), Some(coin.outpoint))?;
+            key.map_or(Ok(()), |key| purse.put_tag(psbt, &purse.tagger(key), None))?;
+            series.push(purse, ledger, plan)?;
             payees = draft.outputs.len();
         }
         Ok(())
@@ -77,9 +67,9 @@ fn tokens_in(draft: &Draft) -> u64 {
     draft.amounts.iter().map(|(_, tokens)| tokens.0).sum()
 }
 
-impl Wallet {
+impl Purse<'_> {
     /// Shares the payees out among transactions, in order. Every copy does so alike, whatever it holds.
-    pub(crate) fn pack(&self, payees: &[Payee]) -> Result<Vec<Draft>, Error> {
+    pub fn pack(&self, payees: &[Payee]) -> Result<Vec<Draft>, Error> {
         if !(1..=MAX_PAYEES).contains(&payees.len()) {
             return Err(Error::BadRequest(format!("one order pays 1 to {MAX_PAYEES} payees")));
         }
@@ -116,7 +106,7 @@ impl Wallet {
             Destination::Tokens(owner) => {
                 let vout = draft.amounts.len();
                 draft.amounts.push((vout as u32, Tokens(amount(*units, u64::MAX)?)));
-                (vout, self.carrier_for(&owner))
+                (vout, self.network.carrier_for(&owner))
             }
             Destination::Coin(script) => {
                 (draft.outputs.len(), self.network.coin_payment(script, *units)?)
@@ -133,25 +123,28 @@ impl Wallet {
         draft.amounts.pop();
         has_room
     }
+}
 
+impl Planner<'_> {
     /// The first transaction, with the others in its `later`.
-    pub(crate) fn plan_batch(&self, payees: &[Payee], fee: Fee) -> Result<Plan, Error> {
+    pub fn plan_batch(&self, payees: &[Payee]) -> Result<Plan, Error> {
         let (mut drafts, funds) = (self.pack(payees)?, self.funds());
         let tokens = drafts.iter().map(tokens_in).sum();
         let (count, first) = (drafts.len(), drafts.remove(0));
-        if count > 1 && self.vault().is_err() {
+        if count > 1 && !self.has_seed {
             return Err(Error::WrongState(format!(
                 "a watch-only wallet's order has one transaction, which holds only the first {} of these payees",
                 first.outputs.len()
             )));
         }
-        let chosen = self.choose_tokens(&funds.tokens, tokens, fee.key_coin)?;
+        let chosen = self.choose_tokens(&funds.tokens, tokens, self.fee.key_coin)?;
         let left = chosen.iter().map(|output| output.tokens).sum::<u64>() - tokens_in(&first);
-        let (reserve, later_vbytes) = needs_of(self, &drafts, left, fee.rate)?;
+        let (reserve, later_vbytes) = needs_of(self, &drafts, left, self.fee.rate)?;
         let later = Later::Parts(Parts { first: first.outputs.len(), drafts });
-        let (plan, vbytes) = plan_part(self, first, (&chosen, None), funds.coin, reserve, fee)?;
+        let (plan, vbytes) =
+            plan_part(self, first, (&chosen, None), funds.coin, reserve, self.fee)?;
 
-        let kin = cluster(&self.graph, spends(&plan.funded.psbt.unsigned_tx).map(|from| from.txid));
+        let kin = cluster(self.graph, spends(&plan.funded.psbt.unsigned_tx).map(|from| from.txid));
         let vbytes = vbytes + later_vbytes + self.graph.weigh(&kin).1;
         if count > 1 && (kin.len() + count > MAX_CLUSTER || vbytes > MAX_RELAYED_CHAIN_VBYTES) {
             let or_wait = if kin.is_empty() { "" } else { ", or wait for a block" };
@@ -164,24 +157,12 @@ impl Wallet {
         }));
         Ok(Plan { later, warnings, ..plan })
     }
-
-    /// Records whom the items of a new batch pay.
-    pub(crate) fn record_payees(&mut self, ids: &[u64], mut payees: &[Payee]) {
-        if self.batches.of(ids[0]).is_some() {
-            return;
-        }
-        let drafts = self.pack(payees).into_iter().flatten().take(ids.len() - 1);
-        let mut parts = Vec::from_iter(drafts.flat_map(|it| payees.split_off(..it.outputs.len())));
-        parts.push(payees);
-        let parts = ids.iter().copied().zip(parts.into_iter().map(Vec::from)).collect();
-        self.record(Record::Batched(Batch { parts, cut_short: None }));
-    }
 }
 
 /// Funds one transaction from `tokens`, from `change` and from as many of `coins` as it takes to
 /// leave `reserve` in its own change. It also gives the transaction's size.
 fn plan_part(
-    wallet: &Wallet,
+    purse: &Purse,
     mut draft: Draft,
     (tokens, change): (&[Spendable], Option<Spendable>),
     coins: Vec<Spendable>,
@@ -189,10 +170,10 @@ fn plan_part(
     fee: Fee,
 ) -> Result<(Plan, u64), Error> {
     let (paid_tokens, paid_coin) = (tokens_in(&draft), value_of(&draft.outputs));
-    wallet.give_tokens(&mut draft, tokens, paid_tokens);
-    wallet.spend(&mut draft, change.as_slice());
+    purse.give_tokens(&mut draft, tokens, paid_tokens);
+    purse.spend(&mut draft, change.as_slice());
     // Every part has change, which carries the key's line on and can pay a higher fee.
-    let (funded, vbytes) = wallet.fund_leaving(draft, coins, reserve, fee)?;
+    let (funded, vbytes) = purse.fund_leaving(draft, coins, reserve, fee)?;
     let plan =
         Plan::new(Kind::Send, None, funded, -i128::from(paid_tokens), -i128::from(paid_coin));
     Ok((plan, vbytes))
@@ -200,33 +181,33 @@ fn plan_part(
 
 /// The same for a later transaction, which has only the newest change of each asset.
 fn plan_later_part(
-    wallet: &Wallet,
+    purse: &Purse,
     draft: &Draft,
     (tokens, coin): (Option<Spendable>, Spendable),
     rate: u64,
 ) -> Result<(Plan, u64), Error> {
     let tokens = tokens.filter(|_| tokens_in(draft) > 0);
-    plan_part(wallet, draft.clone(), (tokens.as_slice(), Some(coin)), Vec::new(), 0, Fee::at(rate))
+    plan_part(purse, draft.clone(), (tokens.as_slice(), Some(coin)), Vec::new(), 0, Fee::at(rate))
 }
 
 /// The base coin that the later transactions need of the first one's change, and their size. They are
 /// funded for this from made-up change, which has `tokens`.
 fn needs_of(
-    wallet: &Wallet,
+    purse: &Purse,
     drafts: &[Draft],
     mut tokens: u64,
     rate: u64,
 ) -> Result<(u64, u64), Error> {
-    let dust = wallet.network.dust;
+    let dust = purse.network.dust;
     let change = |vout, branch, value, tokens| {
-        Spendable::unconfirmed(made_up(vout), wallet.keys.next(branch), value, tokens)
+        Spendable::unconfirmed(made_up(vout), purse.keys.next(branch), value, tokens)
     };
     // Funding a transfer asks for this much more than it uses.
     let (mut needed, mut all_vbytes) = (if drafts.is_empty() { 0 } else { dust }, 0);
     for draft in drafts {
         let held = change(0, Branch::TokenChange, dust, tokens);
         let coin = change(1, Branch::CoinChange, MAX_COIN, 0);
-        let (plan, vbytes) = plan_later_part(wallet, draft, (Some(held), coin), rate)?;
+        let (plan, vbytes) = plan_later_part(purse, draft, (Some(held), coin), rate)?;
         tokens -= tokens_in(draft);
         needed += value_of(&draft.outputs) + plan.funded.fee;
         all_vbytes += vbytes;

@@ -7,15 +7,10 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Psbt, Txid};
 
-use super::Later;
-use crate::activity::Role;
-use crate::check::Net;
-use crate::draft::{Draft, Fee, Funded, OUTPUT_VBYTES, output, value_of};
+use crate::base::{Error, Fee, Ledger, Net, OUTPUT_VBYTES, output, value_of};
+use crate::intents::{Item, Role};
 use crate::keys::Branch;
-use crate::order::Item;
-use crate::order::series::Series;
-use crate::plan::Plan;
-use crate::{Error, Ledger, Wallet};
+use crate::plans::{Draft, Funded, Later, Plan, Planner, Purse, Series};
 
 /// A later part, still on the inputs of its old version.
 struct Version {
@@ -46,35 +41,35 @@ impl Versions {
     pub fn append_to(
         self,
         series: &mut Series,
-        wallet: &Wallet,
+        purse: &Purse,
         ledger: &dyn Ledger,
     ) -> Result<(), Error> {
         // The place in the series of each old part's new version.
         let (rate, mut renewed) = (series.first().plan.funded.rate, BTreeMap::new());
         for Version { id, old, line, mut draft, least, fee } in self.0 {
-            let change = series.last().change(wallet).expect("every part has change");
+            let change = series.last().change(purse).expect("every part has change");
             renewed.insert(line.txid, series.steps().len() - 1);
             for (input, prevout) in &mut draft.inputs {
                 let from = match input.previous_output {
                     from if from == line => change,
                     OutPoint { txid, vout } if let Some(&new) = renewed.get(&txid) => series
                         .steps()[new]
-                        .output(wallet, vout as usize)
+                        .output(purse, vout as usize)
                         .expect("versions pay alike"),
                     _ => continue,
                 };
-                *input = wallet.input(from.outpoint);
-                *prevout = output(from.value, wallet.keys.script(from.key));
+                *input = purse.network.input(from.outpoint);
+                *prevout = output(from.value, purse.keys.script(from.key));
             }
             let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
             let left = brought - value_of(&draft.outputs) - fee;
-            let left = output(left, wallet.next_script(Branch::CoinChange));
-            let mut psbt = draft.finish(Some(left), wallet.network.mark)?;
-            wallet.put_tag(&mut psbt, &wallet.continuation(), Some(change.outpoint))?;
-            wallet.keep_key_of_list(&mut psbt, id, old)?;
+            let left = output(left, purse.keys.next_script(Branch::CoinChange));
+            let mut psbt = draft.finish(Some(left), purse.network.mark)?;
+            purse.put_tag(&mut psbt, &purse.continuation(), Some(change.outpoint))?;
+            purse.keep_key_of_list(&mut psbt, id, old)?;
             let funded = Funded { psbt, fee, rate, change: true };
             series.push(
-                wallet,
+                purse,
                 ledger,
                 Plan { least, ..Plan::of(Item::Old(id), Role::Deal, funded) },
             )?;
@@ -83,12 +78,11 @@ impl Versions {
     }
 }
 
-impl Wallet {
+impl Planner<'_> {
     /// The parts that follow `txid`, as far as their owner still wants them. If there are any, it also
     /// gives the base coin that they need of its change.
-    pub(crate) fn redraft_later_parts(
+    pub fn redraft_later_parts(
         &self,
-        ledger: &dyn Ledger,
         (id, mut txid): (u64, Txid),
         rate: u64,
     ) -> Result<(Later, Option<u64>), Error> {
@@ -97,12 +91,12 @@ impl Wallet {
         for &id in batch.iter().skip_while(|&&part| part != id).skip(1) {
             let Some(line) = self.coin_change(txid, &self.graph.txs[&txid]) else { break };
             let item = self.activities.get(id)?;
-            let on_line = item.versions(&self.graph, Role::Deal).filter(|(txid, known)| {
+            let on_line = item.versions(self.graph, Role::Deal).filter(|(txid, known)| {
                 known.input_of(&line).is_some() && !known.dead && !self.view().is_withdrawn(*txid)
             });
             let signed = on_line.filter_map(|(txid, it)| Some((txid, it, it.made.as_ref()?)));
             let Some((old, known, made)) = signed.last() else { break };
-            let draft = self.redraft(ledger, known, made)?;
+            let draft = self.redraft(known, made)?;
             let fee = Fee::at(rate).of(draft.vbytes() + OUTPUT_VBYTES);
             let least = self.net_before_fee(old, made);
             versions.push(Version { id, old, line, draft, least, fee });
@@ -117,14 +111,11 @@ impl Wallet {
         let reserve = (!versions.is_empty()).then_some(reserve);
         Ok((Later::Versions(Versions(versions)), reserve))
     }
+}
 
+impl Purse<'_> {
     /// Gives a part's new version the tag of the list's key, if the `old` one has it and the new one lacks it.
-    pub(crate) fn keep_key_of_list(
-        &self,
-        psbt: &mut Psbt,
-        id: u64,
-        old: Txid,
-    ) -> Result<(), Error> {
+    pub fn keep_key_of_list(&self, psbt: &mut Psbt, id: u64, old: Txid) -> Result<(), Error> {
         let first = self.batches.of(id).map(|(_, items)| items[0]);
         let keys = first.into_iter().flat_map(|first| self.requests.bound_to(first));
         for tagger in keys.map(|key| self.tagger(key)) {

@@ -1,23 +1,11 @@
 //! The cancellations that nobody previews, and the one policy for their fees.
 
-use std::collections::BTreeSet;
-
 use bitcoin::Txid;
 
-use crate::activity::{Activity, Role};
-use crate::check::Gate;
-use crate::draft::{Draft, Fee, Funded};
-use crate::limits::{BUDGET_SHARE, FEE_RATE_KVB, FEE_REDUCTIONS, RENEWAL_FEE_FACTOR};
-use crate::order::{Item, Permit};
-use crate::pending::whole_fee;
-use crate::plan::Plan;
-use crate::postings::Part;
-use crate::record::Record;
-use crate::view::Threat;
-use crate::{Error, Ledger, Wallet};
-
-/// The items that had a threat to answer, each with whether that could be done.
-type Answers = Vec<(u64, Result<(), Error>)>;
+use crate::base::{BUDGET_SHARE, Error, FEE_RATE_KVB, FEE_REDUCTIONS, Fee, RENEWAL_FEE_FACTOR};
+use crate::facts::whole_fee;
+use crate::intents::{Item, Role, Threat};
+use crate::plans::{Canceller, Draft, Funded, Plan};
 
 /// What a cancellation may pay unasked.
 struct Allowance {
@@ -28,140 +16,30 @@ struct Allowance {
     is_live_swap: bool,
 }
 
-impl Wallet {
-    /// Carries on every cancellation that its owner has asked for. Call it whenever the chain, the
-    /// items, the verdicts or the lock have changed. It refuses only if the wallet is not ready to sign.
-    pub fn reconcile(&mut self, ledger: &dyn Ledger) -> Result<Answers, Error> {
-        let is_open_wish = |id: &u64| {
-            let item = self.activities.get(*id);
-            item.is_ok_and(|it| it.is_cancel_asked(&self.graph) || self.lacks_prompt_ending(it))
-        };
-        let mut ids =
-            Vec::from_iter(self.activities.unsettled.iter().copied().filter(is_open_wish));
-        if self.check_unlocked().is_ok() {
-            ids.extend(self.offers_that_may_reopen());
-        }
-        if ids.is_empty() {
-            return Ok(Vec::new());
-        }
-        let permit = self.permit(ledger)?;
-        let answers = self.reconcile_with(permit, &ids, None);
-        self.restate();
-        Ok(answers)
-    }
-
-    /// The same for the items under way and some `others`, within an order. That may have taken the coin
-    /// of a cancellation, and the wallet may be locked right after it. If the order cancels the `others`,
-    /// their answers take its rate. Its transaction can't tell that, since it also pays for what it replaces.
-    pub(crate) fn reconcile_with(
-        &mut self,
-        permit: Permit,
-        others: &[u64],
-        ordered: Option<u64>,
-    ) -> Answers {
-        let ids = BTreeSet::from_iter(self.activities.unsettled.iter().chain(others).copied());
-        let (mut tried, mut answers) = (Vec::new(), Vec::new());
-        // One answer may settle further threats, or evict an earlier item's answer.
-        loop {
-            let before = tried.len();
-            for &id in &ids {
-                while let Some(threat) =
-                    self.threats_due(id).into_iter().find(|it| !tried.contains(&(id, *it)))
-                {
-                    tried.push((id, threat));
-                    let rate = ordered.filter(|_| others.contains(&id));
-                    answers.push((id, self.answer(permit, (id, threat), rate)));
-                }
-            }
-            if tried.len() == before {
-                break;
-            }
-        }
-        if self.check_unlocked().is_ok() {
-            for id in ids {
-                self.presign_cancellations(permit, id);
-                self.presign_prompt_ending(permit, id);
-            }
-        }
-        answers
-    }
-
-    /// The items that can still complete against their owner's wish, with no cancellation in the way.
-    pub fn lost_cancellations(&self) -> Vec<u64> {
-        let unsettled = self.activities.unsettled.iter().copied();
-        unsettled.filter(|&id| !self.threats_due(id).is_empty()).collect()
-    }
-
+impl Canceller<'_> {
     /// Each version gets its answer in advance, which is sent once it can be mined. A live swap has too
     /// small an allowance for that.
-    fn threats_due(&self, id: u64) -> Vec<Threat> {
-        let item = self.activities.get(id).ok().filter(|it| it.is_cancel_asked(&self.graph));
+    pub fn threats_due(&self, id: u64) -> Vec<Threat> {
+        let item = self.activities.get(id).ok().filter(|it| it.is_cancel_asked(self.graph));
         let item = item.filter(|it| it.negotiation.is_none() || self.read(it).is_unopposed());
         item.map_or_else(Vec::new, |item| self.read(item).unanswered())
     }
 
-    /// Gives up a live swap that has stalled. What was built on it stops too.
-    pub fn cancel_stalled_swap(&mut self, ledger: &dyn Ledger, id: u64) -> Result<(), Error> {
-        let permit = self.permit(ledger)?;
-        let answered = self.answer(permit, (id, self.threat_to_cancel(id)?), None);
-        self.reconcile_with(permit, &[], None);
-        self.restate();
-        answered
-    }
-
     /// Whether the allowance is too small for any cancellation of a stalled swap.
-    pub(crate) fn is_too_dear_to_cancel(&self, id: u64) -> bool {
+    pub fn is_too_dear_to_cancel(&self, id: u64) -> bool {
         let plan = self.threat_to_cancel(id).and_then(|threat| self.plan_answer(id, threat, None));
         matches!(plan, Err(Error::Changed(_)))
-    }
-
-    fn answer(
-        &mut self,
-        permit: Permit,
-        (id, threat): (u64, Threat),
-        ordered: Option<u64>,
-    ) -> Result<(), Error> {
-        let signed = self.check_unlocked().and_then(|()| {
-            if let Some(plan) = self.plan_removed_cancellation(id)
-                && self.sign_answer(permit, id, plan).is_ok()
-                && !self.read(self.activities.get(id)?).unanswered().contains(&threat)
-            {
-                return Ok(());
-            }
-            self.sign_answer(permit, id, self.plan_answer(id, threat, ordered)?)
-        });
-        let is_sent = signed.is_err() && threat.lot.is_some_and(|lot| self.send_presigned(id, lot));
-        // A seller with no coin would never get its tokens back. Their next spend ends the swap instead.
-        if let Err(Error::InsufficientCoin { .. }) = signed
-            && !self.graph.txs[&threat.txid].is_complete()
-            && self.activities.get(id).is_ok_and(|it| it.negotiation.is_some() && !it.abandoned)
-        {
-            self.record(Record::Abandoned { id });
-        }
-        if is_sent { Ok(()) } else { signed }
-    }
-
-    fn sign_answer(&mut self, permit: Permit, id: u64, plan: Plan) -> Result<(), Error> {
-        let checked = Gate::new(self, permit.ledger()).check_plan(&plan)?;
-        let made = checked.made(plan.funded.fee, plan.funded.change);
-        self.commit((permit, 0), plan.item, plan.role, &checked, made)?;
-        plan.stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
-        let item = self.activities.get(id)?;
-        if let Some(quote) = item.quote.filter(|_| item.negotiation.is_some()) {
-            self.record(Record::Attached { id, quote, part: Part::Cancellation });
-        }
-        Ok(())
     }
 
     /// The very cancellation that another copy of the wallet made, and that a fork has removed. The chain
     /// gave it without its signatures. Full nodes mostly still hold it, and a new one would evict what that
     /// copy has built on it.
-    fn plan_removed_cancellation(&self, id: u64) -> Option<Plan> {
+    pub fn plan_removed_cancellation(&self, id: u64) -> Option<Plan> {
         let removed = self.read(self.activities.get(id).ok()?).open_version(Role::Cancel);
         let (txid, known) = removed.filter(|(txid, known)| {
             known.made.is_none() && self.is_all_own(known) && self.view().is_sound(*txid)
         })?;
-        let psbt = self.unsigned_copy(&known.tx)?;
+        let psbt = self.graph.unsigned_copy(&known.tx)?;
         let fee = psbt.fee().ok()?.to_sat();
         let last = self.own_key(&known.outpoints(txid).last()?);
         let change = last.is_some_and(|key| key.branch.is_coin());
@@ -170,7 +48,12 @@ impl Wallet {
     }
 
     /// It leaves an offer's opening alone, and so stops nothing that the owner was not told of.
-    fn plan_answer(&self, id: u64, threat: Threat, ordered: Option<u64>) -> Result<Plan, Error> {
+    pub fn plan_answer(
+        &self,
+        id: u64,
+        threat: Threat,
+        ordered: Option<u64>,
+    ) -> Result<Plan, Error> {
         let draft = match threat.lot {
             Some(lot) => self.draft_withdrawal(lot),
             None => self.draft_rival(threat.txid, &[threat])?,
@@ -238,27 +121,20 @@ impl Wallet {
             rate: self.fee_estimate().max(own_fee * 1000 / swap.tx.vsize() as u64),
             most: quote
                 .map_or(own_fee, budget)
-                .min(whole_fee(&self.graph, swap).unwrap_or(u64::MAX)),
+                .min(whole_fee(self.graph, swap).unwrap_or(u64::MAX)),
             is_live_swap: true,
         })
     }
 
     /// The allowance of any other item, once its owner has also agreed to `fee`. It is in proportion to
     /// the fees that were agreed, or to the price. Ending an offer is worth up to its whole price.
-    pub(crate) fn most_for_renewal(&self, id: u64, fee: u64) -> Result<u64, Error> {
+    pub fn most_for_renewal(&self, id: u64, fee: u64) -> Result<u64, Error> {
         let item = self.activities.get(id)?;
-        let deals = item.versions(&self.graph, Role::Deal);
+        let deals = item.versions(self.graph, Role::Deal);
         let fees = deals.filter_map(|(_, known)| Some(known.made.as_ref()?.fee));
         let agreed = fees.fold(self.dearest_cancellation(item).max(fee), u64::max);
-        let price = self.figures(id)?.coin.map_or(0, |coin| coin.0.unsigned_abs() as u64);
+        let price = self.legs_of(item).coin.map_or(0, |coin| coin.unsigned_abs() as u64);
         let worth = if item.offers.is_empty() { price / BUDGET_SHARE } else { price };
         Ok((RENEWAL_FEE_FACTOR * agreed).max(worth))
-    }
-
-    /// The most that this wallet has offered to pay for cancelling an item.
-    pub(crate) fn dearest_cancellation(&self, item: &Activity) -> u64 {
-        let cancellations = item.versions(&self.graph, Role::Cancel);
-        let made = cancellations.filter_map(|(_, known)| known.made.as_ref());
-        made.map(|made| made.fee).max().unwrap_or(0)
     }
 }

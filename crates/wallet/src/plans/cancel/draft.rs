@@ -2,36 +2,29 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Psbt, Transaction, TxIn, TxOut, Txid};
+use bitcoin::{OutPoint, TxIn, TxOut, Txid};
 use kestrel_ledger::Tokens;
 
-use crate::amounts::Amounts;
-use crate::coins::{Coins, Spendable};
-use crate::draft::{Draft, Fee, Funded};
-use crate::error::items;
-use crate::graph::{Known, spends};
-use crate::keys::Branch;
-use crate::limits::RENEWAL_FEE_FACTOR;
-use crate::lineage::Lineage;
-use crate::pending::{ancestry, progeny};
-use crate::view::Threat;
-use crate::{Error, Wallet};
+use crate::base::{Error, Fee, RENEWAL_FEE_FACTOR, items, spends};
+use crate::facts::{Known, Lineage, ancestry, progeny};
+use crate::intents::Threat;
+use crate::plans::{Canceller, Draft, Funded, Spendable};
 
 /// Prices a cancellation, whose inputs decide what it replaces.
-pub(super) type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee, Error>;
+pub(crate) type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee, Error>;
 
 /// What one of the wallet's outputs rests on, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Basis {
+pub(crate) enum Basis {
     Sound,
     /// A deposit that a fork has removed, and that may come back.
     Removed,
     Doubtful,
 }
 
-impl Wallet {
+impl Canceller<'_> {
     /// Moves an offer's tokens. Only a marked spend takes the entry from under the offer's signature.
-    pub(crate) fn draft_withdrawal(&self, lot: OutPoint) -> Draft {
+    pub fn draft_withdrawal(&self, lot: OutPoint) -> Draft {
         let held = self.entries.get(&lot).map(|entry| entry.amount);
         let made = || {
             let opening = self.graph.txs.get(&lot.txid)?;
@@ -39,16 +32,17 @@ impl Wallet {
             // replays that to test its claim.
             opening.created(lot.vout).or_else(|| match opening.block {
                 Some(_) => self.tokens_of_ended_offer(lot),
-                None => Amounts::of(self).claimed(&lot),
+                None => self.amounts().claimed(&lot),
             })
         };
-        let inputs = self.graph.output(&lot).map(|prevout| (self.input(lot), prevout.clone()));
+        let inputs =
+            self.graph.output(&lot).map(|prevout| (self.network.input(lot), prevout.clone()));
         self.draft_to_self(Vec::from_iter(inputs), held.or_else(made).unwrap_or_default().0)
     }
 
     /// Takes back the inputs of a transaction. It leaves out those that could sink the
     /// cancellation, as far as the others do for all of `threats`.
-    pub(super) fn draft_rival(&self, txid: Txid, threats: &[Threat]) -> Result<Draft, Error> {
+    pub fn draft_rival(&self, txid: Txid, threats: &[Threat]) -> Result<Draft, Error> {
         let [sound, removed, any] =
             [Basis::Sound, Basis::Removed, Basis::Doubtful].map(|it| self.inputs_of(txid, it));
         let shuts_out = |threat: &Threat| {
@@ -64,7 +58,7 @@ impl Wallet {
         self.carry_tag(&self.graph.txs[&txid].tx, &mut inputs);
         // No replay has shown what a transaction from before a restore spends, but the ledger does. If a
         // fork has removed its parent too, the check before signing replays that to test its claim.
-        let mut amounts = Amounts::of(self);
+        let mut amounts = self.amounts();
         let spent = inputs.iter().filter_map(|(TxIn { previous_output: from, .. }, _)| {
             let held = self.entries.get(from).map(|entry| entry.amount);
             held.or_else(|| amounts.spent(txid, from)).or_else(|| amounts.claimed(from))
@@ -96,27 +90,8 @@ impl Wallet {
         later?.1.activity
     }
 
-    /// One of the wallet's transactions without its signatures, to be signed again.
-    pub(crate) fn unsigned_copy(&self, tx: &Transaction) -> Option<Psbt> {
-        let mut unsigned = tx.clone();
-        unsigned.input.iter_mut().for_each(|input| input.witness.clear());
-        let mut psbt = Psbt::from_unsigned_tx(unsigned).ok()?;
-        for (input, from) in psbt.inputs.iter_mut().zip(spends(tx)) {
-            input.witness_utxo = self.graph.output(&from).cloned();
-        }
-        Some(psbt)
-    }
-
-    pub(crate) fn draft_to_self(&self, inputs: Vec<(TxIn, TxOut)>, tokens: u64) -> Draft {
-        let mut draft = Draft { inputs, ..Draft::default() };
-        if tokens > 0 {
-            draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
-        }
-        draft
-    }
-
     /// A transaction's inputs that are the wallet's and rest on nothing worse than `worst`, unsigned.
-    pub(super) fn inputs_of(&self, txid: Txid, worst: Basis) -> Vec<(TxIn, TxOut)> {
+    pub fn inputs_of(&self, txid: Txid, worst: Basis) -> Vec<(TxIn, TxOut)> {
         let known = &self.graph.txs[&txid];
         let own = known.tx.input.iter().filter_map(|input| {
             let basis = self.basis(&input.previous_output)?;
@@ -146,14 +121,14 @@ impl Wallet {
             _ if !self.can_take_back(from) => None,
             _ if self.may_be_spent_in_gap(from) => Some(Basis::Doubtful),
             _ if !self.view().is_sound(from.txid) => Some(Basis::Doubtful),
-            _ if ancestry(&self.graph, [from.txid]).iter().any(is_foreign) => Some(Basis::Removed),
+            _ if ancestry(self.graph, [from.txid]).iter().any(is_foreign) => Some(Basis::Removed),
             _ => Some(Basis::Sound),
         }
     }
 
     /// The other items that a cancellation or a new version of item `id` stops, and what to tell of all
     /// that it evicts. The `spared` ones don't count.
-    pub(crate) fn side_effects(
+    pub fn side_effects(
         &self,
         id: u64,
         draft: &Draft,
@@ -172,16 +147,16 @@ impl Wallet {
             let is_superseded = |txid| {
                 let mut replacements =
                     self.view().get(txid).into_iter().flat_map(|it| &it.replacements);
-                !item.is_cancel_asked(&self.graph) && replacements.any(|by| !evicted.contains(by))
+                !item.is_cancel_asked(self.graph) && replacements.any(|by| !evicted.contains(by))
             };
             match item
-                .threats(&self.graph)
+                .threats(self.graph)
                 .iter()
                 .all(|it| evicted.contains(&it.txid) || is_superseded(it.txid))
             {
-                true if item.is_cancel_asked(&self.graph) => {}
+                true if item.is_cancel_asked(self.graph) => {}
                 true => stopped.push(other),
-                false if item.is_cancel_asked(&self.graph) => redone.push(other),
+                false if item.is_cancel_asked(self.graph) => redone.push(other),
                 false => slowed.push(other),
             }
         }
@@ -197,7 +172,7 @@ impl Wallet {
             warnings.push(format!(
                 "This also stops the cancellation of {}, whose fee came from item {id}. {}",
                 items(&redone),
-                if self.vault().is_ok() {
+                if self.has_seed {
                     "That is signed anew, at up to the usual fee rate."
                 } else {
                     "Order that again."
@@ -217,23 +192,19 @@ impl Wallet {
 
     /// A cancellation can't wait for a block, so what its own inputs can't pay comes from the safest
     /// coin there is. That may rest on nothing doubtful, unless the cancellation's other inputs do too.
-    pub(super) fn fund_cancellation(
-        &self,
-        draft: Draft,
-        price: Pricing<'_>,
-    ) -> Result<Funded, Error> {
+    pub fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
         let doubts = self.view().doubts(draft.spends().map(|from| from.txid));
         let evicted = self.graph.evicted_by(draft.spends());
-        let ancestors = Lineage::of(&self.graph, draft.spends(), &[]);
+        let ancestors = Lineage::of(self.graph, draft.spends(), &[]);
         // The inputs of another copy's order count as free, though the draft has them already.
         let used = ancestors.transactions().flat_map(|(_, tx)| spends(tx)).chain(draft.spends());
         let used = BTreeSet::from_iter(used);
         let is_new_doubt =
             |txid: &Txid| self.view().doubt(*txid).is_some() && !doubts.contains(txid);
         let unfit = self.graph.open.iter().copied().filter(is_new_doubt);
-        let unfit = BTreeSet::from_iter(progeny(&self.graph, unfit.chain(evicted.iter().copied())));
+        let unfit = BTreeSet::from_iter(progeny(self.graph, unfit.chain(evicted.iter().copied())));
         let may_join = |from: OutPoint| {
-            let lineage = || Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
+            let lineage = || Lineage::of(self.graph, draft.spends().chain([from]), &[]);
             !used.contains(&from)
                 && !unfit.contains(&from.txid)
                 && !ancestors.transactions().any(|(txid, _)| evicted.contains(&txid))
@@ -245,7 +216,7 @@ impl Wallet {
             });
             self.fund_padded(draft.clone(), coins, price(&draft)?)
         };
-        let coins = Coins::of(self);
+        let coins = self.coins();
         let mut settled = coins.for_payment();
         settled.retain(|coin| {
             !coin.may_be_spent && self.is_final(&self.graph.txs[&coin.outpoint.txid])
@@ -254,12 +225,12 @@ impl Wallet {
             let paid = from(settled.coin.clone()).or_else(|_| from(coins.for_payment().coin));
             let Ok(paid) = paid else { return from(coins.for_trade().coin) };
             // Making up for a cheap parent may cost far more than a second cancellation would.
-            let owed = |coin| self.owed_for_parents(draft.spends().chain(coin), paid.rate);
+            let owed = |coin| self.graph.owed_for_parents(draft.spends().chain(coin), paid.rate);
             let mut cheap = coins.for_trade().coin;
             cheap.retain(|coin| coin.confirmed || owed(Some(coin.outpoint)) <= owed(None));
             let is_far_cheaper = |cheap: &Funded| RENEWAL_FEE_FACTOR * cheap.fee < paid.fee;
             let pays_for_coin =
-                self.owed_for_parents(spends(&paid.psbt.unsigned_tx), paid.rate) > owed(None);
+                self.graph.owed_for_parents(spends(&paid.psbt.unsigned_tx), paid.rate) > owed(None);
             Ok(pays_for_coin
                 .then(|| from(cheap).ok())
                 .flatten()
@@ -284,7 +255,7 @@ impl Wallet {
                 (is_confirmed == doubts.is_empty(), prevout.value)
             });
             let ((from, prevout), mut draft) = (best?, draft.clone());
-            draft.inputs.push((self.input(from), prevout));
+            draft.inputs.push((self.network.input(from), prevout));
             price(&draft).and_then(|fee| self.fund_padded(draft, Vec::new(), fee)).ok()
         };
         // One that may never be needed should keep no free coin from other orders.
@@ -304,7 +275,7 @@ impl Wallet {
                 && draft.spends().all(|drafted| drafted != *from)
                 && self.graph.spenders(from).all(|(txid, it)| {
                     // Wanted orders may rest on one that had ended, and was then mined for a while.
-                    it.dead || it.block.is_none() && progeny(&self.graph, [txid]).iter().all(may_go)
+                    it.dead || it.block.is_none() && progeny(self.graph, [txid]).iter().all(may_go)
                 })
         };
         let tied = touched.filter(is_tied);

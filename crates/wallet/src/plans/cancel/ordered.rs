@@ -2,15 +2,10 @@
 
 use bitcoin::{OutPoint, Txid};
 
-use super::draft::{Basis, Pricing};
-use crate::activity::{Activity, Role};
 use crate::api::State;
-use crate::coins::Coins;
-use crate::error::coin;
-use crate::order::Item;
-use crate::plan::Plan;
-use crate::view::Threat;
-use crate::{Error, Wallet};
+use crate::base::{Error, coin};
+use crate::intents::{Activity, Item, Role, Threat};
+use crate::plans::{Basis, Canceller, Plan, Pricing};
 
 /// What an offer's cancellation does with an opening that is not mined.
 #[derive(Clone, Copy)]
@@ -20,9 +15,9 @@ enum Opening {
     Replace,
 }
 
-impl Wallet {
+impl Canceller<'_> {
     /// It leaves a sound opening, and all that rests on it, alone, unless that chain has no room for a child.
-    pub(crate) fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
+    pub fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
         let outbidding = |opening| {
             let plan = |may_hold: &dyn Fn(Txid) -> bool| {
                 self.plan_cancel_with(id, opening, &|draft| self.outbid(draft, rate, may_hold))
@@ -45,7 +40,7 @@ impl Wallet {
 
     /// For when fees have outgrown an offer's reserve and no coin can make up the rest. A slow
     /// cancellation is better than none.
-    pub(crate) fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
+    pub fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
         let threats = self.read(self.activities.get(id).ok()?).unanswered();
         let mut lots = threats.into_iter().filter_map(|threat| threat.lot);
         let funded = self.spend_reserve(lots.find(|lot| self.view().is_sound(lot.txid))?)?;
@@ -57,7 +52,7 @@ impl Wallet {
     }
 
     /// The version or the lot that a cancellation is to race. It refuses an item that can't be cancelled.
-    pub(crate) fn threat_to_cancel(&self, id: u64) -> Result<Threat, Error> {
+    pub fn threat_to_cancel(&self, id: u64) -> Result<Threat, Error> {
         let activity = self.activities.get(id)?;
         let (state, _) = self.assess(activity);
         let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
@@ -72,7 +67,7 @@ impl Wallet {
             _ => false,
         };
         let (threats, unanswered) =
-            (activity.threats(&self.graph), self.read(activity).unanswered());
+            (activity.threats(self.graph), self.read(activity).unanswered());
         let role = if activity.offers.is_empty() { Role::Deal } else { Role::Split };
         let likeliest = self.read(activity).version(role).map(|(txid, _)| txid);
         let is_own = |it: &&Threat| it.lot.is_some() || self.is_own(&self.graph.txs[&it.txid]);
@@ -92,7 +87,7 @@ impl Wallet {
     ) -> Result<Plan, Error> {
         let (activity, threat) = (self.activities.get(id)?, self.threat_to_cancel(id)?);
         let (threats, unanswered) =
-            (activity.threats(&self.graph), self.read(activity).unanswered());
+            (activity.threats(self.graph), self.read(activity).unanswered());
         let has_child = |lot: &OutPoint| match opening {
             Opening::Keep => !self.must_replace_opening(*lot, price),
             Opening::Replace => !self.graph.open.contains(&lot.txid),
@@ -110,13 +105,12 @@ impl Wallet {
         if threat.lot.is_none() && unanswered.iter().any(is_left) {
             warnings.push(format!(
                 "Another version of item {id} rests on what a reorganisation removed. If that comes \
-                 back, it takes a second cancellation, which {} and has its own fee.", if self.vault().is_ok() { "is signed now" } else { "you must then order" }
+                 back, it takes a second cancellation, which {} and has its own fee.", if self.has_seed { "is signed now" } else { "you must then order" }
             ));
         }
         let funded = self.fund_cancellation(draft, price)?;
         let inputs = &funded.psbt.unsigned_tx.input;
-        if self.vault().is_ok() && inputs.len() > 1 && threat.lot == Some(inputs[0].previous_output)
-        {
+        if self.has_seed && inputs.len() > 1 && threat.lot == Some(inputs[0].previous_output) {
             warnings.push(format!(
                 "If a race or a reorganisation takes the coin for this fee, the offer is cancelled anew \
                  at the usual fee rate, but for no more than twice the lost fee, the reserve or {}.",
@@ -136,7 +130,8 @@ impl Wallet {
         }
         let can_have_child = || {
             opening.moved.is_some()
-                && !Coins::of(self)
+                && !self
+                    .coins()
                     .for_trade()
                     .coin
                     .iter()

@@ -1,14 +1,12 @@
 //! A wallet's writes as one file. It is sealed whole if the wallet has a passphrase.
 
 mod sealed;
-#[path = "../../keys/backup_text.rs"]
-mod text;
 
-use self::sealed::Lid;
-pub use self::text::is_one;
-use self::text::{Form, strings_in};
-use crate::record::{self, Birth, Record};
-use crate::{Error, Network, Signer, Vault};
+pub(crate) use self::sealed::*;
+use crate::base::{Error, Network};
+pub use crate::keys::is_one;
+use crate::keys::{Form, Signer, Vault, pieces, read_backup, strings_in};
+use crate::storage::{Birth, Record, decode_write};
 
 /// The text for the wallet's owner, in pieces, so that a large backup need not be in memory.
 /// It takes no private key. `entropy` must be fresh randomness.
@@ -19,10 +17,10 @@ pub fn export<'a>(
     Ok(match birth_in(writes.first().ok_or(Error::NoWallet)?.as_ref()) {
         Ok(birth) if birth.vault.is_encrypted() => {
             let (count, strings) = sealed::seal(birth, writes, entropy);
-            Box::new(text::pieces(Form::Sealed, count, strings))
+            Box::new(pieces(Form::Sealed, count, strings))
         }
         Ok(_) | Err(Error::WatchOnly) => {
-            Box::new(text::pieces(Form::Plain, writes.len(), writes.into_iter()))
+            Box::new(pieces(Form::Plain, writes.len(), writes.into_iter()))
         }
         Err(error) => return Err(error),
     })
@@ -34,7 +32,7 @@ pub fn open(
     network: &Network,
     passphrase: &str,
 ) -> Result<(Vec<Vec<u8>>, Option<Signer>), Error> {
-    let (form, bytes) = text::read(text)?;
+    let (form, bytes) = read_backup(text)?;
     let strings = strings_in(&bytes)?;
     let (first, rest) = strings.split_first().ok_or(Error::NoWallet)?;
     let unlock = |made_for: [u8; 32], vault: &Vault| match made_for == network.id {
@@ -55,7 +53,7 @@ pub fn open(
 
 /// The seed that a backup holds.
 pub fn vault(text: &str) -> Result<Vault, Error> {
-    let (form, bytes) = text::read(text)?;
+    let (form, bytes) = read_backup(text)?;
     let first = *strings_in(&bytes)?.first().ok_or(Error::NoWallet)?;
     match form {
         Form::Plain => vault_in(first),
@@ -69,7 +67,7 @@ pub fn vault_in(write: &[u8]) -> Result<Vault, Error> {
 }
 
 fn birth_in(write: &[u8]) -> Result<Birth, Error> {
-    match record::decode(write)?.into_iter().next() {
+    match decode_write(write)?.into_iter().next() {
         Some(Record::Born(birth)) => Ok(*birth),
         Some(Record::Watched { .. }) => Err(Error::WatchOnly),
         _ => Err(Error::BadFile("it has no keys".into())),
@@ -78,12 +76,12 @@ fn birth_in(write: &[u8]) -> Result<Birth, Error> {
 
 /// The plain form, which hides no more than the wallet's journal does.
 pub fn encode(writes: &[Vec<u8>]) -> String {
-    text::pieces(Form::Plain, writes.len(), writes.iter()).collect()
+    pieces(Form::Plain, writes.len(), writes.iter()).collect()
 }
 
 /// Reads the plain form only.
 pub fn decode(text: &str) -> Result<Vec<Vec<u8>>, Error> {
-    match text::read(text)? {
+    match read_backup(text)? {
         (Form::Plain, bytes) => Ok(strings_in(&bytes)?.into_iter().map(<[u8]>::to_vec).collect()),
         (Form::Sealed, _) => Err(Error::WrongPassphrase),
     }
@@ -116,7 +114,7 @@ mod tests {
     fn without_its_passphrase_a_backup_shows_neither_history_nor_keys() {
         let writes = writes("secret");
         let backup = String::from_iter(export(writes.clone(), [3; 32]).unwrap());
-        let (_, bytes) = text::read(&backup).unwrap();
+        let (_, bytes) = read_backup(&backup).unwrap();
         let key = postcard::to_stdvec(&birth_in(&writes[0]).unwrap().public[0]).unwrap();
         for hidden in [LABEL, &key] {
             let has = |bytes: &[u8]| bytes.windows(hidden.len()).any(|it| it == hidden);

@@ -11,10 +11,9 @@ use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::text::{damaged, length};
-use crate::keys::{Branch, SECP};
-use crate::record::Birth;
-use crate::{Error, Signer, Vault};
+use crate::base::{Error, SECP};
+use crate::keys::{Branch, Signer, Vault, damaged, length};
+use crate::storage::Birth;
 
 const CHUNK_BYTES: usize = 1 << 16;
 /// A branch's own key is the parent of its addresses' keys, and is never on the chain.
@@ -22,7 +21,7 @@ const RECIPIENT: Branch = Branch::Token;
 
 /// All that can be read without the passphrase.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Lid {
+pub(crate) struct Lid {
     pub network: [u8; 32],
     pub vault: Vault,
     sender: PublicKey,
@@ -91,7 +90,7 @@ pub(super) fn seal(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Seed;
+    use crate::keys::Seed;
 
     #[test]
     fn writes_of_any_size_come_back_unless_a_chunk_is_lost_moved_or_changed() {

@@ -5,17 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::OutPoint;
-
-use crate::activity::{Activity, Role};
-use crate::api::{Advice, Kind, Outcome, Preview, Units};
-use crate::check::Gate;
-use crate::error::coin;
-use crate::error::items;
-use crate::order::Permit;
-use crate::plan::Plan;
-use crate::record::Record;
-use crate::{Error, Ledger, Order, Wallet};
+use crate::api::{Advice, Outcome, Preview, Units};
+use crate::base::{Error, Ledger, coin, items};
+use crate::intents::Order;
+use crate::plans::Permit;
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 impl Wallet {
     /// Stops an order, ends its quotes, and cancels each part that another trader could still complete.
@@ -28,13 +23,19 @@ impl Wallet {
         request: &Order,
     ) -> Result<Outcome, Error> {
         let (rate, permit) = (self.fee_rate(request.fee_rate)?, self.permit(ledger));
-        let parts = self.parts(id).filter(|(_, part)| self.is_to_be_cancelled(part));
+        let parts = self
+            .listings()
+            .parts(id)
+            .filter(|(_, part)| self.purse().canceller().is_to_be_cancelled(part));
         let parts = Vec::from_iter(parts.map(|(part, _)| part));
         let free = Preview::new(ledger.block(), Units(0), Units(0), Units(0));
         let sign = |wallet: &mut Self| {
             wallet.sign_cancellations(permit.clone()?, time, (id, &parts), rate)
         };
-        match (parts.iter().any(|&part| self.needs_signature(part)), request.dry_run) {
+        match (
+            parts.iter().any(|&part| self.purse().canceller().needs_signature(part)),
+            request.dry_run,
+        ) {
             (false, true) => {
                 return Ok(Outcome::Preview(Preview { fee_rate: rate as f64 / 1000.0, ..free }));
             }
@@ -49,40 +50,14 @@ impl Wallet {
         self.activity(id).map(Outcome::Placed)
     }
 
-    /// Whether a part is a lot, or a swap that the order does not count as traded. One that its maker has
-    /// yet to sign is left to [`Wallet::cancel_stalled_swap`].
-    fn is_to_be_cancelled(&self, part: &Activity) -> bool {
-        let has_failed = || match self.read(part).version(Role::Deal) {
-            Some((txid, swap)) => {
-                swap.block.is_none() && swap.is_complete() && !self.view().is_leading(txid)
-            }
-            None => part.versions(&self.graph, Role::Deal).any(|(_, swap)| swap.is_complete()),
-        };
-        !part.offers.is_empty() || matches!(part.kind, Some(Kind::Buy | Kind::Sell)) && has_failed()
-    }
-
-    /// A lot that may come back needs one too, since the wallet may be locked by then.
-    fn needs_signature(&self, id: u64) -> bool {
-        self.activities.get(id).is_ok_and(|part| {
-            let is_new_wish = !part.offers.is_empty() && !part.is_cancel_asked(&self.graph);
-            self.read(part).is_unopposed() || is_new_wish && self.is_undecided(part)
-        })
-    }
-
-    /// Whether no final block has settled a part.
-    fn is_undecided(&self, part: &Activity) -> bool {
-        let mut versions = part.txs.iter().filter(|(_, role)| *role != Role::Cancel);
-        versions.any(|&(txid, _)| !self.is_gone_for_good(OutPoint::new(txid, 0)))
-    }
-
     /// Saves the owner's wish.
-    fn call_off(&mut self, order: u64, parts: &[u64]) {
+    pub(crate) fn call_off(&mut self, order: u64, parts: &[u64]) {
         for &id in parts {
             if self.activities.get(id).is_ok_and(|part| !part.is_cancel_asked(&self.graph)) {
                 self.record(Record::CalledOff { id });
             }
         }
-        let all = Vec::from_iter(self.parts(order).map(|(part, _)| part));
+        let all = Vec::from_iter(self.listings().parts(order).map(|(part, _)| part));
         all.into_iter().for_each(|part| self.close_quote(part));
         self.unsettle_open();
         self.stop_order(order);
@@ -102,10 +77,13 @@ impl Wallet {
         for &id in parts {
             let part = self.activities.get(id)?;
             // Replacing one transaction also stops those that rest on it.
-            if !self.read(part).is_unopposed() {
-                let may_return = !part.is_cancel_asked(&self.graph) && self.is_undecided(part);
+            if !self.reader().read(part).is_unopposed() {
+                let may_return = !part.is_cancel_asked(&self.graph)
+                    && self.purse().canceller().is_undecided(part);
                 dormant.extend(may_return.then_some(id));
-            } else if let Some(plan) = self.plan_cancel_of_part(permit.ledger(), id, rate) {
+            } else if let Some(plan) =
+                self.purse().canceller().plan_cancel_of_part(permit.ledger(), id, rate)
+            {
                 slow.extend((plan.funded.rate < rate).then_some(id));
                 dear.extend((plan.funded.rate > rate).then_some(id));
                 stops.extend(plan.stops.iter().copied());
@@ -130,7 +108,8 @@ impl Wallet {
         warn(&dormant, DORMANT);
         let [fee, kept_back] = [false, true].map(|is_kept_back| {
             let signed = self.graph.txs[known_before..].iter();
-            let such = signed.filter(|(txid, _)| self.view().is_withdrawn(**txid) == is_kept_back);
+            let such = signed
+                .filter(|(txid, _)| self.reader().view().is_withdrawn(**txid) == is_kept_back);
             such.filter_map(|(_, known)| Some(known.made.as_ref()?.fee)).sum::<u64>()
         });
         if kept_back > fee {
@@ -145,25 +124,17 @@ impl Wallet {
         (preview.fee_rate, preview.agreed.stops) = (rate as f64 / 1000.0, stops);
         Ok(Preview { advice: Advice::new(None, warnings), ..preview })
     }
-
-    /// The cancellation that is nearest to `rate`, of those that full nodes would take now. A replacement
-    /// may have to pay more, and a lot's reserve alone may pay less.
-    fn plan_cancel_of_part(&self, ledger: &dyn Ledger, id: u64, rate: u64) -> Option<Plan> {
-        let plan = match self.plan_cancel(id, Some(rate)) {
-            Err(Error::BadAmount(_)) => self.plan_cancel(id, None),
-            plan => plan,
-        };
-        let passes = |plan: &Plan| Gate::new(self, ledger).check_plan(plan).is_ok();
-        plan.ok().filter(passes).or_else(|| self.plan_cancel_from_reserve(id).filter(passes))
-    }
 }
 
 const STOPS: &str = "This also stops {}, which can't be mined without this order's transactions. Order \
     again what you still want, once the cancellation is mined.";
+
 const SLOW: &str = "The wallet has no coin to add for {}, so that cancellation pays just the offer's \
     reserve and may be slow. Raise its fee once there is coin.";
+
 const DEAR: &str = "Cancelling {} replaces a transaction, which takes a higher fee rate.";
 const LATE: &str = "Full nodes would take no cancellation of {} that the wallet can pay for now, so \
     others may still complete that. The node keeps trying while it runs.";
+
 const DORMANT: &str = "A reorganisation or a lost race may bring back {}. The wallet then cancels \
     what has not traded, for a fee of its own.";

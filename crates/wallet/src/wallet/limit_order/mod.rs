@@ -5,105 +5,18 @@
 //! whether the order has been stopped. How much it has left is read from its [line](line).
 
 mod cancel;
-#[path = "../../history/line.rs"]
-mod line;
 mod reclaim;
 mod rest;
-#[path = "../../history/status.rs"]
-mod status;
-
-use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::line::Tips;
-pub use self::rest::RestCost;
-pub use self::status::Unplaced;
-use crate::api::Kind;
-use crate::record::Record;
-use crate::{Error, Terms, Ties, Wallet};
-
-/// What a trader has ordered.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Mandate {
-    /// The amount, and the limit for all of it.
-    pub terms: Terms,
-    /// Base units for a virtual byte. The default is the providers' estimate.
-    pub fee_rate: Option<f64>,
-    /// The most that its swaps and the openings and endings of its lots may cost together.
-    pub max_fee: Option<u64>,
-    /// The standing lots that all of the amount would make. Without them, it rests as a live quote.
-    pub lots: Option<u32>,
-    /// When its rest ends, in Unix seconds.
-    pub ends: Option<u64>,
-    pub allow_crossing: bool,
-}
-
-#[derive(Clone)]
-struct Saved {
-    mandate: Mandate,
-    /// The first coin of its line.
-    root: OutPoint,
-    parts: Vec<u64>,
-    /// Why the market's last try left some of it unplaced. It is not saved.
-    obstacle: Option<String>,
-}
-
-/// An order is known by the id of its item.
-#[derive(Clone, Default)]
-pub(crate) struct LimitOrders {
-    all: BTreeMap<u64, Saved>,
-    by_part: BTreeMap<u64, u64>,
-    /// Those that have not been stopped, and so may sign further swaps and listings.
-    working: BTreeSet<u64>,
-    /// Those whose state may have changed.
-    stale: BTreeSet<u64>,
-}
-
-impl LimitOrders {
-    pub fn open(&mut self, order: u64, mandate: Mandate, root: OutPoint) {
-        self.all.insert(order, Saved { mandate, root, parts: Vec::new(), obstacle: None });
-        self.working.insert(order);
-    }
-
-    /// None if there is no such order.
-    pub fn join(&mut self, order: u64, part: u64) -> Option<()> {
-        let saved = self.all.get_mut(&order)?;
-        if self.by_part.insert(part, order).is_none() {
-            saved.parts.push(part);
-        }
-        self.stale.insert(order);
-        Some(())
-    }
-
-    pub fn stop(&mut self, order: u64) {
-        self.stale.extend(self.working.take(&order));
-    }
-
-    pub fn stop_all(&mut self) {
-        self.stale.append(&mut self.working);
-    }
-
-    pub fn contains(&self, id: u64) -> bool {
-        self.all.contains_key(&id)
-    }
-
-    pub fn order_of(&self, part: u64) -> Option<u64> {
-        self.by_part.get(&part).copied()
-    }
-
-    /// Notes that an item may have changed, and says whether it is an order's own.
-    pub fn unsettle(&mut self, id: u64) -> bool {
-        let is_order = self.contains(id);
-        self.stale.extend(self.order_of(id).or(is_order.then_some(id)));
-        is_order
-    }
-
-    fn get(&self, order: u64) -> Result<&Saved, Error> {
-        self.all.get(&order).ok_or(Error::NotFound(order))
-    }
-}
+pub use self::rest::*;
+use crate::api::{self, Kind, State, Units};
+use crate::base::{Error, Terms, WORKING_SECONDS};
+use crate::history::Unplaced;
+use crate::intents::{Mandate, Part};
+use crate::storage::Record;
+use crate::wallet::{Ties, Wallet};
 
 impl Wallet {
     /// Makes the item of a transaction that was just signed a part of the order in `ties`, or else of a new order.
@@ -116,13 +29,13 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let txs = self.activities.get(part)?.txs.iter();
         let inputs = txs.flat_map(|(txid, _)| self.graph.txs[txid].spends());
-        let own = Vec::from_iter(inputs.filter(|from| self.own_key(from).is_some()));
+        let own = Vec::from_iter(inputs.filter(|from| self.facts().own_key(from).is_some()));
         let root = ties.root.filter(|root| own.contains(root));
-        let root = root.or_else(|| self.best_root(own.into_iter()));
+        let root = root.or_else(|| self.listings().best_root(own.into_iter()));
         self.add_part(ties.order, mandate, root.ok_or(Error::NotFound(part))?, part)
     }
 
-    fn add_part(
+    pub(crate) fn add_part(
         &mut self,
         order: Option<u64>,
         &mandate: &Mandate,
@@ -140,29 +53,21 @@ impl Wallet {
         Ok(order)
     }
 
-    /// The key whose tag an order's parts get. It is the same in every copy that has saved the order.
-    pub(crate) fn key_of_order(&self, order: u64) -> Option<String> {
-        let root = self.limit_orders.get(order).ok()?.root;
-        let time = self.activities.get(order).ok()?.time;
-        let own = || format!("\0order {order} {time} {root}");
-        Some(self.requests.of_item(order).map_or_else(own, String::from))
-    }
-
     /// The key to tag a new swap or lot with.
     pub(crate) fn key_to_tag(&self, ties: &Ties) -> Option<String> {
         let order = ties.order.filter(|_| ties.replaces.is_none());
-        ties.new_key().map(String::from).or_else(|| self.key_of_order(order?))
+        ties.new_key().map(String::from).or_else(|| self.listings().key_of_order(order?))
     }
 
     /// Gives an order the part that another copy of the wallet has signed for it.
     pub(crate) fn join_by_tag(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
         if let Some(part) = known.activity.filter(|&it| self.limit_orders.order_of(it).is_none())
-            && self.tagged_input(&known.tx).is_some()
-            && !self.only_takes_back(known)
+            && self.facts().tagged_input(&known.tx).is_some()
+            && !self.facts().only_takes_back(known)
             && let Some(&order) = self.limit_orders.all.keys().rfind(|&&order| {
-                let key = self.key_of_order(order);
-                key.is_some_and(|key| self.tagger(&key).has_tagged(txid, &known.tx))
+                let key = self.listings().key_of_order(order);
+                key.is_some_and(|key| self.facts().tagger(&key).has_tagged(txid, &known.tx))
             })
         {
             self.record(Record::Joined { order, part });
@@ -191,8 +96,9 @@ impl Wallet {
     pub(crate) fn stop_orders_of(&mut self, items: &[u64]) {
         for &item in items {
             let Some(order) = self.limit_orders.order_of(item) else { continue };
-            if self.frees_row_across_rest(order, item) {
-                let quotes = Vec::from_iter(self.quotes_of(order).map(|posted| posted.item));
+            if self.listings().frees_row_across_rest(order, item) {
+                let quotes =
+                    Vec::from_iter(self.listings().quotes_of(order).map(|posted| posted.item));
                 quotes.into_iter().for_each(|quote| self.suspend(quote));
             }
             self.stop_order(order);
@@ -202,5 +108,86 @@ impl Wallet {
     /// Says why some of an order is unplaced, for the history to show.
     pub fn set_order_obstacle(&mut self, order: u64, obstacle: Option<String>) {
         self.limit_orders.all.entry(order).and_modify(|saved| saved.obstacle = obstacle);
+    }
+
+    /// Keeps quotes and limit orders from making up for the items that a preview said to order again.
+    pub(crate) fn leave_to_owner(&mut self, stops: &[u64]) {
+        for &id in stops {
+            let item = self.activities.get(id).ok();
+            let fill = item.filter(|it| !it.is_restock && !it.is_cancel_asked(&self.graph));
+            if let Some(quote) = fill.and_then(|fill| fill.quote) {
+                self.record(Record::Attached { id, quote, part: Part::Stopped });
+            }
+        }
+        self.stop_orders_of(stops);
+    }
+
+    /// The orders that have not been stopped, each with the time at which it is due to be, in Unix seconds.
+    pub fn working_orders(&self) -> Vec<(u64, u64)> {
+        let until = |&order: &u64| {
+            let latest = self.activities.get(order).ok()?.time + WORKING_SECONDS;
+            let ends = self.limit_orders.get(order).ok()?.mandate.ends;
+            Some((order, ends.map_or(latest, |ends| ends.min(latest))))
+        };
+        self.limit_orders.working.iter().filter_map(until).collect()
+    }
+
+    /// The orders that would sign something now, if they could.
+    pub fn orders_with_work(&self) -> Vec<u64> {
+        self.limit_orders
+            .working
+            .iter()
+            .copied()
+            .filter(|&order| self.listings().has_work(order))
+            .collect()
+    }
+
+    pub fn unplaced(&self, order: u64) -> Option<Unplaced> {
+        let mandate = self.limit_orders.get(order).ok()?.mandate;
+        let terms = mandate.terms.part(self.listings().unplaced_tokens(order)?);
+        let awaited = self.listings().awaited_row(order).map(|row| row.part(terms.tokens));
+        // A row's price is rounded in its maker's favour, which may pass the limit.
+        let awaited = awaited.filter(|row| row.cmp_for_taker(terms.mirrored()).is_lt());
+        let worst_price = awaited.unwrap_or(terms).price;
+        let (max_fee, coin) =
+            (self.listings().fees_left(order), self.purse().line_coin(order).ok());
+        Some(Unplaced { mandate, terms, worst_price, max_fee, coin })
+    }
+
+    /// The makers' terms in an order's swaps that providers refuse, though no rival has beaten them.
+    /// Those rows are open again, or soon will be, whatever the book shows.
+    pub fn rows_of_refused_swaps(&self, order: u64) -> Vec<Terms> {
+        self.listings().open_rows(order, |swap| {
+            self.reader().view().get(swap).is_some_and(|it| it.rests_on_refusal)
+        })
+    }
+
+    /// Announces the orders whose states have changed with those of their parts.
+    pub(crate) fn restate_orders(&mut self) {
+        for order in std::mem::take(&mut self.limit_orders.stale) {
+            let state = self.listings().state_of_order(order);
+            if self.activities.get(order).is_ok_and(|item| item.state != Some(state)) {
+                self.record(Record::Changed {
+                    id: order,
+                    state,
+                    block: self.facts().history_block(),
+                });
+            }
+            self.activities.note_restated(order, state);
+            // Its owner may now order anew, so no fork may set it to work again.
+            let is_over = || match state {
+                State::Confirmed | State::Final => self.listings().tip_of(order).is_none(),
+                _ => state == State::Cancelled,
+            };
+            if self.limit_orders.working.contains(&order) && is_over() {
+                self.record(Record::Stopped { order });
+            }
+        }
+    }
+
+    /// The tokens that a trade's item buys or sells. Some copy of the wallet has checked and signed the
+    /// trade, so its claim counts where a restore or a [revocation](crate::facts::provenance) has left no proof.
+    pub fn size_of_trade(&self, item: &api::Activity) -> Option<Units> {
+        item.tokens.or(item.claimed_tokens).map(|tokens| Units(tokens.0.abs()))
     }
 }

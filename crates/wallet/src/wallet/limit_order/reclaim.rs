@@ -6,26 +6,12 @@
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
-use crate::activity::{Activity, Role, is_on_offer};
-use crate::coins::Coins;
-use crate::draft::Fee;
-use crate::order::Item;
-use crate::order::overlay::Overlay;
-use crate::order::series::Series;
-use crate::plan::Plan;
-use crate::{Error, FeeLimit, Ledger, Wallet};
+use crate::base::{Error, Fee, Ledger};
+use crate::intents::{Item, Role};
+use crate::plans::{Overlay, Plan, Series};
+use crate::wallet::{FeeLimit, Wallet};
 
 impl Wallet {
-    /// The parts of a working order that have such a lot.
-    pub fn revived_lots(&self, order: u64) -> Vec<(u64, OutPoint)> {
-        let lot = |part: &Activity| {
-            let is_revived = part.has_ended && part.state.is_some_and(is_on_offer);
-            let (lot, _) = is_revived.then(|| self.listing(part)).flatten()?;
-            (self.is_in_ledger(lot) == Some(true) && self.is_working(order)).then_some(*lot)
-        };
-        self.parts(order).filter_map(|(id, part)| Some((id, lot(part)?))).collect()
-    }
-
     /// Cancels all of them or none, within the order's fees.
     pub fn reclaim_lots(
         &mut self,
@@ -39,19 +25,28 @@ impl Wallet {
         if lots.is_empty() {
             return Ok(());
         }
-        let fee = Fee { key_coin: Some(self.line_coin(order)?), ..Fee::at(self.fee_rate(rate)?) };
-        let mut overlay = Overlay::new(Coins::of(self).for_trade(), fee);
+        let fee =
+            Fee { key_coin: Some(self.purse().line_coin(order)?), ..Fee::at(self.fee_rate(rate)?) };
+        let mut overlay = Overlay::new(self.purse().coins().for_trade(), fee);
         let mut series = Series::default();
         for (id, lot) in lots {
-            let (funds, fee) = overlay.next(self)?;
-            let funded = self.fund(self.draft_withdrawal(lot), funds.coin, fee)?;
-            series.push(self, ledger, Plan::of(Item::Old(id), Role::Cancel, funded))?;
-            overlay.apply(self, series.last().transaction());
+            let (funds, fee) = overlay.next(&self.purse())?;
+            let funded = self.purse().fund(
+                self.purse().canceller().draft_withdrawal(lot),
+                funds.coin,
+                fee,
+            )?;
+            series.push(&self.purse(), ledger, Plan::of(Item::Old(id), Role::Cancel, funded))?;
+            overlay.apply(&self.purse(), series.last().transaction());
         }
-        FeeLimit { rate, most: self.fees_left(order) }.check(series.fee())?;
-        self.check_line(Some(order), series.first().transaction(), Tokens::ZERO)?;
-        series.sign(self, permit)?.record(self, time);
+        FeeLimit { rate, most: self.listings().fees_left(order) }.check(series.fee())?;
+        self.listings().check_line(Some(order), series.first().transaction(), Tokens::ZERO)?;
+        series.sign(&self.purse(), permit, self.custody.signer()?)?.record(self, time);
         self.restate();
         Ok(())
+    }
+
+    pub fn revived_lots(&self, order: u64) -> Vec<(u64, OutPoint)> {
+        self.listings().revived_lots(order)
     }
 }

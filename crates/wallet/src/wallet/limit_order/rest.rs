@@ -3,19 +3,16 @@
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
-use super::Mandate;
-use crate::coins::{Coins, Funds, Spendable};
-use crate::draft::{Fee, INPUT_VBYTES};
+use crate::base::{
+    BUDGET_SHARE, Error, Fee, INPUT_VBYTES, Ledger, Posting, Side, Terms, USUAL_LOTS,
+};
+use crate::intents::Mandate;
 use crate::keys::Branch;
-use crate::limits::{BUDGET_SHARE, USUAL_LOTS};
-use crate::order::overlay::Overlay;
-use crate::order::series::Series;
-use crate::rehearsal::made_up;
-use crate::{Error, FeeLimit, Ledger, Posting, Side, Terms, Ties, Wallet};
+use crate::plans::{Funds, Overlay, Series, Spendable, made_up};
+use crate::wallet::{FeeLimit, Ties, Wallet};
 
 /// An opening with two inputs, its lot, the payload and both kinds of change.
 const OPENING_VBYTES: u64 = 290;
-
 const QUOTE_WARNING: &str = "Others can take any part of the rest at your limit, and your node signs \
     without asking again. It is paused while the node is off or the wallet is locked, and after a \
     restart until you resume it.";
@@ -80,11 +77,6 @@ impl Wallet {
         }
     }
 
-    /// Whether `tokens` of an order cost enough for a swap to pay for them.
-    pub fn is_tradable(&self, mandate: &Mandate, tokens: Tokens) -> bool {
-        mandate.terms.part(tokens).price >= self.network.dust
-    }
-
     /// What leaving `tokens` in the book would cost. It refuses if the wallet's coin would not pay for
     /// that, with the `gain` in coin from swaps that are yet to be made.
     pub fn rest_cost(
@@ -96,25 +88,27 @@ impl Wallet {
         let Some(most_lots) = mandate.lots else {
             let most_fee = self.fee_for_stake();
             let fee = if tokens > Tokens::ZERO { most_fee } else { 0 };
-            let free = Coins::of(self).free_soon().coin.iter().map(|it| it.value).sum::<u64>();
+            let free = self.purse().coins().free_soon().coin.iter().map(|it| it.value).sum::<u64>();
             let is_short = mandate.terms.side == Side::Buy
                 && tokens > Tokens::ZERO
-                && i128::from(free) + gain < self.cost_of(mandate.terms.part(tokens)).into();
+                && i128::from(free) + gain
+                    < self.network.cost_of(mandate.terms.part(tokens)).into();
             let notes =
                 [(true, QUOTE_WARNING), (fee > 0, STAKE_WARNING), (is_short, SHORT_WARNING)];
             let warning = notes.into_iter().filter_map(|(is, text)| is.then_some(text)).collect();
             return Ok(RestCost { lots: 0, fee, ending_fee: 0, most_fee, warning });
         };
-        let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, Coins::of(self).for_trade());
+        let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, self.purse().coins().for_trade());
         let (lots, proceeds) = (mandate.lots_for(tokens), gain.try_into().unwrap_or(0));
         let fee = match self.fees_of_lots(&lots, funds.clone(), proceeds, rate) {
             Err(Error::InsufficientCoin { needed, spendable, .. }) => {
-                let each = Fee::at(rate).of(OPENING_VBYTES) + self.offer_output().value.to_sat();
+                let each =
+                    Fee::at(rate).of(OPENING_VBYTES) + self.purse().offer_output().value.to_sat();
                 let all = (lots.len() as u64 * each + self.network.dust).saturating_sub(proceeds);
                 let free = funds.coin.iter().map(|coin| coin.value).sum::<u64>();
-                return Err(
-                    self.short_of_coin(all.max(free + needed.saturating_sub(spendable)), free)
-                );
+                return Err(self
+                    .purse()
+                    .short_of_coin(all.max(free + needed.saturating_sub(spendable)), free));
             }
             fee => fee?,
         };
@@ -123,8 +117,8 @@ impl Wallet {
         let each = Fee::at(rate).of(OPENING_VBYTES) + self.fee_to_end_lot(mandate);
         let most_fee = u64::from(most_lots) * each
             + Fee::at(rate).of(inputs * INPUT_VBYTES)
-            + self.most_for_parents(rate);
-        let warning = self.offer_warning(mandate.ends, lots.len().max(1) as u64);
+            + self.graph.most_for_parents(rate);
+        let warning = self.purse().offer_warning(mandate.ends, lots.len().max(1) as u64);
         let ending_fee = lots.len() as u64 * self.fee_to_end_lot(mandate);
         Ok(RestCost { lots: lots.len() as u32, fee, ending_fee, most_fee, warning })
     }
@@ -143,9 +137,10 @@ impl Wallet {
         let fee = Fee { key_coin: line.map(|coin| coin.outpoint), ..Fee::at(rate) };
         let (mut overlay, mut fees) = (Overlay::new(funds, fee), 0);
         for lot in lots {
-            let (funds, fee) = overlay.next(self)?;
-            let funded = self.plan_sell((lot.tokens.0, lot.price), None, funds, fee)?.funded;
-            overlay.apply(self, &funded.psbt.unsigned_tx);
+            let (funds, fee) = overlay.next(&self.purse())?;
+            let funded =
+                self.purse().plan_sell((lot.tokens.0, lot.price), None, funds, fee)?.funded;
+            overlay.apply(&self.purse(), &funded.psbt.unsigned_tx);
             fees += funded.fee;
         }
         Ok(fees)
@@ -154,12 +149,12 @@ impl Wallet {
     /// All that a live rest may cost: a payment that gives the wallet an output to list it against, if it
     /// has none. Its fills all spend one coin, so splitting the stock would gain nothing.
     fn fee_for_stake(&self) -> u64 {
-        let plan = self.stake(None).is_none().then(|| self.plan_stake(u64::MAX));
+        let plan = self.stake(None).is_none().then(|| self.maker().plan_stake(u64::MAX));
         plan.flatten().map_or(0, |plan| plan.funded.fee)
     }
 
     fn fee_to_end_lot(&self, mandate: &Mandate) -> u64 {
-        mandate.ends.map_or(0, |_| self.ending_fee())
+        mandate.ends.map_or(0, |_| self.purse().ending_fee())
     }
 
     /// Leaves `tokens` of an order in the book. It lists all of them or none. If `ties` name no
@@ -174,8 +169,10 @@ impl Wallet {
         let permit = self.permit(ledger)?;
         if mandate.lots.is_none() {
             let root = match ties.order {
-                Some(order) => self.line_coin(order)?,
-                None if let Some(root) = ties.root.filter(|root| self.can_swap(root)) => root,
+                Some(order) => self.purse().line_coin(order)?,
+                None if let Some(root) = ties.root.filter(|root| self.purse().can_swap(root)) => {
+                    root
+                }
                 None => self.root_for_quote(mandate.terms.side)?,
             };
             let fee = self.fee_for_stake();
@@ -194,7 +191,7 @@ impl Wallet {
         let series = self.plan_lots(ledger, ties, mandate, tokens);
         // The preview's refusal tells of all the lots.
         let series = series.map_err(|it| self.rest_cost(mandate, tokens, 0).err().unwrap_or(it))?;
-        for part in series.sign(self, permit)?.record(self, time) {
+        for part in series.sign(&self.purse(), permit, self.custody.signer()?)?.record(self, time) {
             ties.order = Some(self.add_to_order(ties, mandate, part)?);
         }
         Ok(())
@@ -202,13 +199,13 @@ impl Wallet {
 
     /// The coin at which the line begins, if an order's first part is a quote.
     pub fn root_for_quote(&self, side: Side) -> Result<OutPoint, Error> {
-        let stock = Coins::of(self).for_swap().of_side(side);
-        (self.best_root(stock.iter().map(|output| output.outpoint)))
+        let stock = self.purse().coins().for_swap().of_side(side);
+        (self.listings().best_root(stock.iter().map(|output| output.outpoint)))
             .ok_or(Error::OrderHeld("all that it could trade waits for a block"))
     }
 
     fn fee_limit(&self, ties: &Ties, mandate: &Mandate) -> FeeLimit {
-        let most = ties.order.map_or(mandate.max_fee, |order| self.fees_left(order));
+        let most = ties.order.map_or(mandate.max_fee, |order| self.listings().fees_left(order));
         FeeLimit { rate: mandate.fee_rate, most }
     }
 
@@ -221,19 +218,26 @@ impl Wallet {
         tokens: Tokens,
     ) -> Result<Series, Error> {
         let (fees, key) = (self.fee_limit(ties, mandate), self.key_to_tag(ties));
-        let mut overlay = Overlay::new(Coins::of(self).for_trade(), self.tied_fee(ties, fees)?);
+        let mut overlay =
+            Overlay::new(self.purse().coins().for_trade(), self.tied_fee(ties, fees)?);
         let (lots, mut series) = (mandate.lots_for(tokens), Series::default());
         for lot in &lots {
-            let (funds, fee) = overlay.next(self)?;
-            let mut plan = self.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
+            let (funds, fee) = overlay.next(&self.purse())?;
+            let mut plan =
+                self.purse().plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
             if series.steps().is_empty() {
-                self.check_line(ties.order, &plan.funded.psbt.unsigned_tx, tokens)?;
+                self.listings().check_line(ties.order, &plan.funded.psbt.unsigned_tx, tokens)?;
             }
-            self.tag_plan(&mut plan, key.as_deref(), fee.key_coin)?;
-            series.push(self, ledger, plan)?;
-            overlay.apply(self, series.last().transaction());
+            self.purse().tag_plan(&mut plan, key.as_deref(), fee.key_coin)?;
+            series.push(&self.purse(), ledger, plan)?;
+            overlay.apply(&self.purse(), series.last().transaction());
         }
         fees.check(series.fee() + lots.len() as u64 * self.fee_to_end_lot(mandate))?;
         Ok(series)
+    }
+
+    /// Whether `tokens` of an order cost enough for a swap to pay for them.
+    pub fn is_tradable(&self, mandate: &Mandate, tokens: Tokens) -> bool {
+        mandate.terms.part(tokens).price >= self.network.dust
     }
 }

@@ -2,90 +2,26 @@
 //!
 //! The file holds each key that it has served. What happens to any other key depends on its kind:
 //!
-//! - A preview's key that [names a coin](crate::key_coin) is carried out at once, by any copy.
+//! - A preview's key that [names a coin](crate::plans::key_coin) is carried out at once, by any copy.
 //! - A preview's key that names none is carried out only by the run that gave it out.
 //! - A *bare* key, which a client made up, is refused unless the owner has declared this
-//!   [the only copy](crate::copies). No other file would know that it has been used.
+//!   [the only copy](crate::wallet::copies). No other file would know that it has been used.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
+use kestrel_search::Gap;
 use serde::Serialize;
 
 use crate::api::Activity;
-use crate::coverage::Gap;
-use crate::error::items;
-use crate::limits::MAX_KEY_BYTES;
-use crate::naming::NamedCoins;
-use crate::preview_key::Binding;
-use crate::record::Record;
-use crate::{Error, PreviewKey, RunId, Wallet};
-
-/// A hash of a request.
-pub(crate) type Fingerprint = [u8; 16];
+use crate::base::{Binding, Error, PreviewKey, RunId, items};
+use crate::intents::Fingerprint;
+use crate::plans::KeyLine;
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 /// Items count from 1.
 const NO_ITEM: u64 = 0;
-
-#[derive(Clone, Default)]
-pub(crate) struct Requests {
-    /// Each idempotency key's request, and the item that it made.
-    done: BTreeMap<String, (Fingerprint, u64)>,
-    /// The key whose tag a quote's fills, or a limit order's parts, get.
-    of_items: BTreeMap<u64, String>,
-    /// Those of the orders that are at work, and may yet make an item. They are not saved.
-    reserved: BTreeMap<String, Fingerprint>,
-    /// The newest served key that names each coin, and its item.
-    on_coins: BTreeMap<OutPoint, (Binding, u64)>,
-    pub named: NamedCoins,
-    /// See [`Wallet::close`].
-    pub is_closed: bool,
-}
-
-impl Requests {
-    pub fn insert(&mut self, key: String, request: Fingerprint, id: u64, signs_later: bool) {
-        if signs_later {
-            self.of_items.entry(id).or_insert_with(|| key.clone());
-        }
-        // An amendment's key names a coin of its item too, and must not hide the order's.
-        if let Some(binding) = PreviewKey::binding_of(Some(&key))
-            && self.last_on_coin(&binding.coin).is_none_or(|(_, last)| last < id)
-        {
-            self.on_coins.insert(binding.coin, (binding, id));
-        }
-        self.done.insert(key, (request, id));
-    }
-
-    pub fn last_on_coin(&self, coin: &OutPoint) -> Option<(Binding, u64)> {
-        self.on_coins.get(coin).copied()
-    }
-
-    /// The keys of an item's order that no copy would take for another order.
-    pub fn bound_to(&self, item: u64) -> impl Iterator<Item = &str> {
-        let keys = self.done.iter().filter(move |(_, (_, id))| *id == item);
-        let keys = keys.map(|(key, _)| key.as_str());
-        keys.filter(|&key| PreviewKey::binding_of(Some(key)).is_some_and(|it| it.amended.is_none()))
-    }
-
-    pub fn of_item(&self, item: u64) -> Option<&str> {
-        self.of_items.get(&item).map(String::as_str)
-    }
-
-    /// A key that names a coin has its own hash of what is ordered, and holds at any fee or limit.
-    fn find(&self, key: &str, request: Fingerprint) -> Result<Option<u64>, Error> {
-        if key.is_empty() || key.len() > MAX_KEY_BYTES {
-            let why = format!("an idempotency key has 1 to {MAX_KEY_BYTES} bytes");
-            return Err(Error::BadRequest(why));
-        }
-        let done = self.done.get(key);
-        match done.map(|(first, _)| first).or(self.reserved.get(key)) {
-            Some(first) if *first != request && PreviewKey::binding_of(Some(key)).is_none() => {
-                Err(Error::KeyReused)
-            }
-            _ => Ok(done.map(|(_, id)| *id)),
-        }
-    }
-}
 
 impl Wallet {
     /// Runs `make`, which gives an item and spends no coin, unless an earlier call with this idempotency key did.
@@ -143,7 +79,7 @@ impl Wallet {
     /// A key whose tag turns up gets no item, since among all of a wallet's transactions a tag is too
     /// short to prove which is this order's.
     fn require_no_tag_of(&self, key: &str) -> Result<(), Error> {
-        let tagger = self.tagger(key);
+        let tagger = self.facts().tagger(key);
         let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
         let tagged =
             Vec::from_iter(foreign.filter(|&(&txid, known)| tagger.has_tagged(txid, &known.tx)));
@@ -167,7 +103,7 @@ impl Wallet {
             None if !self.copies.allows_bare_keys() => {
                 "a copy of its disk would not know which have been used, and would pay again".into()
             }
-            None if matches!(self.coverage().gap, Some(Gap::Pruned { .. })) => {
+            None if matches!(self.facts().coverage().gap, Some(Gap::Pruned { .. })) => {
                 "providers have pruned blocks that may hold the order".into()
             }
             None => return Ok(()),
@@ -182,7 +118,7 @@ impl Wallet {
         let cause = match foreign.binding {
             None => "it is from another node, or from before a restart. Preview the order again",
             // A second version could never be mined, and its failure would read as the order's.
-            Some(Binding { coin, .. }) if self.gap_may_hide_spender(&coin) => {
+            Some(Binding { coin, .. }) if self.facts().gap_may_hide_spender(&coin) => {
                 "providers have pruned blocks that may hold the order"
             }
             Some(_) => return Ok(()),
@@ -222,10 +158,42 @@ impl Wallet {
             });
         }
     }
+
+    /// The key for an order of `subject` whose first transaction spends `coin`. A key that the trader
+    /// has `given` with the preview is kept.
+    pub fn preview_key(
+        &self,
+        given: Option<&str>,
+        coin: Option<OutPoint>,
+        subject: &impl Serialize,
+    ) -> PreviewKey {
+        let given = given.and_then(|key| key.parse().ok()).filter(PreviewKey::names_coin);
+        let binding = coin.map(|coin| Binding {
+            coin,
+            subject: self.facts().hash_subject(subject),
+            amended: None,
+        });
+        given.unwrap_or(PreviewKey::bound(binding))
+    }
+
+    /// The items in which another copy of the wallet has carried out the order of a preview's key. It
+    /// refuses a key that was given out for another `subject`.
+    pub fn placed_elsewhere(
+        &self,
+        key: Option<&str>,
+        subject: &impl Serialize,
+    ) -> Result<Vec<u64>, Error> {
+        let Some(line) = KeyLine::for_subject(&self.purse(), key, subject)? else {
+            return Ok(Vec::new());
+        };
+        line.items_elsewhere(|known| self.facts().only_takes_back(known))
+    }
 }
 
 fn fingerprint(request: &impl Serialize) -> Fingerprint {
-    crate::filter::hash(&postcard::to_stdvec(request).expect("plain data always encodes"))
+    kestrel_messages::filter::hash(
+        &postcard::to_stdvec(request).expect("plain data always encodes"),
+    )
 }
 
 pub(crate) fn is_bare(key: &str) -> bool {

@@ -1,15 +1,14 @@
 //! What an order's idempotency key has done already, and which coin and tag it gives the order's plan.
 
 use bitcoin::OutPoint;
+use serde::Serialize;
 
-use super::{Action, Order, fee_rate};
 use crate::api::State;
-use crate::batch::{Batch, refusal_of_failed_list};
-use crate::graph::{Known, spends};
-use crate::key_coin::KeyLine;
-use crate::naming::Funding;
-use crate::plan::{Plan, Planner};
-use crate::{Destination, Error, Ledger, PreviewKey, Wallet};
+use crate::base::{Error, Ledger, PreviewKey, Side, per_kvb, spends};
+use crate::facts::Known;
+use crate::intents::{Action, Batch, Order};
+use crate::plans::{Funding, KeyLine, Plan, Planner, refusal_of_failed_list};
+use crate::wallet::Wallet;
 
 impl Order {
     /// The item that its key has already made, in this copy of the wallet or another.
@@ -34,9 +33,11 @@ impl Order {
         if let Some(batch) = self.batch_elsewhere(wallet)? {
             return Ok(batch.items().first().copied());
         }
-        let Some(line) = KeyLine::for_subject(wallet, key, &action)? else { return Ok(own) };
+        let Some(line) = KeyLine::for_subject(&wallet.purse(), key, &action)? else {
+            return Ok(own);
+        };
         let is_cancellation =
-            |it: &Known| !action.may_only_take_back() && wallet.only_takes_back(it);
+            |it: &Known| !action.may_only_take_back() && wallet.facts().only_takes_back(it);
         let elsewhere = line.items_elsewhere(is_cancellation)?.first().copied();
         if let (Action::SendMany(_), Some(id)) = (&action, elsewhere)
             && wallet.batches.of(id).is_none()
@@ -46,7 +47,7 @@ impl Order {
             )
         {
             // The item would tell nothing of the payees in parts that this copy has never seen.
-            return Err(refusal_of_failed_list(wallet, id));
+            return Err(refusal_of_failed_list(&wallet.purse(), id));
         }
         Ok(elsewhere.or(own))
     }
@@ -55,25 +56,8 @@ impl Order {
     pub(super) fn batch_elsewhere(&self, wallet: &Wallet) -> Result<Option<Batch>, Error> {
         let action = self.action.tidied();
         let Action::SendMany(payees) = &action else { return Ok(None) };
-        let line = KeyLine::for_subject(wallet, self.key.as_deref(), &action)?;
+        let line = KeyLine::for_subject(&wallet.purse(), self.key.as_deref(), &action)?;
         line.map_or(Ok(None), |line| line.batch_elsewhere(payees))
-    }
-
-    /// The coin that it must spend. It refuses a key that may have been used.
-    pub(crate) fn key_coin(&self, wallet: &Wallet) -> Result<Option<OutPoint>, Error> {
-        if let Action::SendMany(payees) = &self.action {
-            // Only this refusal says which payee's address is bad.
-            wallet.pack(payees)?;
-        }
-        let (key, line) = (self.key.as_deref(), KeyLine::of(wallet, self.key.as_deref()));
-        for to in self.action.addresses() {
-            let payee = match wallet.network.destination(to)? {
-                Destination::Coin(script) => script,
-                Destination::Tokens(owner) => owner.script().into(),
-            };
-            line.iter().try_for_each(|line| line.require_no_untagged_payment(&payee))?;
-        }
-        wallet.key_coin(key.filter(|_| !self.action.is_amendment()))
     }
 
     /// A plan that spends the coin of its key, and has its tag. If the key has no coin, the plan spends
@@ -85,25 +69,27 @@ impl Order {
         time: u64,
         wanted: Option<OutPoint>,
     ) -> Result<Funding<Plan>, Error> {
-        let (key, action, coin) = (self.key.as_deref(), &self.action, self.key_coin(wallet)?);
+        let (key, action, coin) =
+            (self.key.as_deref(), &self.action, self.key_coin(&wallet.purse())?);
         // Another coin would change what a split or a merge makes, and those pay nobody.
         let wanted = wanted.filter(|_| action.pays());
-        let rate = self.fee_rate.map(fee_rate).transpose()?;
-        let mut plan = Planner::new(wallet, ledger, rate, coin.or(wanted)).plan(time, action)?;
+        let rate = self.fee_rate.map(per_kvb).transpose()?;
+        let mut plan =
+            Planner::new(wallet.purse(), ledger, rate, coin.or(wanted)).plan(time, action)?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.
         let named = match action.is_amendment() {
-            true => spends(tx).find(|from| wallet.own_key(from).is_some()),
-            false => wallet.coin_to_name(tx, wanted),
+            true => spends(tx).find(|from| wallet.facts().own_key(from).is_some()),
+            false => wallet.purse().coin_to_name(tx, wanted),
         };
         // Copies number their items differently, so the id does not tell which item was meant.
         let amended = PreviewKey::binding_of(key).filter(|_| action.is_amendment());
         if amended.is_some_and(|binding| {
-            (Some(binding.coin), binding.amended) != (named, wallet.hash_amended(action))
+            (Some(binding.coin), binding.amended) != (named, wallet.purse().hash_amended(action))
         }) {
             return Err(Error::Changed("that item is not as it was in the preview".into()));
         }
-        wallet.tag_plan(&mut plan, key, coin)?;
+        wallet.purse().tag_plan(&mut plan, key, coin)?;
         Ok(Funding { fee: plan.funded.fee, coin: named, order: plan })
     }
 
@@ -113,5 +99,46 @@ impl Order {
         let request = wallet.request_under(key, (action, self.fee_rate), (action, None));
         wallet.remember(key, &request, id);
         id
+    }
+}
+
+impl Wallet {
+    /// Funds a preview that will give out a new key. `fund` is told which coin to include, if any.
+    pub(crate) fn fund_for_new_key<T>(
+        &mut self,
+        subject: &impl Serialize,
+        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
+    ) -> Result<Funding<T>, Error> {
+        let usual = fund(self, None)?;
+        let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
+        let spare =
+            || with(self.purse().spare_coin(usual.coin?)?).filter(|other| other.fee == usual.fee);
+        let chosen =
+            self.purse().coins_of_ended_orders(subject).into_iter().find_map(with).or_else(spare);
+        let chosen = chosen.unwrap_or(usual);
+        chosen.coin.into_iter().for_each(|coin| self.requests.named.note(coin));
+        Ok(chosen)
+    }
+
+    /// Funds an order whose key names no coin, or that has no key. It spends one of those coins if it can.
+    pub(crate) fn fund_anew<T>(
+        &self,
+        subject: &impl Serialize,
+        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
+    ) -> Result<Funding<T>, Error> {
+        let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
+        self.purse()
+            .coins_of_ended_orders(subject)
+            .into_iter()
+            .find_map(with)
+            .map_or_else(|| fund(self, None), Ok)
+    }
+
+    /// The first of those that a swap on `side` can spend. An order whose key names no coin begins there.
+    pub fn coin_of_ended_order(&self, side: Side, subject: &impl Serialize) -> Option<OutPoint> {
+        let suits = |coin: &OutPoint| {
+            self.purse().can_swap(coin) && (side == Side::Sell || self.facts().is_base_coin(coin))
+        };
+        self.purse().coins_of_ended_orders(subject).into_iter().find(suits)
     }
 }

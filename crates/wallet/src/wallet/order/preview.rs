@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::series::Series;
-use super::{Action, Item, Order};
 use crate::api::{Activity, Advice, Agreed, Preview, Units};
-use crate::error::items;
-use crate::graph::spends;
-use crate::pending::{ancestry, txid_of};
-use crate::{Asset, Error, Ledger, Wallet};
+use crate::base::{Asset, Error, Ledger, items, spends};
+use crate::facts::{ancestry, txid_of};
+use crate::intents::{Action, Item, Order};
+use crate::plans::Series;
+use crate::wallet::Wallet;
 
 /// The figures and warnings of all that a tidied `action` would sign.
 pub(crate) fn of_series(
@@ -28,7 +27,7 @@ pub(crate) fn of_series(
         fee_rate: plan.funded.rate as f64 / 1000.0,
         to: if let Item::New { to, .. } = &plan.item { to.clone() } else { None },
         advice: Advice::new(action.is_trade().then_some((tokens, coin)), plan.warnings.clone()),
-        carriers: wallet.carriers_for(&action.addresses()),
+        carriers: wallet.facts().carriers_for(&action.addresses()),
         ..Preview::new(ledger.block(), tokens, coin, fee.into())
     };
     let with_fee = |paid: i128| Units(paid + i128::from(fee));
@@ -37,15 +36,17 @@ pub(crate) fn of_series(
             preview.total_fee = fees_kept(wallet, id, series).map(with_fee);
             preview.agreed.total_fee = preview.total_fee;
         }
-        (_, Action::Bump(id)) => preview.total_fee = wallet.fees_with_children(*id).map(with_fee),
+        (_, Action::Bump(id)) => {
+            preview.total_fee = wallet.purse().fees_with_children(*id).map(with_fee)
+        }
         (_, Action::SendMany(payees)) => preview.payees.clone_from(payees),
         _ if series.first().listing.as_ref().is_some_and(|it| it.ending.is_some()) => {
-            preview.agreed.ending_fee = Some(wallet.ending_fee().into())
+            preview.agreed.ending_fee = Some(wallet.purse().ending_fee().into())
         }
         _ => {}
     }
     preview.agreed.stops.clone_from(&plan.stops);
-    for order in wallet.orders_ended_by(&plan.funded.psbt.unsigned_tx) {
+    for order in wallet.listings().orders_ended_by(&plan.funded.psbt.unsigned_tx) {
         preview.advice.warn(format!(
             "This takes away the coin that limit order {order} trades from, which ends any quote of \
              that order. Order again what you still want."
@@ -57,13 +58,14 @@ pub(crate) fn of_series(
 /// What item `id` will have cost beside an amendment. None if one of those fees is unknown.
 fn fees_kept(wallet: &Wallet, id: u64, amendment: &Series) -> Option<i128> {
     let (graph, tx) = (&wallet.graph, amendment.first().transaction());
-    let counted = wallet.activities.get(id).into_iter().flat_map(|item| wallet.counted(item));
+    let counted =
+        wallet.activities.get(id).into_iter().flat_map(|item| wallet.reader().counted(item));
     // A child brings back what the wallet no longer expects, such as another copy's removed opening.
     let revived = ancestry(graph, spends(tx).map(|from| from.txid)).into_iter();
     let revived = revived.filter(|txid| graph.txs[txid].activity == Some(id));
     let mut kept = BTreeSet::from_iter(counted.map(|it| txid_of(graph, it)).chain(revived));
     graph.evicted_by(spends(tx)).iter().for_each(|txid| _ = kept.remove(txid));
-    kept.iter().map(|txid| wallet.fee(&graph.txs[txid])).sum()
+    kept.iter().map(|txid| wallet.reader().fee(&graph.txs[txid])).sum()
 }
 
 /// The preview of an order that item `id` has already carried out. It shows that item's figures, since

@@ -2,11 +2,14 @@
 
 use bitcoin::OutPoint;
 
-use super::series::{Series, Signed};
-use super::{Action, Order, Permit, preview};
 use crate::api::{Outcome, Placement, Preview, Units};
-use crate::naming::Funding;
-use crate::{Error, Ledger, PreviewKey, Quoting, Relisting, Side, Terms, Wallet};
+use crate::base::{Error, Ledger, PreviewKey, Side, Terms};
+use crate::history::Relisting;
+use crate::intents::{Action, Item, Order, Quoting, Role};
+use crate::plans::{Funding, Permit, Plan, Series, Signed, SignedListing, SignedStep};
+use crate::storage::Record;
+use crate::wallet::Wallet;
+use crate::wallet::order::preview;
 
 /// All that an order would do, checked and unsigned. It holds the wallet, so nothing can change between
 /// its plan and its signatures, and dropping it leaves the order undone.
@@ -99,8 +102,10 @@ impl<'a> Proposal<'a> {
             Work::Waiting(_, series) => (series, None),
             Work::New(series, coin, _) => (series, *coin),
         };
-        let key = wallet.preview_key(key, coin, &action).amending(wallet.hash_amended(&action));
-        let psbt = wallet.with_key_origins(series.first().checked.psbt().clone()).to_string();
+        let key =
+            wallet.preview_key(key, coin, &action).amending(wallet.purse().hash_amended(&action));
+        let psbt =
+            wallet.purse().with_key_origins(series.first().checked.psbt().clone()).to_string();
         let mut preview = preview::of_series(wallet, ledger, &action, series);
         if let Work::Waiting(number, _) = work {
             preview.advice.warn(format!(
@@ -137,7 +142,9 @@ impl<'a> Proposal<'a> {
                 let number = wallet.prepare(time, (order, may_cross), &series)?;
                 return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
             }
-            Work::New(series, _, permit) => series.sign(wallet, permit)?.place(wallet, time, order),
+            Work::New(series, _, permit) => series
+                .sign(&wallet.purse(), permit, wallet.custody.signer()?)?
+                .place(wallet, time, order),
         };
         Ok(Outcome::Placed(wallet.activity(id)?).into())
     }
@@ -178,7 +185,7 @@ impl<'a> Work<'a> {
         prepared.is_for(order).then_some(()).ok_or(Error::KeyReused)?;
         wallet.ready_to_sign(ledger)?;
         // A repeat gives the same PSBTs at any fee rate, unless those are stale.
-        let series = wallet.waiting.get(number)?.check_again(wallet, ledger, time);
+        let series = wallet.waiting.get(number)?.check_again(&wallet.purse(), ledger, time);
         Ok(series.ok().map(|series| Self::Waiting(number, series)))
     }
 
@@ -195,7 +202,7 @@ impl<'a> Work<'a> {
             &Action::Cancel(id) if wallet.activities.get(id)?.txs.is_empty() => {
                 return Ok(Self::Withdrawal(id));
             }
-            Action::Take(offer) if let Some(id) = wallet.purchase_of(offer) => {
+            Action::Take(offer) if let Some(id) = wallet.reader().purchase_of(offer) => {
                 let figures = preview::of_item(wallet, ledger, id)?;
                 return order.agreed.allows(&figures, false).map(|()| Self::Taken(id)).map_err(
                     |_| {
@@ -215,7 +222,7 @@ impl<'a> Work<'a> {
             true => wallet.fund_anew(&order.action.tidied(), fund)?,
             false => fund(wallet, None)?,
         };
-        Ok(Self::New(Series::of(wallet, ledger, plan, key)?, coin, permit))
+        Ok(Self::New(Series::of(&wallet.purse(), ledger, plan, key)?, coin, permit))
     }
 }
 
@@ -232,7 +239,7 @@ impl Signed<'_> {
     pub(crate) fn place(self, wallet: &mut Wallet, time: u64, order: &Order) -> u64 {
         let first = self.first();
         let (stops, is_new) = (first.stops.clone(), first.opens_item());
-        let ended = wallet.orders_ended_by(&first.funded.psbt.unsigned_tx);
+        let ended = wallet.listings().orders_ended_by(&first.funded.psbt.unsigned_tx);
         let ids = self.record(wallet, time);
         order.describe(wallet, &ids, is_new);
         wallet.leave_to_owner(&stops);
@@ -244,6 +251,59 @@ impl Signed<'_> {
             wallet.end_quote(quote);
         }
         order.conclude(wallet, ids[0])
+    }
+}
+
+impl SignedListing {
+    /// Gives the offer to its item.
+    pub fn record(self, wallet: &mut Wallet, id: u64) {
+        let Self { offer, ending } = self;
+        if let Some(ending) = ending {
+            wallet.issue_paid_keys(&ending.tx);
+            wallet.record(Record::Ending(ending.into()));
+        }
+        let payee = wallet.keys.owner(&offer.payout().script_pubkey);
+        payee.into_iter().for_each(|key| wallet.issue(key));
+        wallet.record(Record::Listed { id, outpoint: offer.outpoint, offer: Some(offer) });
+        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
+        wallet.announce_again(id);
+    }
+}
+
+impl Signed<'_> {
+    pub fn first(&self) -> &Plan {
+        &self.steps[0].plan
+    }
+
+    /// Records every step and queues it for after the save. It gives their items.
+    pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
+        let mut plans = self.steps.iter().map(|step| &step.plan);
+        let ordered = plans.find(|plan| plan.role == Role::Cancel).map(|plan| plan.funded.rate);
+        let mut ids = Vec::new();
+        for SignedStep { plan, checked, tx, listing } in self.steps {
+            let made = checked.made(plan.funded.fee, plan.funded.change);
+            let id = wallet.item_for(time, &plan.item);
+            wallet.enter(id, plan.role, tx, made, checked.moved);
+            listing.into_iter().for_each(|listing| listing.record(wallet, id));
+            plan.record_effects(wallet, id);
+            ids.push(id);
+        }
+        wallet.reconcile_with(self.permit, &ids, ordered);
+        ids
+    }
+}
+
+impl Plan {
+    /// Records what it means beyond its transaction, which item `id` has.
+    pub(crate) fn record_effects(&self, wallet: &mut Wallet, id: u64) {
+        if self.is_sweep {
+            wallet.record(Record::Swept { id });
+        }
+        self.stops.iter().for_each(|&id| wallet.record(Record::Abandoned { id }));
+    }
+
+    pub(crate) fn opens_item(&self) -> bool {
+        matches!(self.item, Item::New { .. })
     }
 }
 

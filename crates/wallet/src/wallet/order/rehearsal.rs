@@ -1,17 +1,15 @@
 //! A run of swaps, funded as the real ones would be but signed by nobody, for a market order's preview.
 
 use bitcoin::OutPoint;
-use bitcoin::hashes::Hash;
-use kestrel_ledger::Tokens;
 use serde::Serialize;
 
-use crate::coins::{Funds, Spendable};
-use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES, check_relay, output};
+use crate::base::{
+    Error, Fee, INPUT_VBYTES, Ledger, MAX_SHARE_INPUTS, OUTPUT_VBYTES, PreviewKey, Terms,
+};
+use crate::intents::Offer;
 use crate::keys::Branch;
-use crate::limits::MAX_SHARE_INPUTS;
-use crate::naming::Funding;
-use crate::order::swap::Deal;
-use crate::{Error, Ledger, Offer, PreviewKey, Share, Side, Terms, Wallet};
+use crate::plans::{Funding, Funds, Spendable, check_relay, made_up};
+use crate::wallet::{Deal, Wallet};
 
 /// The most that a maker's token amounts can add to the payload of the usual share.
 const AMOUNT_VBYTES: u64 = 24;
@@ -48,7 +46,7 @@ impl Wallet {
     ) -> Result<Cost, Error> {
         let fee = Fee::at(self.fee_rate(rate)?);
         self.ready_to_sign(ledger)?;
-        self.cost(ledger, earlier, next, Fee { key_coin: self.key_coin(key)?, ..fee })
+        self.cost(ledger, earlier, next, Fee { key_coin: self.purse().key_coin(key)?, ..fee })
     }
 
     /// The same for the first swap of a preview, with the key for the order of `subject`.
@@ -66,7 +64,7 @@ impl Wallet {
             let fee = Fee::at(self.fee_rate(rate)?);
             self.ready_to_sign(ledger)?;
             let fund = |wallet: &Self, wanted| {
-                let key_coin = wallet.key_coin(given)?.or(wanted);
+                let key_coin = wallet.purse().key_coin(given)?.or(wanted);
                 let cost = wallet.cost(ledger, &[], first, Fee { key_coin, ..fee })?;
                 Ok(Funding { order: cost, fee: cost.likely, coin: cost.coin })
             };
@@ -82,7 +80,7 @@ impl Wallet {
         next: &Intent,
         fee: Fee,
     ) -> Result<Cost, Error> {
-        let funds = self.swap_funds(ledger)?;
+        let funds = self.purse().swap_funds(ledger)?;
         let run = |is_chained: bool| {
             let (mut funds, mut fee) = (funds.clone(), fee);
             for (nth, intent) in (0..).zip(earlier) {
@@ -106,12 +104,6 @@ impl Wallet {
         Ok(Cost { most: cost.most + fee.of(more), ..cost })
     }
 
-    /// The most that any choice of inputs can owe for its parents. A maker's input may descend from
-    /// this wallet's earlier swaps or payments, and the taker then pays for those as for its own.
-    pub(crate) fn most_for_parents(&self, rate: u64) -> u64 {
-        self.graph.open.iter().map(|&txid| self.owed_for(&[txid], rate)).sum()
-    }
-
     /// Takes the coins for a swap out of `funds`, puts its change in, and gives its fee. The most is
     /// that for a swap of the same size with other parents.
     fn draw(
@@ -125,7 +117,7 @@ impl Wallet {
         let deal = match intent {
             Intent::Take(offer) => Deal::Offer(offer),
             Intent::Live(terms) => {
-                share = self.usual_share(terms.mirrored());
+                share = self.purse().usual_share(terms.mirrored());
                 Deal::Live(*terms, &share)
             }
         };
@@ -137,7 +129,7 @@ impl Wallet {
                 given.map(|it| it.tokens).sum::<u64>().saturating_sub(terms.tokens.0)
             }
         };
-        let (paid, change) = self.fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
+        let (paid, change) = self.purse().fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
         check_relay(draft.vbytes() + OUTPUT_VBYTES, paid)?;
         deal.check_inputs(draft.inputs.len())?;
         funds.retain(|output| draft.spends().all(|from| from != output.outpoint));
@@ -153,37 +145,8 @@ impl Wallet {
                 token_change,
             ));
         }
-        let for_itself = paid - self.owed_for_parents(draft.spends(), fee.rate);
-        let coin = self.coin_to_name(&draft.unfunded(), fee.key_coin);
-        Ok(Cost { likely: paid, most: for_itself + self.most_for_parents(fee.rate), coin })
+        let for_itself = paid - self.graph.owed_for_parents(draft.spends(), fee.rate);
+        let coin = self.purse().coin_to_name(&draft.unfunded(), fee.key_coin);
+        Ok(Cost { likely: paid, most: for_itself + self.graph.most_for_parents(fee.rate), coin })
     }
-
-    /// The share of a maker that has one input, and change.
-    pub(crate) fn usual_share(&self, terms: Terms) -> Share {
-        let (dust, any) =
-            (self.network.dust, |value| output(value, self.next_script(Branch::Coin)));
-        let (brought, outputs) = match terms.side {
-            Side::Sell => (dust, [(any(terms.price), Tokens::ZERO), (any(dust), Tokens(1))]),
-            Side::Buy => {
-                (terms.price + 2 * dust, [(any(dust), terms.tokens), (any(dust), Tokens::ZERO)])
-            }
-        };
-        let (inputs, (parents, quota)) =
-            (vec![(OutPoint::null(), any(brought))], Default::default());
-        Share {
-            quote: 0,
-            terms,
-            inputs,
-            outputs: outputs.into(),
-            least_fee_rate: 0,
-            parents,
-            tag: None,
-            quota,
-        }
-    }
-}
-
-/// An output of a swap that is only rehearsed.
-pub(crate) fn made_up(vout: u32) -> OutPoint {
-    OutPoint::new(bitcoin::Txid::all_zeros(), vout)
 }

@@ -2,18 +2,17 @@
 //! its swaps is planned, checked and signed by itself. A preview funds the same [draft](Deal::draft).
 
 use bitcoin::Psbt;
+use kestrel_messages::tags::is_tag;
 
-use super::{Item, Permit};
-use crate::activity::{Negotiation, Role};
-use crate::check::{Checked, Gate, require};
-use crate::coins::{Coins, Funds, Spendable};
-use crate::draft::{Draft, Fee, value_of};
-use crate::graph::{Made, spends};
-use crate::limits::{MAX_COIN, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS};
-use crate::lineage::{Lineage, read_parents};
-use crate::record::Record;
-use crate::tags::is_tag;
-use crate::{Error, FeeLimit, Ledger, Offer, Share, Side, Terms, Ties, Wallet};
+use crate::base::{
+    Error, Fee, Ledger, MAX_COIN, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS, Side, Terms, require,
+    spends, value_of,
+};
+use crate::facts::{Lineage, Made, read_parents};
+use crate::intents::{Item, Negotiation, Offer, Role};
+use crate::plans::{Checked, Draft, Funds, Gate, Permit, Share, Spendable};
+use crate::storage::Record;
+use crate::wallet::{FeeLimit, Ties, Wallet};
 
 /// What a taker trades with.
 #[derive(Clone, Copy)]
@@ -34,8 +33,8 @@ impl Deal<'_> {
     /// What the taker may spend. A maker must be shown where that came from.
     fn funds(&self, wallet: &Wallet, ledger: &dyn Ledger) -> Result<Funds, Error> {
         match self {
-            Self::Offer(_) => Ok(Coins::of(wallet).for_trade()),
-            Self::Live(..) => wallet.swap_funds(ledger),
+            Self::Offer(_) => Ok(wallet.purse().coins().for_trade()),
+            Self::Live(..) => wallet.purse().swap_funds(ledger),
         }
     }
 
@@ -50,13 +49,13 @@ impl Deal<'_> {
         fee: Fee,
     ) -> Result<Draft, Error> {
         let mut draft = match *self {
-            Self::Offer(offer) if wallet.purchase_of(offer).is_some() => {
+            Self::Offer(offer) if wallet.reader().purchase_of(offer).is_some() => {
                 return Err(Error::TAKEN_ALREADY);
             }
             Self::Offer(offer) => {
-                let mut draft = wallet.draft_take(ledger, offer)?;
+                let mut draft = wallet.purse().draft_take(ledger, offer)?;
                 if let Some(id) = replaces {
-                    wallet.spend(&mut draft, &wallet.inputs_to_keep(id)?);
+                    wallet.purse().spend(&mut draft, &wallet.purse().inputs_to_keep(id)?);
                 }
                 draft
             }
@@ -65,16 +64,16 @@ impl Deal<'_> {
                 let given = if terms.side == Side::Sell { terms.tokens.0 } else { 0 };
                 let inputs = match replaces {
                     Some(id) => inputs_in_place_of(wallet, id, terms, &funds.tokens)?,
-                    None => wallet.choose_tokens(&funds.tokens, given, fee.key_coin)?,
+                    None => wallet.purse().choose_tokens(&funds.tokens, given, fee.key_coin)?,
                 };
                 if terms.side == Side::Sell {
                     // A fork may have taken the tokens of an earlier version.
-                    wallet.choose_tokens(&inputs, given, None)?;
+                    wallet.purse().choose_tokens(&inputs, given, None)?;
                 }
-                wallet.draft_swap(terms, theirs, &inputs)
+                wallet.purse().draft_swap(terms, theirs, &inputs)
             }
         };
-        replaces.into_iter().try_for_each(|id| wallet.keep_tag(&mut draft, id))?;
+        replaces.into_iter().try_for_each(|id| wallet.purse().keep_tag(&mut draft, id))?;
         Ok(draft)
     }
 
@@ -117,18 +116,18 @@ fn inputs_in_place_of(
     terms: Terms,
     free: &[Spendable],
 ) -> Result<Vec<Spendable>, Error> {
-    let mut inputs = wallet.inputs_to_keep(id)?;
+    let mut inputs = wallet.purse().inputs_to_keep(id)?;
     let earlier = wallet.activities.get(id)?.negotiation.as_deref();
     if terms.side == Side::Sell && earlier.is_some_and(|old| old.terms.tokens < terms.tokens) {
         let mut free = free.to_vec();
         free.retain(|output| inputs.iter().all(|kept| kept.outpoint != output.outpoint));
         let short = terms.tokens.0.saturating_sub(inputs.iter().map(|kept| kept.tokens).sum());
-        inputs.extend(wallet.choose_tokens(&free, short, None)?);
+        inputs.extend(wallet.purse().choose_tokens(&free, short, None)?);
     }
     Ok(inputs)
 }
 
-/// A swap that is checked and unsigned. Like a [`Proposal`](crate::Proposal), it holds the wallet.
+/// A swap that is checked and unsigned. Like a [`Proposal`](crate::wallet::Proposal), it holds the wallet.
 pub(crate) struct SwapProposal<'a> {
     wallet: &'a mut Wallet,
     permit: Permit<'a>,
@@ -150,19 +149,19 @@ impl<'a> SwapProposal<'a> {
     ) -> Result<Self, Error> {
         let (terms, least) = (deal.terms(), deal.terms().net());
         let permit = wallet.permit(ledger)?;
-        if matches!(deal, Deal::Offer(offer) if wallet.purchase_of(offer).is_some()) {
+        if matches!(deal, Deal::Offer(offer) if wallet.reader().purchase_of(offer).is_some()) {
             // Its key's coin is spent too, and that refusal would end the order.
             return Err(Error::TAKEN_ALREADY);
         }
         let (fee, funds) = (wallet.tied_fee(ties, fees)?, deal.funds(wallet, ledger)?);
         let draft = deal.draft(wallet, ledger, &funds, ties.replaces, fee)?;
-        let mut funded = wallet.fund(draft, funds.coin, fee)?;
+        let mut funded = wallet.purse().fund(draft, funds.coin, fee)?;
         ties.check(&funded.psbt.unsigned_tx)?;
-        wallet.check_line(ties.order, &funded.psbt.unsigned_tx, terms.tokens)?;
-        wallet.tag(&mut funded.psbt, wallet.key_to_tag(ties).as_deref(), fee.key_coin)?;
+        wallet.listings().check_line(ties.order, &funded.psbt.unsigned_tx, terms.tokens)?;
+        wallet.purse().tag(&mut funded.psbt, wallet.key_to_tag(ties).as_deref(), fee.key_coin)?;
         deal.check_inputs(funded.psbt.inputs.len())?;
         fees.check(funded.fee)?;
-        let (gate, least) = (Gate::new(wallet, ledger), least?.after_fee(funded.fee));
+        let (gate, least) = (Gate::new(&wallet.purse(), ledger), least?.after_fee(funded.fee));
         let (checked, parents) = match deal {
             Deal::Offer(_) => (gate.check(funded.psbt, Vec::new(), |_| true, least)?, Vec::new()),
             Deal::Live(_, theirs) => {

@@ -7,14 +7,10 @@
 use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use kestrel_messages::Cause;
 
-use crate::activity::Role;
 use crate::api::{Activity, Kind, State, Units};
-use crate::coins::{Coins, Spendable};
-use crate::draft::Fee;
-use crate::graph::{Known, spends};
-use crate::order::Item;
-use crate::order::swap::{Deal, SwapProposal};
-use crate::{Error, FeeLimit, Ledger, Offer, Wallet};
+use crate::base::{Error, Fee, Ledger, spends};
+use crate::intents::{Item, Offer};
+use crate::wallet::{Deal, FeeLimit, SwapProposal, Wallet};
 
 /// How a swap is tied to its order.
 #[derive(Clone, Debug, Default)]
@@ -46,8 +42,8 @@ pub enum Fate {
 
 impl Wallet {
     pub fn fate(&self, id: u64) -> Result<Fate, Error> {
-        let (txid, newest) = self.newest_version(id)?;
-        Ok(match (self.assess(self.activities.get(id)?).0, self.verdicts.cause(txid)) {
+        let (txid, newest) = self.reader().newest_version(id)?;
+        Ok(match (self.reader().assess(self.activities.get(id)?).0, self.verdicts.cause(txid)) {
             _ if newest.block.is_some() => Fate::Won,
             (State::Conflicted, _) => Fate::Lost,
             (State::Cancelling | State::Cancelled | State::Confirmed | State::Final, _)
@@ -62,33 +58,18 @@ impl Wallet {
     /// providers name no rival.
     pub fn has_left_open(&self, offer: &OutPoint, swap: Txid) -> bool {
         self.graph.txs.contains_key(&swap)
-            && !self.expects_spend_of(offer)
+            && !self.reader().expects_spend_of(offer)
             && self.verdicts.cause(swap) != Some(Cause::Conflict)
-    }
-
-    /// The fee that goes with an item's legs. The item itself has only the fees that are paid or expected,
-    /// but a deal that providers refuse can still be mined.
-    pub fn fee_if_mined(&self, item: &Activity) -> Option<Units> {
-        let is_open = matches!(item.state, State::Signed | State::Pending | State::Reorged);
-        let is_refused = is_open && item.fee == Some(Units(0));
-        let signed = || Some(self.newest_version(item.id).ok()?.1.made.as_ref()?.fee.into());
-        is_refused.then(signed).flatten().or(item.fee)
     }
 
     /// Names all the items whose swaps an order at work would replace if they lost.
     pub fn set_racing(&mut self, items: Vec<u64>) {
-        self.racing = items;
+        self.run.racing = items;
     }
 
     /// Whether one of those has lost, and has yet to be replaced.
     pub fn has_racing_loser(&self) -> bool {
-        self.racing.iter().any(|id| self.fate(*id) == Ok(Fate::Lost))
-    }
-
-    /// What their replacements would have to spend.
-    pub(crate) fn racing_inputs(&self) -> impl Iterator<Item = OutPoint> {
-        let swaps = self.racing.iter().filter_map(|id| self.newest_version(*id).ok());
-        swaps.flat_map(|(_, swap)| swap.spends())
+        self.run.racing.iter().any(|id| self.fate(*id) == Ok(Fate::Lost))
     }
 
     /// Buys a standing offer for a market order, and gives the swap's item.
@@ -104,50 +85,23 @@ impl Wallet {
 
     /// The coins that a replacement of an item's swap would spend. It refuses if there can be none.
     pub fn coins_to_keep(&self, id: u64) -> Result<Vec<(OutPoint, TxOut)>, Error> {
-        let kept = self.inputs_to_keep(id)?.into_iter().map(|coin| coin.outpoint);
+        let kept = self.purse().inputs_to_keep(id)?.into_iter().map(|coin| coin.outpoint);
         Ok(kept.filter_map(|coin| Some((coin, self.graph.output(&coin)?.clone()))).collect())
-    }
-
-    pub(crate) fn inputs_to_keep(&self, id: u64) -> Result<Vec<Spendable>, Error> {
-        let (_, newest) = self.newest_version(id)?;
-        let own = Vec::from_iter(newest.spends().filter_map(|outpoint| {
-            Some(Spendable {
-                outpoint,
-                key: self.own_key(&outpoint)?,
-                value: self.graph.output(&outpoint)?.value.to_sat(),
-                tokens: self.amount_on(&outpoint).unwrap_or_default().0,
-                recovered: self.entries.get(&outpoint).is_some_and(|it| it.recovered.is_some()),
-                confirmed: !self.graph.open.contains(&outpoint.txid),
-                chain: 0,
-                is_promised: false,
-                may_be_spent: false,
-            })
-        }));
-        // A refused swap does not hold its coins, so another order may have taken them since.
-        let mut spenders = own.iter().flat_map(|coin| self.graph.spenders(&coin.outpoint));
-        let is_gone = spenders.any(|(_, spender)| {
-            spender.block.is_some() || !spender.dead && spender.order > newest.order
-        });
-        let item = self.activities.get(id)?;
-        if is_gone || item.abandoned || item.is_cancel_asked(&self.graph) {
-            return Err(Error::WrongState(format!(
-                "another transaction has spent the coins of item {id}"
-            )));
-        }
-        Ok(own)
     }
 
     /// A replacement has the coin that it is tied to among the inputs that it keeps.
     pub(crate) fn tied_fee(&self, ties: &Ties, fees: FeeLimit) -> Result<Fee, Error> {
-        if ties.order.is_some_and(|order| !self.is_working(order)) {
+        if ties.order.is_some_and(|order| !self.listings().is_working(order)) {
             return Err(Error::OrderHeld("it has been stopped"));
         }
-        let key_coin = match (self.key_coin(ties.new_key())?, ties.parent()) {
+        let key_coin = match (self.purse().key_coin(ties.new_key())?, ties.parent()) {
             _ if let (Some(order), None) = (ties.order, ties.replaces) => {
-                Some(self.line_coin(order)?)
+                Some(self.purse().line_coin(order)?)
             }
             (_, Some(txid)) => Some(self.change_of(txid)?),
-            (None, _) if ties.replaces.is_none() => ties.root.filter(|root| self.can_swap(root)),
+            (None, _) if ties.replaces.is_none() => {
+                ties.root.filter(|root| self.purse().can_swap(root))
+            }
             (coin, _) => coin,
         };
         Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
@@ -161,17 +115,16 @@ impl Wallet {
 
     /// The swap that was last signed in an item.
     pub fn newest_swap(&self, id: u64) -> Result<Txid, Error> {
-        Ok(self.newest_version(id)?.0)
+        Ok(self.reader().newest_version(id)?.0)
     }
 
     fn change_of(&self, txid: Txid) -> Result<OutPoint, Error> {
-        let mut free = Coins::of(self).for_trade().coin.into_iter().map(|coin| coin.outpoint);
+        let mut free = self.purse().coins().for_trade().coin.into_iter().map(|coin| coin.outpoint);
         free.find(|coin| coin.txid == txid).ok_or_else(no_change)
     }
 
-    fn newest_version(&self, id: u64) -> Result<(Txid, &Known), Error> {
-        let versions = self.activities.get(id)?.versions(&self.graph, Role::Deal);
-        versions.last().ok_or_else(|| Error::WrongState(format!("item {id} is no swap")))
+    pub fn fee_if_mined(&self, item: &Activity) -> Option<Units> {
+        self.reader().fee_if_mined(item)
     }
 }
 

@@ -3,35 +3,20 @@
 //! An order is planned and checked as any other, and then saved as [`Prepared`]. Of the PSBTs that come
 //! back, the wallet uses only the signatures: what it checks again and sends is the transaction that it saved.
 
-#[path = "../../plans/prepared.rs"]
-mod prepared;
-#[path = "../../keys/review.rs"]
-mod review;
 mod sent;
 mod signatures;
-#[path = "../../plans/stale.rs"]
-mod stale;
-#[path = "../../keys/psbts.rs"]
-mod text;
-#[path = "../../plans/waiting.rs"]
-mod waiting;
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Psbt};
+use bitcoin::Psbt;
 
-pub(crate) use self::prepared::Prepared;
-pub use self::review::{Paid, Review};
-use self::signatures::Signatures;
-use self::stale::Footing;
-pub use self::text::read_psbts;
-pub(crate) use self::waiting::Waiting;
+pub(crate) use self::signatures::*;
 use crate::api::{Outcome, UnsignedOrder, UnsignedOrders};
-use crate::graph::spends;
-use crate::limits::MAX_UNSIGNED_ORDERS;
-use crate::order::series::Series;
-use crate::record::Record;
-use crate::{Action, Error, Ledger, Order, Wallet};
+use crate::base::{Error, Ledger, MAX_UNSIGNED_ORDERS, spends};
+use crate::intents::{Action, Order};
+use crate::plans::{Footing, Prepared, Series, subject_of};
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 /// What returned PSBTs belong to.
 pub enum Returned {
@@ -53,7 +38,7 @@ impl Wallet {
         series: &Series,
     ) -> Result<u64, Error> {
         let [step] = series.steps() else { return Err(Error::WatchOnly) };
-        let footing = Footing::of(self, step.transaction());
+        let footing = Footing::of(&self.purse(), step.transaction());
         self.forget_carried_out();
         if let Some((stale, _)) = self.waiting.under(order.key.as_deref()) {
             self.record(Record::Unprepared(stale));
@@ -73,18 +58,11 @@ impl Wallet {
         Ok(self.waiting.newest())
     }
 
-    /// The coin that a bare key's next order must spend, since the signer may have signed its last one.
-    pub(crate) fn coin_of_unsigned_order(&self, key: Option<&str>) -> Option<OutPoint> {
-        let tagger = self.tagger(key?);
-        let tagged = self.waiting.tags_of(key?).iter().find(|input| tagger.matches(input))?;
-        Some(tagged.from).filter(|&coin| !self.is_gone_for_good(coin))
-    }
-
     /// Each item has room for one, however many other orders wait.
     fn is_first_cancellation(&self, action: &Action) -> bool {
         let mut open = self.waiting.iter().filter(|(_, prepared)| !self.is_carried_out(prepared));
         matches!(action, Action::Cancel(_))
-            && open.all(|(_, prepared)| prepared.subject() != prepared::subject(action))
+            && open.all(|(_, prepared)| prepared.subject() != subject_of(action))
     }
 
     fn unsigned_numbers(&self) -> Vec<u64> {
@@ -113,12 +91,12 @@ impl Wallet {
     ) -> Result<UnsignedOrder, Error> {
         let prepared = self.waiting.get(number)?;
         let psbts = prepared.psbts(&self.network).into_iter();
-        let psbts = psbts.map(|psbt| self.with_key_origins(psbt).to_string()).collect();
+        let psbts = psbts.map(|psbt| self.purse().with_key_origins(psbt).to_string()).collect();
         let stale = match self.item_that_placed(prepared.transaction().compute_txid()) {
             Some(_) => prepared.require_unexpired(time).err(),
-            None => prepared.check_again(self, ledger, time).err(),
+            None => prepared.check_again(&self.purse(), ledger, time).err(),
         };
-        let carriers = self.carriers_in(prepared.transaction());
+        let carriers = self.facts().carriers_in(prepared.transaction());
         Ok(prepared.describe(number, psbts, carriers, stale.map(|cause| cause.to_string())))
     }
 
@@ -207,7 +185,9 @@ impl Wallet {
         let waits =
             self.waiting.with_transaction(&txid).iter().any(|&it| self.waiting.get(it).is_ok());
         let was_sent = known.block.is_some() || known.was_mined && !known.dead && waits;
-        known.activity.filter(|_| known.made.is_some() || was_sent && self.spends_own(known))
+        known
+            .activity
+            .filter(|_| known.made.is_some() || was_sent && self.facts().spends_own(known))
     }
 
     /// Places unsigned order `number` with the signatures in `psbts`, and gives its item.
@@ -231,8 +211,8 @@ impl Wallet {
             }
             None if let Some(id) = order.item_of_key(self)? => order.bind_key(self, id),
             None => {
-                let series = prepared.check_again(self, ledger, time).map_err(stale)?;
-                series.sign_with(self, permit, &signatures)?.place(self, time, &order)
+                let series = prepared.check_again(&self.purse(), ledger, time).map_err(stale)?;
+                series.sign(&self.purse(), permit, &signatures)?.place(self, time, &order)
             }
         };
         self.record(Record::Unprepared(number));

@@ -6,16 +6,12 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use kestrel_ledger::{Payload, Tokens};
 
-use super::{Prepared, Signatures};
-use crate::amounts::Amounts;
-use crate::check::{Gate, sign_inputs};
-use crate::graph::{Made, Moved};
-use crate::idempotency::is_bare;
-use crate::order::Permit;
-use crate::order::series::Listing;
-use crate::record::Record;
-use crate::versions::amounts;
-use crate::{Error, Offer, Wallet};
+use crate::base::Error;
+use crate::facts::{Made, Moved, amounts};
+use crate::intents::Offer;
+use crate::plans::{Gate, Listing, Permit, Prepared, sign_inputs};
+use crate::storage::Record;
+use crate::wallet::{Signatures, Wallet, is_bare};
 
 impl Wallet {
     /// If a transaction from the chain is a waiting order's, records that order as placed, and says so.
@@ -26,7 +22,8 @@ impl Wallet {
         };
         let (order, plan, time) = (prepared.order(), prepared.plan(), prepared.time);
         // Another copy's version of the order may have been mined first, on another branch.
-        let rival = self.item_of_rival(&self.graph.txs[&txid]).filter(|_| plan.opens_item());
+        let rival =
+            self.reader().item_of_rival(&self.graph.txs[&txid]).filter(|_| plan.opens_item());
         let id = rival.map_or_else(|| self.item_for(time, &plan.item), |(id, _)| id);
         self.link_unsigned(id, txid, plan.role);
         order.describe(self, &[id], plan.opens_item() && rival.is_none());
@@ -44,7 +41,7 @@ impl Wallet {
     }
 
     /// Saves the signatures of such an order in its item, so that the wallet can list its offer.
-    pub(super) fn save_signatures(
+    pub(crate) fn save_signatures(
         &mut self,
         permit: Permit,
         id: u64,
@@ -56,8 +53,8 @@ impl Wallet {
         let is_new = |offer: &Offer| signed.clone().all(|(lot, _)| *lot != offer.outpoint);
         let Some(offer) = prepared.offer.clone().filter(is_new) else { return Ok(()) };
         let outpoint = offer.outpoint;
-        match Listing::new(&Gate::new(self, permit.ledger()), offer, prepared.ending()) {
-            Ok(listing) => listing.sign(self, permit, signatures)?.record(self, id),
+        match Listing::new(&Gate::new(&self.purse(), permit.ledger()), offer, prepared.ending()) {
+            Ok(listing) => listing.sign(&self.purse(), permit, signatures)?.record(self, id),
             // The offer must not stand without its ending.
             Err(_) => self.record(Record::Listed { id, outpoint, offer: None }),
         }
@@ -95,13 +92,13 @@ impl Wallet {
     /// What such an order does, where no replay has shown it. The gate has passed it, so its payload
     /// holds, and spells out all the tokens that it spends.
     fn moved_as_planned(&self, txid: Txid) -> Option<Moved> {
-        let (known, mut known_amounts) = (&self.graph.txs[&txid], Amounts::of(self));
+        let (known, mut known_amounts) = (&self.graph.txs[&txid], self.facts().amounts());
         if Payload::from_transaction(&known.tx).is_err() {
             return Some(Moved::default());
         }
         let mut held = BTreeMap::new();
         for at in known.spends().chain(known.outpoints(txid)) {
-            let Some(key) = self.own_key(&at) else { continue };
+            let Some(key) = self.facts().own_key(&at) else { continue };
             let or_claimed = match key.branch.is_coin() {
                 true => Some(Tokens::ZERO),
                 false => known_amounts.claimed(&at),
@@ -112,12 +109,12 @@ impl Wallet {
         let moved = Moved::of(&known.tx, txid, &held, &held);
         let spent: u128 = moved.spent.iter().map(|(_, it)| u128::from(it.0)).sum();
         let named = amounts(known).iter().map(|(_, it)| u128::from(it.0)).sum();
-        (spent == if self.is_all_own(known) { named } else { 0 }).then_some(moved)
+        (spent == if self.facts().is_all_own(known) { named } else { 0 }).then_some(moved)
     }
 
     /// Whether a block has an order, and the wallet needs nothing more from its signer. An open offer
     /// can't be listed without its own signature.
-    pub(super) fn is_carried_out(&self, prepared: &Prepared) -> bool {
+    pub(crate) fn is_carried_out(&self, prepared: &Prepared) -> bool {
         let known = self.graph.txs.get(&prepared.transaction().compute_txid());
         let is_open = |offer: &Offer| self.graph.mined_spender(&offer.outpoint).is_none();
         !prepared.offer.as_ref().is_some_and(is_open)
@@ -125,10 +122,10 @@ impl Wallet {
     }
 
     /// Stops waiting for the signatures of such orders once they are final.
-    pub(super) fn forget_carried_out(&mut self) {
+    pub(crate) fn forget_carried_out(&mut self) {
         let done = self.waiting.iter().filter(|(_, prepared)| {
             self.is_carried_out(prepared)
-                && self.is_final(&self.graph.txs[&prepared.transaction().compute_txid()])
+                && self.facts().is_final(&self.graph.txs[&prepared.transaction().compute_txid()])
         });
         for number in Vec::from_iter(done.map(|(number, _)| number)) {
             self.record(Record::Unprepared(number));

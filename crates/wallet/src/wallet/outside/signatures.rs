@@ -6,11 +6,8 @@ use bitcoin::secp256k1::{Message, schnorr};
 use bitcoin::sighash::SighashCache;
 use bitcoin::{Psbt, TapSighashType, Transaction, Txid, Witness, taproot};
 
-use crate::Error;
-use crate::check::is_signed;
-use crate::graph::spends;
-use crate::keys::{KeyId, Keychain};
-use crate::signing::{Sign, Unsigned};
+use crate::base::{Error, is_signed, spends};
+use crate::keys::{KeyId, Keychain, Sign, Unsigned};
 
 /// By transaction and input. They stand in for the wallet's keys for one order.
 pub(crate) struct Signatures(BTreeMap<(Txid, usize), taproot::Signature>);

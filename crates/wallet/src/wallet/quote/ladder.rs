@@ -3,17 +3,14 @@
 //! Each is an ordinary quote. A new ladder's best ask changes the old one's best ask, and so on down
 //! both sides, so a maker who re-prices all day adds no items to its history.
 
-use std::cmp::Ordering;
-
 use kestrel_ledger::Tokens;
 
-use super::{SHARED_STOCK_WARNING, budget, seconds_left};
 use crate::api::{Advice, Ladder, Preview, Rung, Rungs, Units};
-use crate::limits::{MAX_QUOTES, USUAL_QUOTE_S};
-use crate::order::amount;
-use crate::postings::{Part, Posted, Settings};
-use crate::record::Record;
-use crate::{Error, Ledger, Posting, PreviewKey, Relisting, Terms, Wallet};
+use crate::base::{Error, Ledger, MAX_QUOTES, Posting, PreviewKey, Terms, USUAL_QUOTE_S, amount};
+use crate::history::Relisting;
+use crate::intents::{Part, Settings};
+use crate::storage::Record;
+use crate::wallet::{Maker, SHARED_STOCK_WARNING, Wallet, budget};
 
 /// A change of the ladder that nothing in the wallet speaks against.
 pub struct LadderPlan {
@@ -28,27 +25,15 @@ impl LadderPlan {
     }
 }
 
-fn ladder_order(a: &Settings, b: &Settings) -> Ordering {
-    a.quoted.rate.cmp_in_book(b.quoted.rate)
-}
-
 impl Wallet {
-    /// The ladder's quotes in its order, with those that are filled.
-    fn rungs(&self, time: u64) -> Vec<(u64, &Posted)> {
-        let mut rungs = Vec::from_iter(self.postings.running().filter(|(quote, posted)| {
-            self.postings.is_rung(*quote) && seconds_left(&posted.settings, time) > 0
-        }));
-        rungs.sort_by(|(_, a), (_, b)| ladder_order(&a.settings, &b.settings));
-        rungs
-    }
-
     pub fn plan_ladder(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
         ladder: &Ladder,
     ) -> Result<LadderPlan, Error> {
-        let others = self.quotes(time).filter(|quote| !self.postings.is_rung(quote.id)).count();
+        let others =
+            self.listings().quotes(time).filter(|quote| !self.postings.is_rung(quote.id)).count();
         if others + ladder.quotes.len() > MAX_QUOTES {
             return Err(Error::BadRequest(format!(
                 "a wallet may have {MAX_QUOTES} quotes, and this ladder has {} beside {others} others",
@@ -63,13 +48,14 @@ impl Wallet {
             }
         }
         let mut old = Vec::from_iter(
-            self.rungs(time)
+            self.listings()
+                .rungs(time)
                 .into_iter()
                 .map(|(quote, posted)| (quote, posted.settings.quoted.rate.side)),
         );
-        let listed = self.listed_without(|quote| self.postings.is_rung(quote));
+        let listed = self.listings().listed_without(|quote| self.postings.is_rung(quote));
         let mut plan = LadderPlan { rungs: Vec::new(), listed };
-        for mut settings in self.rung_settings(time, ladder)? {
+        for mut settings in self.maker().rung_settings(time, ladder)? {
             let terms = settings.quoted.rate;
             let quote =
                 old.iter().position(|(_, side)| *side == terms.side).map(|at| old.remove(at).0);
@@ -79,41 +65,13 @@ impl Wallet {
             if before.is_none_or(|posted| posted.settings.quota.tokens < terms.tokens) {
                 self.check_funds(ledger, terms)?;
             }
-            match quote.is_some_and(|quote| self.retreats(quote, terms)) {
+            match quote.is_some_and(|quote| self.listings().retreats(quote, terms)) {
                 true => plan.listed.eased.push(terms),
                 false => plan.listed.added.push(terms),
             }
             plan.rungs.push((quote, settings));
         }
         Ok(plan)
-    }
-
-    /// In the ladder's order.
-    fn rung_settings(&self, time: u64, ladder: &Ladder) -> Result<Vec<Settings>, Error> {
-        let of_rung = |rung: &Rung| {
-            let terms = Terms::new(rung.side, rung.tokens, rung.price)?;
-            let least = Tokens(rung.least.map_or(Ok(1), |least| amount(least, u64::MAX))?);
-            let posting = Posting::new(terms, least, ladder.seconds.unwrap_or(USUAL_QUOTE_S));
-            self.settings_of(time, &Posting { least_fee_rate: ladder.least_fee_rate, ..posting })
-        };
-        let numbered = (1..).zip(&ladder.quotes).map(|(number, rung)| {
-            of_rung(rung).map_err(|error| match error {
-                Error::BadAmount(why) => {
-                    Error::BadAmount(format!("quote {number} of the ladder: {why}"))
-                }
-                other => other,
-            })
-        });
-        let mut all = numbered.collect::<Result<Vec<_>, _>>()?;
-        let price = all.iter().map(|settings| settings.quoted.rate.price).sum();
-        let fee_budget = match (ladder.fee_budget, self.rungs(time).first()) {
-            (Some(more), _) => self.spent_on_ladder() + budget(more)?,
-            (None, Some((_, open))) => open.settings.fee_budget,
-            (None, None) => self.spent_on_ladder() + self.usual_fee_budget(price),
-        };
-        all.iter_mut().for_each(|settings| settings.fee_budget = fee_budget);
-        all.sort_by(ladder_order);
-        Ok(all)
     }
 
     /// What the ladder would do if every quote were taken.
@@ -130,12 +88,17 @@ impl Wallet {
         }
         for side in plan.sides() {
             let best = &side[0].1;
-            let mut alone =
-                self.describe_quote(ledger, best, best.quota.tokens, self.spent_on_ladder())?;
-            let others = self.quotes(time).filter(|quote| !self.postings.is_rung(quote.id));
+            let mut alone = self.maker().describe_quote(
+                ledger,
+                best,
+                best.quota.tokens,
+                self.listings().spent_on_ladder(),
+            )?;
+            let others =
+                self.listings().quotes(time).filter(|quote| !self.postings.is_rung(quote.id));
             let others = others.map(|quote| quote.rate.part(quote.most));
             let all = others.chain(side.iter().map(|(_, rung)| rung.quoted.rate));
-            if self.exceed_stock(best.quoted.rate.side, all) {
+            if self.maker().exceed_stock(best.quoted.rate.side, all) {
                 alone.advice.warn(SHARED_STOCK_WARNING.into());
             }
             alone.advice.warnings.retain(|warning| !warnings.contains(warning));
@@ -172,7 +135,7 @@ impl Wallet {
                 None => self.remember_without_item(key, &request),
             }
         }
-        let items = self.rungs(time).into_iter().map(|(_, posted)| posted.item);
+        let items = self.listings().rungs(time).into_iter().map(|(_, posted)| posted.item);
         Ok(Rungs { items: self.items(items)? })
     }
 
@@ -197,5 +160,35 @@ impl Wallet {
         }
         self.restate();
         changed
+    }
+}
+
+impl Maker<'_> {
+    /// In the ladder's order.
+    fn rung_settings(&self, time: u64, ladder: &Ladder) -> Result<Vec<Settings>, Error> {
+        let of_rung = |rung: &Rung| {
+            let terms = Terms::new(rung.side, rung.tokens, rung.price)?;
+            let least = Tokens(rung.least.map_or(Ok(1), |least| amount(least, u64::MAX))?);
+            let posting = Posting::new(terms, least, ladder.seconds.unwrap_or(USUAL_QUOTE_S));
+            self.settings_of(time, &Posting { least_fee_rate: ladder.least_fee_rate, ..posting })
+        };
+        let numbered = (1..).zip(&ladder.quotes).map(|(number, rung)| {
+            of_rung(rung).map_err(|error| match error {
+                Error::BadAmount(why) => {
+                    Error::BadAmount(format!("quote {number} of the ladder: {why}"))
+                }
+                other => other,
+            })
+        });
+        let mut all = numbered.collect::<Result<Vec<_>, _>>()?;
+        let price = all.iter().map(|settings| settings.quoted.rate.price).sum();
+        let fee_budget = match (ladder.fee_budget, self.rungs(time).first()) {
+            (Some(more), _) => self.spent_on_ladder() + budget(more)?,
+            (None, Some((_, open))) => open.settings.fee_budget,
+            (None, None) => self.spent_on_ladder() + self.usual_fee_budget(price),
+        };
+        all.iter_mut().for_each(|settings| settings.fee_budget = fee_budget);
+        all.sort_by(|a, b| a.quoted.rate.cmp_in_book(b.quoted.rate));
+        Ok(all)
     }
 }

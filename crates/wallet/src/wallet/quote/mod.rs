@@ -9,73 +9,44 @@ mod pauses;
 mod quoting;
 mod relisting;
 mod session;
+mod share;
+mod stock;
+mod swap;
+mod voucher;
 
 use kestrel_ledger::Tokens;
-use serde::{Deserialize, Serialize};
 
-pub use self::ladder::LadderPlan;
-pub(crate) use self::pauses::SharedStock;
-pub use self::quoting::Quoting;
-pub use self::relisting::Relisting;
-use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
-use crate::check::Net;
-use crate::coins::{Coins, Funds, Line};
-use crate::error::coin;
-use crate::limits::{CLOCK_STEP_SECONDS, MAX_CLUSTER, MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
-use crate::order::{amount, fee_rate};
-use crate::postings::{Posted, Quota, Quoted, Settings};
-use crate::record::Record;
-use crate::{Error, Ledger, Side, Terms, Wallet};
+pub use self::ladder::*;
+pub(crate) use self::pauses::*;
+pub use self::share::*;
+pub use self::swap::*;
+use crate::api::{Advice, Preview, Requote, Units};
+use crate::base::{
+    Error, Ledger, MAX_CLUSTER, MAX_COIN, Net, Posting, QUOTE_SECONDS, Side, Terms, amount, coin,
+    per_kvb, rests_on,
+};
+use crate::history::{Quote, seconds_left};
+use crate::intents::{Quota, Quoted, Settings};
+use crate::plans::{Funds, Line, Purse};
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 const QUOTE_WARNING: &str = "Others can take any part at this price, and your node signs without \
     asking again. The quote is paused while the node is off or the wallet is locked, and after a \
     restart until you resume it.";
-const SHARED_STOCK_WARNING: &str = "With your other quotes, this needs more than the wallet has \
+
+pub(crate) const SHARED_STOCK_WARNING: &str = "With your other quotes, this needs more than the wallet has \
     free. The best prices are listed first, and the others for what is left.";
-const NO_STAKE: &str = "the wallet has no confirmed output that it can list a quote against, until a \
+
+pub(crate) const NO_STAKE: &str = "the wallet has no confirmed output that it can list a quote against, until a \
     small payment to it is mined. The node makes one if the fee budget allows, and so does `kestrel \
     outputs split 2 --coin`";
 
-/// A quote to post.
-#[derive(Clone, Copy, Debug)]
-pub struct Posting {
-    pub terms: Terms,
-    /// A fill is at least this much, or all that is left.
-    pub least: Tokens,
-    pub seconds: u32,
-    /// Base units for a virtual byte. The default follows the providers' estimate.
-    pub least_fee_rate: Option<f64>,
-    /// The most to spend on splitting the stock. The preview shows the default.
-    pub fee_budget: Option<Units>,
+/// Shares the wallet's stock out among its quotes and their takers.
+pub(super) struct Maker<'a> {
+    pub purse: Purse<'a>,
 }
-
-impl Posting {
-    pub fn new(terms: Terms, least: Tokens, seconds: u32) -> Self {
-        Self { terms, least, seconds, least_fee_rate: None, fee_budget: None }
-    }
-}
-
-/// An open quote, as takers see it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quote {
-    pub id: u64,
-    /// Every part is priced from these.
-    pub rate: Terms,
-    pub least: Tokens,
-    pub most: Tokens,
-    /// How much longer it lasts.
-    pub seconds: u32,
-    /// The maker's own, in base units for 1,000 virtual bytes.
-    pub least_fee_rate: Option<u64>,
-}
-
-impl Quote {
-    /// Whether an honest maker could have listed it.
-    pub fn is_sound(&self) -> bool {
-        self.rate.check().is_ok()
-            && [Tokens(1), self.least, self.most, self.rate.tokens].is_sorted()
-    }
-}
+rests_on!(Maker.purse: Purse);
 
 impl Wallet {
     /// Opens a quote, and gives its item.
@@ -109,7 +80,7 @@ impl Wallet {
         self.custody.vault().map(drop)
     }
 
-    fn post(&mut self, quote: u64, settings: Settings) {
+    pub(crate) fn post(&mut self, quote: u64, settings: Settings) {
         if self.postings.get(quote).is_none_or(|posted| posted.settings != settings) {
             self.record(Record::Posted { quote, settings });
         }
@@ -124,7 +95,8 @@ impl Wallet {
         posting: &Posting,
     ) -> Result<Preview, Error> {
         let settings = self.plan_quote(ledger, time, posting, posting.terms.tokens)?;
-        let mut preview = self.describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
+        let mut preview =
+            self.maker().describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
         if let Some(warning) = self.shared_stock_warning(time, posting.terms) {
             preview.advice.warn(warning);
         }
@@ -133,18 +105,12 @@ impl Wallet {
 
     /// What to tell a trader whose open quotes leave too little for all of `terms`.
     pub fn shared_stock_warning(&self, time: u64, terms: Terms) -> Option<String> {
-        let mut all = Vec::from_iter(self.quotes(time).map(|quote| quote.rate.part(quote.most)));
+        let mut all =
+            Vec::from_iter(self.listings().quotes(time).map(|quote| quote.rate.part(quote.most)));
         all.retain(|other| other.side == terms.side);
         all.push(terms);
-        let is_short = all.len() > 1 && self.exceed_stock(terms.side, all.into_iter());
+        let is_short = all.len() > 1 && self.maker().exceed_stock(terms.side, all.into_iter());
         is_short.then(|| SHARED_STOCK_WARNING.into())
-    }
-
-    /// Whether those of `quotes` that are on one side need more than the wallet has free.
-    fn exceed_stock(&self, side: Side, quotes: impl Iterator<Item = Terms>) -> bool {
-        let costs = quotes.filter(|terms| terms.side == side).map(|terms| self.cost_of(terms));
-        let free = Coins::of(self).free_soon().of_side(side);
-        costs.fold(0, u64::saturating_add) > free.iter().map(|output| output.worth(side)).sum()
     }
 
     /// Changes the quote of item `id` in one write, and gives the item that now stands for it.
@@ -158,7 +124,7 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
         // Unlocking lists the old price again, so a maker must be able to back off before that.
-        if !self.only_backs_off(quote, &settings) {
+        if !self.listings().only_backs_off(quote, &settings) {
             self.check_unlocked()?;
         }
         let before = self.last_event();
@@ -167,22 +133,11 @@ impl Wallet {
         }
         self.post(quote, settings);
         self.restate();
-        let item = self.posted(quote)?.item;
+        let item = self.postings.posted(quote)?.item;
         if self.last_event() == before {
             self.announce_again(item);
         }
         Ok(item)
-    }
-
-    /// Whether new settings give takers nothing that the present ones don't.
-    fn only_backs_off(&self, quote: u64, new: &Settings) -> bool {
-        self.postings.get(quote).is_some_and(|posted @ Posted { settings: old, .. }| {
-            new.quoted.rate.cmp_for_taker(old.quoted.rate).is_ge()
-                && self.tally(posted, new.quota).left() <= self.tally(posted, old.quota).left()
-                && new.quoted.expires <= old.quoted.expires
-                && (new.least, new.least_fee_rate) == (old.least, old.least_fee_rate)
-                && new.fee_budget <= old.fee_budget
-        })
     }
 
     /// What the changed quote would do if all that is left of it were taken.
@@ -194,11 +149,15 @@ impl Wallet {
         change: &Requote,
     ) -> Result<Preview, Error> {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
-        let posted = self.posted(quote)?;
-        let left = self.tally(posted, settings.quota).left();
-        let mut preview =
-            self.describe_quote(ledger, &settings, left, self.spent_of_budget(posted))?;
-        if !self.is_active(quote) {
+        let posted = self.postings.posted(quote)?;
+        let left = self.listings().tally(posted, settings.quota).left();
+        let mut preview = self.maker().describe_quote(
+            ledger,
+            &settings,
+            left,
+            self.listings().spent_of_budget(posted),
+        )?;
+        if !self.postings.is_active(quote) {
             preview
                 .advice
                 .warn("A restart has paused this quote, and the change resumes it.".into());
@@ -206,66 +165,25 @@ impl Wallet {
         Ok(Preview { fills: Some(posted.fills.len()), ..preview })
     }
 
-    fn describe_quote(
-        &self,
-        ledger: &dyn Ledger,
-        settings: &Settings,
-        left: Tokens,
-        spent: u64,
-    ) -> Result<Preview, Error> {
-        let Quoted { rate, least, .. } = settings.quoted;
-        let Net { tokens, coin: paid } = rate.part(left).net()?;
-        let (tokens, paid) = (Units(tokens), Units(paid));
-        let (mut warnings, budget) =
-            (vec![QUOTE_WARNING.into()], settings.fee_budget.saturating_sub(spent));
-        if budget > 0 {
-            warnings.push(format!(
-                "So that many can trade in one block, your node may split what the quote trades into \
-                 several outputs. It also cancels swaps that full nodes refuse. Together these cost \
-                 at most {} in fees.",
-                coin(budget)
-            ));
-        }
-        let is_short = |stock: &Funds| self.capacity(stock, rate) < least.min(left);
-        let pause = self.shortage(settings, &self.stock(ledger, MAX_CLUSTER)?, is_short);
-        let pause = pause.or_else(|| self.stake(None).is_none().then_some(NO_STAKE));
-        warnings.extend(pause.map(|why| format!("The quote starts paused, because {why}.")));
-        Ok(Preview {
-            advice: Advice::new(Some((tokens, paid)), warnings),
-            fee_budget: Some(budget.into()),
-            ..Preview::new(ledger.block(), tokens, paid, Units(0))
-        })
-    }
-
-    fn plan_quote(
+    pub(crate) fn plan_quote(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
         posting: &Posting,
         funded: Tokens,
     ) -> Result<Settings, Error> {
-        let (settings, terms) = (self.settings_of(time, posting)?, posting.terms.part(funded));
+        let (settings, terms) =
+            (self.maker().settings_of(time, posting)?, posting.terms.part(funded));
         self.check_has_keys()?;
         self.check_funds(ledger, terms)?;
-        self.check_place(time)?;
-        if self.stake(None).is_none() && self.plan_stake(settings.fee_budget).is_none() {
+        self.listings().check_place(time)?;
+        if self.stake(None).is_none() && self.maker().plan_stake(settings.fee_budget).is_none() {
             return Err(Error::WrongState(format!("no quote can be posted, as {NO_STAKE}")));
         }
         Ok(settings)
     }
 
-    fn settings_of(&self, time: u64, posting: &Posting) -> Result<Settings, Error> {
-        let Posting { terms, least, seconds, least_fee_rate, fee_budget } = *posting;
-        Ok(Settings {
-            quoted: self.quoted(terms, terms.tokens, least, expiry(time, seconds)?)?,
-            quota: Quota { first_fill: 0, tokens: terms.tokens },
-            least,
-            least_fee_rate: least_fee_rate.map(fee_rate).transpose()?,
-            fee_budget: fee_budget.map_or(Ok(self.usual_fee_budget(terms.price)), budget)?,
-        })
-    }
-
-    fn plan_requote(
+    pub(crate) fn plan_requote(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
@@ -273,14 +191,14 @@ impl Wallet {
         change: &Requote,
     ) -> Result<(u64, Settings), Error> {
         self.ready_to_sign(ledger)?;
-        let quote = self.quote_of(id)?;
-        let posted = self.posted(quote)?;
+        let quote = self.listings().quote_of(id)?;
+        let posted = self.postings.posted(quote)?;
         if let Some(order) = self.limit_orders.order_of(quote) {
             return Err(Error::WrongState(format!(
                 "item {id} is part of limit order {order}; cancel that, and order anew"
             )));
         }
-        let (old, is_open) = (posted.settings, self.is_negotiating(posted.item));
+        let (old, is_open) = (posted.settings, self.activities.is_negotiating(posted.item));
         if !self.postings.is_running(quote) || seconds_left(&old, time) == 0 {
             return Err(Error::WrongState(format!("the quote of item {id} has ended")));
         }
@@ -308,13 +226,14 @@ impl Wallet {
         let expires = change.seconds.map_or(Ok(old.quoted.expires), |it| expiry(time, it))?;
         let more = change.fee_budget.map(budget).transpose()?;
         let settings = Settings {
-            quoted: self.quoted(rate, quota.tokens, least_now, expires)?,
+            quoted: self.maker().quoted(rate, quota.tokens, least_now, expires)?,
             quota,
             least,
-            least_fee_rate: change.least_fee_rate.map(fee_rate).transpose()?.or(old.least_fee_rate),
-            fee_budget: more.map_or(old.fee_budget, |more| self.spent_of_budget(posted) + more),
+            least_fee_rate: change.least_fee_rate.map(per_kvb).transpose()?.or(old.least_fee_rate),
+            fee_budget: more
+                .map_or(old.fee_budget, |more| self.listings().spent_of_budget(posted) + more),
         };
-        let (left, dust) = (self.tally(posted, quota).left(), self.network.dust);
+        let (left, dust) = (self.listings().tally(posted, quota).left(), self.network.dust);
         if settings.quoted.rate.part(left).price < dust {
             return Err(Error::BadAmount(format!(
                 "at that price the {} KST that are left cost under {dust} base units, which no swap \
@@ -323,7 +242,7 @@ impl Wallet {
             )));
         }
         if !is_open {
-            self.check_place(time)?;
+            self.listings().check_place(time)?;
         }
         // A new price must never be refused for lack of funds, or the old one would stand.
         if quota.tokens > old.quota.tokens {
@@ -332,49 +251,16 @@ impl Wallet {
         Ok((quote, settings))
     }
 
-    fn quoted(
-        &self,
-        rate: Terms,
-        all: Tokens,
-        least: Tokens,
-        expires: u64,
-    ) -> Result<Quoted, Error> {
-        // Takers refuse a rate that is stated for fewer tokens than are offered.
-        let times = i128::from(all.0.div_ceil(rate.check()?.tokens.0));
-        let scaled = |units: u64| Units(times.saturating_mul(units.into()));
-        let (rate, dust) =
-            (Terms::new(rate.side, scaled(rate.tokens.0), scaled(rate.price))?, self.network.dust);
-        if rate.part(all).price < dust {
-            return Err(Error::BadAmount(format!("a quote is for at least {dust} base units")));
-        }
-        if !(Tokens(1)..=all).contains(&least) {
-            let why = "the least part is from 1 token to the whole quote";
-            return Err(Error::BadAmount(why.into()));
-        }
-        // The payment must be an output that full nodes relay.
-        let relayed = (u128::from(rate.tokens.0) * u128::from(dust)).div_ceil(rate.price.into());
-        Ok(Quoted { rate, least: least.max(Tokens(relayed as u64)), expires })
-    }
-
-    fn check_place(&self, time: u64) -> Result<(), Error> {
-        match self.quotes(time).count() < MAX_QUOTES {
-            true => Ok(()),
-            false => {
-                Err(Error::WrongState(format!("{MAX_QUOTES} quotes are open; cancel one first")))
-            }
-        }
-    }
-
     /// Refuses unless the wallet could give its side of `terms`, now or after the next block.
     pub(crate) fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
-        let coins = Coins::of(self);
+        let coins = self.purse().coins();
         let [coin, tokens] = [coins.coin(), coins.tokens()]
             .map(|sums| sums.of(&Line::FREE_SOON).0.try_into().unwrap_or(0));
         match terms.side {
-            Side::Buy if coin < terms.price => Err(self.short_of_coin(terms.price, coin)),
+            Side::Buy if coin < terms.price => Err(self.purse().short_of_coin(terms.price, coin)),
             Side::Sell if tokens < terms.tokens.0 => {
-                Err(self.short_of_tokens(terms.tokens.0, tokens))
+                Err(self.purse().short_of_tokens(terms.tokens.0, tokens))
             }
             _ => Ok(()),
         }
@@ -391,86 +277,28 @@ impl Wallet {
             expired.into_iter().for_each(|quote| self.close_quote(quote));
             self.restate();
         }
-        let mut open: Vec<_> = self.quotes(time).collect();
+        let mut open: Vec<_> = self.listings().quotes(time).collect();
         if open.is_empty() {
             return open;
         }
-        let funds = self.custody.signer().map(|_| self.likely_stock()).unwrap_or_default();
-        let allotted = self.allot(open.iter().map(|quote| quote.id), &funds);
+        let funds = self.custody.signer().map(|_| self.maker().likely_stock()).unwrap_or_default();
+        let allotted = self.maker().allot(open.iter().map(|quote| quote.id), &funds);
         for Quote { id, most, .. } in &mut open {
             *most = allotted.get(id).copied().unwrap_or_default();
         }
         open
     }
 
-    /// The quotes that have neither ended nor been filled, with their items.
-    fn negotiating(&self) -> impl Iterator<Item = (u64, &Posted)> {
-        self.postings.running().filter(|(_, posted)| self.is_negotiating(posted.item))
-    }
-
     /// The items of the open quotes, oldest first.
     pub fn quote_items(&self) -> Vec<u64> {
-        self.negotiating().map(|(_, posted)| posted.item).collect()
-    }
-
-    /// The open quotes, each for all that is left of it.
-    pub(crate) fn quotes(&self, time: u64) -> impl Iterator<Item = Quote> {
-        let quotes = self.negotiating().map(move |(id, posted)| {
-            let Settings { quoted, quota, least_fee_rate, .. } = posted.settings;
-            let (most, seconds) =
-                (self.tally(posted, quota).left(), seconds_left(&posted.settings, time));
-            Quote {
-                id,
-                rate: quoted.rate,
-                least: quoted.least.min(most),
-                most,
-                seconds,
-                least_fee_rate,
-            }
-        });
-        // Failed fills can bring back more quotes than takers would read.
-        quotes.filter(|quote| quote.seconds > 0).take(MAX_QUOTES)
-    }
-
-    /// Whether [`Wallet::quotes`] leaves out an open quote's item as one too many.
-    fn is_beyond_limit(&self, id: u64) -> bool {
-        self.postings.running().nth(MAX_QUOTES).is_some()
-            && self.negotiating().skip(MAX_QUOTES).any(|(_, posted)| posted.item == id)
-    }
-
-    /// The quote for which an item stands, if that is open.
-    fn open_quote(&self, id: u64) -> Option<&Posted> {
-        self.postings.get(self.postings.of_item(id).filter(|_| self.is_negotiating(id))?)
-    }
-
-    pub(crate) fn posted(&self, quote: u64) -> Result<&Posted, Error> {
-        self.postings.get(quote).ok_or(Error::NotFound(quote))
-    }
-
-    fn quote_of(&self, id: u64) -> Result<u64, Error> {
-        let owner = self.activities.get(id)?.quote;
-        let owner = owner.map_or(String::new(), |quote| format!(", but belongs to quote {quote}"));
-        let no_quote = || Error::WrongState(format!("item {id} is no live quote{owner}"));
-        self.postings.of_item(id).ok_or_else(no_quote)
-    }
-
-    /// The settings of an item, if it is an open quote.
-    pub(crate) fn live_quote(&self, id: u64) -> Option<LiveQuote> {
-        let posted = self.open_quote(id)?;
-        Some(LiveQuote {
-            least: posted.settings.quoted.least.0.into(),
-            least_fee_rate: self.least_fee_rate(&posted.settings) as f64 / 1000.0,
-            fee_budget: self.fee_budget_left(posted).into(),
-            needs_resume: self.needs_resume(id),
-            in_ladder: self.postings.of_item(id).is_some_and(|quote| self.postings.is_rung(quote)),
-        })
+        self.listings().negotiating().map(|(_, posted)| posted.item).collect()
     }
 
     /// Ends the quote of item `id`. Unlike a cancellation, it leaves
     /// alone a swap that has just filled the rest of it.
     pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
         let item = self.activities.get(id)?;
-        match self.quote_of(id) {
+        match self.listings().quote_of(id) {
             Ok(quote) => self.end_quote(quote),
             // It had ended before its file was converted, and so was never posted.
             Err(_) if item.was_quoted && item.quote.is_none() => {}
@@ -506,9 +334,85 @@ impl Wallet {
         let running = self.postings.get(quote).filter(|_| self.postings.is_running(quote));
         let Some(id) = running.map(|posted| posted.item) else { return };
         self.record(Record::Withdrawn { quote });
-        if self.is_negotiating(id) {
+        if self.activities.is_negotiating(id) {
             self.record(Record::Abandoned { id });
         }
+    }
+}
+
+impl Maker<'_> {
+    /// Whether those of `quotes` that are on one side need more than the wallet has free.
+    pub fn exceed_stock(&self, side: Side, quotes: impl Iterator<Item = Terms>) -> bool {
+        let costs =
+            quotes.filter(|terms| terms.side == side).map(|terms| self.network.cost_of(terms));
+        let free = self.coins().free_soon().of_side(side);
+        costs.fold(0, u64::saturating_add) > free.iter().map(|output| output.worth(side)).sum()
+    }
+
+    pub fn describe_quote(
+        &self,
+        ledger: &dyn Ledger,
+        settings: &Settings,
+        left: Tokens,
+        spent: u64,
+    ) -> Result<Preview, Error> {
+        let Quoted { rate, least, .. } = settings.quoted;
+        let Net { tokens, coin: paid } = rate.part(left).net()?;
+        let (tokens, paid) = (Units(tokens), Units(paid));
+        let (mut warnings, budget) =
+            (vec![QUOTE_WARNING.into()], settings.fee_budget.saturating_sub(spent));
+        if budget > 0 {
+            warnings.push(format!(
+                "So that many can trade in one block, your node may split what the quote trades into \
+                 several outputs. It also cancels swaps that full nodes refuse. Together these cost \
+                 at most {} in fees.",
+                coin(budget)
+            ));
+        }
+        let is_short = |stock: &Funds| self.capacity(stock, rate) < least.min(left);
+        let pause = self.shortage(settings, &self.stock(ledger, MAX_CLUSTER)?, is_short);
+        let pause = pause.or_else(|| self.stake(None).is_none().then_some(NO_STAKE));
+        warnings.extend(pause.map(|why| format!("The quote starts paused, because {why}.")));
+        Ok(Preview {
+            advice: Advice::new(Some((tokens, paid)), warnings),
+            fee_budget: Some(budget.into()),
+            ..Preview::new(ledger.block(), tokens, paid, Units(0))
+        })
+    }
+
+    pub fn settings_of(&self, time: u64, posting: &Posting) -> Result<Settings, Error> {
+        let Posting { terms, least, seconds, least_fee_rate, fee_budget } = *posting;
+        Ok(Settings {
+            quoted: self.quoted(terms, terms.tokens, least, expiry(time, seconds)?)?,
+            quota: Quota { first_fill: 0, tokens: terms.tokens },
+            least,
+            least_fee_rate: least_fee_rate.map(per_kvb).transpose()?,
+            fee_budget: fee_budget.map_or(Ok(self.usual_fee_budget(terms.price)), budget)?,
+        })
+    }
+
+    pub fn quoted(
+        &self,
+        rate: Terms,
+        all: Tokens,
+        least: Tokens,
+        expires: u64,
+    ) -> Result<Quoted, Error> {
+        // Takers refuse a rate that is stated for fewer tokens than are offered.
+        let times = i128::from(all.0.div_ceil(rate.check()?.tokens.0));
+        let scaled = |units: u64| Units(times.saturating_mul(units.into()));
+        let (rate, dust) =
+            (Terms::new(rate.side, scaled(rate.tokens.0), scaled(rate.price))?, self.network.dust);
+        if rate.part(all).price < dust {
+            return Err(Error::BadAmount(format!("a quote is for at least {dust} base units")));
+        }
+        if !(Tokens(1)..=all).contains(&least) {
+            let why = "the least part is from 1 token to the whole quote";
+            return Err(Error::BadAmount(why.into()));
+        }
+        // The payment must be an output that full nodes relay.
+        let relayed = (u128::from(rate.tokens.0) * u128::from(dust)).div_ceil(rate.price.into());
+        Ok(Quoted { rate, least: least.max(Tokens(relayed as u64)), expires })
     }
 }
 
@@ -520,14 +424,7 @@ fn expiry(time: u64, seconds: u32) -> Result<u64, Error> {
     }
 }
 
-/// A clock that has been set back must not keep a quote open for ever.
-fn seconds_left(settings: &Settings, time: u64) -> u32 {
-    let (seconds, longest) = (settings.quoted.expires.saturating_sub(time), *QUOTE_SECONDS.end());
-    let seconds = u32::try_from(seconds).ok().filter(|&it| it <= longest + CLOCK_STEP_SECONDS);
-    seconds.map_or(0, |it| it.min(longest))
-}
-
-fn budget(units: Units) -> Result<u64, Error> {
+pub(crate) fn budget(units: Units) -> Result<u64, Error> {
     let budget = u64::try_from(units.0).ok().filter(|&budget| budget <= MAX_COIN);
     budget.ok_or_else(|| Error::BadAmount("the fee budget is out of range".into()))
 }

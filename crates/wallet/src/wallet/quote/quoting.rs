@@ -1,18 +1,13 @@
-//! The orders that post, change or resume live quotes, as a [`Proposal`](crate::Proposal) takes them.
+//! The orders that post, change or resume live quotes, as a [`Proposal`](crate::wallet::Proposal) takes them.
 //! They sign nothing, and so have no transaction to plan.
 
-use crate::api::{Activity, Ladder, Outcome, Placement, Preview, Quote, Requote, Rungs};
-use crate::{Error, Ledger, PreviewKey, Relisting, Wallet};
+use serde::Serialize;
 
-#[derive(Clone, Debug)]
-pub enum Quoting {
-    Post(Quote),
-    /// With the quote's item.
-    Change(u64, Requote),
-    Ladder(Ladder),
-    /// The quote of one item that a restart has paused, or else all.
-    Resume(Option<u64>),
-}
+use crate::api::{Activity, Ladder, Outcome, Placement, Preview, Requote, Rungs};
+use crate::base::{Error, Ledger, PreviewKey};
+use crate::history::Relisting;
+use crate::intents::Quoting;
+use crate::wallet::Wallet;
 
 impl Quoting {
     /// What it would change among the wallet's listings, or None if `key` has placed it already. It
@@ -111,5 +106,20 @@ impl Quoting {
             Self::Ladder(_) | Self::Resume(None) => Placement::Quotes(Rungs { items }),
             _ => Outcome::Placed(items.remove(0)).into(),
         }
+    }
+}
+
+impl Ladder {
+    /// What makes a repeat with the same key the same change. Wallets keep its hash for good.
+    pub fn identity_under(&self, wallet: &Wallet, key: Option<&str>) -> impl Serialize + use<'_> {
+        let with = |rate, budget| ("ladder", &self.quotes, self.seconds, rate, budget);
+        wallet.request_under(key, with(self.least_fee_rate, self.fee_budget), with(None, None))
+    }
+}
+
+impl Requote {
+    pub fn identity_under(&self, wallet: &Wallet, key: Option<&str>) -> impl Serialize + use<> {
+        let without_fees = Self { least_fee_rate: None, fee_budget: None, ..self.clone() };
+        wallet.request_under(key, self.identity(), without_fees.identity())
     }
 }

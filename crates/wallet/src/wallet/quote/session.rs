@@ -2,17 +2,20 @@
 
 use std::time::Duration;
 
-use super::seconds_left;
-use crate::postings::{Posted, QuoteSession};
-use crate::record::Record;
-use crate::{Error, Wallet};
+use kestrel_ledger::Tokens;
+
+use crate::base::Error;
+use crate::history::{Tally, clamped, seconds_left};
+use crate::intents::{Negotiation, Part, Posted, QuoteSession};
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 impl Wallet {
     /// Lists the open quote of item `id` again after a restart, and gives the item that stands for it.
     pub fn resume(&mut self, time: u64, id: u64) -> Result<u64, Error> {
-        let quote = self.quote_of(id)?;
-        let Posted { item, settings, .. } = *self.posted(quote)?;
-        if !self.is_negotiating(item) || seconds_left(&settings, time) == 0 {
+        let quote = self.listings().quote_of(id)?;
+        let Posted { item, settings, .. } = *self.postings.posted(quote)?;
+        if !self.activities.is_negotiating(item) || seconds_left(&settings, time) == 0 {
             return Err(Error::WrongState(format!(
                 "the quote of item {id} has ended, or is filled"
             )));
@@ -33,14 +36,10 @@ impl Wallet {
 
     /// Resumes every open quote that a restart has paused, and gives their items.
     pub fn resume_all(&mut self, time: u64) -> Vec<u64> {
-        let paused = self.running_quotes().into_iter().filter(|&quote| !self.is_active(quote));
+        let paused =
+            self.running_quotes().into_iter().filter(|&quote| !self.postings.is_active(quote));
         let paused: Vec<_> = paused.collect();
         paused.into_iter().filter_map(|quote| self.resume(time, quote).ok()).collect()
-    }
-
-    /// Whether the owner has posted, changed or resumed a quote since the node started.
-    pub(crate) fn is_active(&self, quote: u64) -> bool {
-        self.postings.session.active.contains(&quote)
     }
 
     pub fn quote_session(&self) -> &QuoteSession {
@@ -72,6 +71,61 @@ impl Wallet {
         }
         if has_stepped {
             self.restate();
+        }
+    }
+
+    /// A swap that was under way outlasts its quote, whose cancelled item shows what stayed unsold.
+    pub(crate) fn shrink_if_withdrawn(&mut self, quote: u64, filled: Tokens) -> Option<()> {
+        let posted = self.postings.get(quote)?;
+        let (id, item) = (posted.item, self.activities.get(posted.item).ok()?);
+        let shown =
+            item.negotiation.as_deref().filter(|_| item.abandoned && item.txs.is_empty())?;
+        let left = shown.terms.tokens.checked_sub(filled).unwrap_or_default();
+        let negotiation = Negotiation { terms: posted.settings.quoted.rate.part(left), ..*shown };
+        self.record(Record::Agreed { id, negotiation });
+        self.announce_again(id);
+        Some(())
+    }
+
+    /// Makes each running quote's item show what is left of it. A quote that has some left again,
+    /// after its last fill took over its item, gets a new item. A refusal is enough for that only
+    /// once a block has gone by without the fill, since a liar's may come before the honest answers.
+    pub(crate) fn review_quotes(&mut self) {
+        let elsewhere = self.listings().last_signed_by_other_copy();
+        let outdated = self.postings.running().filter(|(_, posted)| {
+            elsewhere >= Some(posted.known_txs) || self.listings().has_lost_line(posted.item)
+        });
+        for quote in outdated.map(|(quote, _)| quote).collect::<Vec<_>>() {
+            self.close_quote(quote);
+        }
+        let rest = |posted: &Posted| {
+            let Tally { left, refused, .. } = self.listings().tally(posted, posted.settings.quota);
+            let is_open = self.activities.is_negotiating(posted.item)
+                || posted.filled_at != self.search.tip();
+            self.listings().rest(posted, clamped(left)).filter(|_| {
+                is_open || self.listings().rest(posted, clamped(left - refused)).is_some()
+            })
+        };
+        let quotes =
+            self.postings.running().map(|(quote, it)| (quote, it.item, it.settings, rest(it)));
+        for (quote, mut id, settings, rest) in quotes.collect::<Vec<_>>() {
+            let Some(terms) = rest else {
+                if self.activities.is_negotiating(id) {
+                    self.record(Record::Abandoned { id });
+                }
+                continue;
+            };
+            if !self.activities.is_negotiating(id) {
+                let listed_at = self.activities.get(id).map_or(0, |it| it.time);
+                id = self.open_activity(Some(terms.kind()), listed_at, None);
+                self.record(Record::Attached { id, quote, part: Part::Successor });
+            }
+            let negotiation = Negotiation { terms, quoted: Some(settings.quoted) };
+            let shown = self.activities.get(id).ok().and_then(|it| it.negotiation.as_deref());
+            if shown != Some(&negotiation) {
+                self.record(Record::Agreed { id, negotiation });
+                self.announce_again(id);
+            }
         }
     }
 }

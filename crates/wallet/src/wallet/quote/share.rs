@@ -3,49 +3,17 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, TxIn, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf};
 use kestrel_ledger::Tokens;
-use serde::{Deserialize, Serialize};
 
-use crate::coins::{Funds, Spendable};
-use crate::draft::{Draft, Fee, output, value_of};
-use crate::fills::Room;
-use crate::limits::{FEE_RATE_KVB, LONGEST_CHAIN, MAX_CLUSTER, MAX_SHARE_INPUTS};
-use crate::lineage::Lineage;
-use crate::pending::cluster;
-use crate::postings::{Posted, Quota, Settings};
-use crate::{Error, Ledger, Side, Terms, Wallet};
-
-/// What the maker brings to a swap, and the outputs that it wants.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    /// The quote's number.
-    pub quote: u64,
-    /// As the maker sees them.
-    pub terms: Terms,
-    pub inputs: Vec<(OutPoint, TxOut)>,
-    /// Each with its tokens: what the maker trades for, and then its change.
-    pub outputs: Vec<(TxOut, Tokens)>,
-    /// In base units for 1,000 virtual bytes. A swap that lingers is a free option for the taker.
-    pub least_fee_rate: u64,
-    /// The inputs' unconfirmed ancestors, parents first, in the base chain's encoding.
-    pub parents: Vec<Vec<u8>>,
-    /// If the quote has an idempotency key, its tag for the first of the inputs that has no time lock.
-    pub tag: Option<Sequence>,
-    /// The quota that the share was given under. The maker keeps it to itself.
-    #[serde(skip)]
-    pub quota: Quota,
-}
-
-impl Share {
-    pub fn outpoints(&self) -> impl Iterator<Item = OutPoint> {
-        self.inputs.iter().map(|(outpoint, _)| *outpoint)
-    }
-
-    pub fn spends(&self, outpoint: &OutPoint) -> bool {
-        self.outpoints().any(|its| its == *outpoint)
-    }
-}
+use crate::base::{
+    Error, Fee, LONGEST_CHAIN, Ledger, MAX_CLUSTER, MAX_SHARE_INPUTS, Side, Terms, output, value_of,
+};
+use crate::facts::{Lineage, cluster};
+use crate::history::Room;
+use crate::intents::{Posted, Settings};
+use crate::plans::{Draft, Funds, Share, Spendable};
+use crate::wallet::{Maker, Wallet};
 
 /// What a maker has promised to other takers, and knows of this one.
 #[derive(Clone, Debug, Default)]
@@ -65,16 +33,6 @@ pub struct Reserved {
 }
 
 impl Wallet {
-    /// A share's inputs as the swap must have them.
-    pub(crate) fn inputs_in(&self, share: &Share) -> Vec<(TxIn, TxOut)> {
-        let free = self.first_without_lock(share.outpoints());
-        let input = |from: OutPoint| match share.tag.filter(|_| Some(from) == free) {
-            Some(sequence) => TxIn { sequence, ..self.input(from) },
-            None => self.input(from),
-        };
-        share.inputs.iter().map(|(from, prevout)| (input(*from), prevout.clone())).collect()
-    }
-
     /// As the maker: its part in a swap for `tokens` of an open quote. It records nothing.
     pub fn share(
         &mut self,
@@ -86,15 +44,17 @@ impl Wallet {
         self.ready_to_sign(ledger)?;
         self.check_unlocked()?;
         let gone = || Error::WrongState(format!("item {quote} is no open quote for that amount"));
-        let open = self.quotes(time).find(|it| it.id == quote && it.least <= tokens);
-        let open = open.filter(|_| self.is_active(quote));
-        let (terms, posted) = (open.ok_or_else(gone)?.rate.part(tokens), self.posted(quote)?);
-        if self.may_be_outdated(posted) {
+        let open = self.listings().quotes(time).find(|it| it.id == quote && it.least <= tokens);
+        let open = open.filter(|_| self.postings.is_active(quote));
+        let (terms, posted) =
+            (open.ok_or_else(gone)?.rate.part(tokens), self.postings.posted(quote)?);
+        if self.listings().may_be_outdated(posted) {
             return Err(Error::Rescanning(self.scanned()));
         }
-        let least_fee_rate = self.least_fee_rate(&posted.settings);
-        let mut funds =
-            self.without_cheap_parents(&posted.settings, &self.stock(ledger, LONGEST_CHAIN)?);
+        let least_fee_rate = self.listings().least_fee_rate(&posted.settings);
+        let mut funds = self
+            .maker()
+            .without_cheap_parents(&posted.settings, &self.maker().stock(ledger, LONGEST_CHAIN)?);
         let mut stock = funds.of_side(terms.side);
         // A taker that pays with the change of an earlier fill joins that one's chain to this swap's.
         // Outputs that are joined fill up together, so the taker waits its turn on its own chain. It may
@@ -106,11 +66,11 @@ impl Wallet {
         stock.retain(|output| output.chain <= longest(output));
         let enough = stock
             .iter()
-            .filter(|it| is_on_chain(it) && it.worth(terms.side) >= self.cost_of(terms));
+            .filter(|it| is_on_chain(it) && it.worth(terms.side) >= self.network.cost_of(terms));
         if let Some(is_held) = enough.map(|output| reserved.held.contains(&output.outpoint)).min() {
             let may_join =
-                |output: &Spendable| is_held || self.has_refused_spender(&output.outpoint);
-            let has_doubts = self.room(posted, posted.settings.quota).with(&[]).0
+                |output: &Spendable| is_held || self.reader().has_refused_spender(&output.outpoint);
+            let has_doubts = self.listings().room(posted, posted.settings.quota).with(&[]).0
                 < tokens.0.saturating_add(reserved.tokens);
             stock.retain(|output| {
                 is_on_chain(output) || output.confirmed && (has_doubts || may_join(output))
@@ -132,19 +92,20 @@ impl Wallet {
             it.chain + ahead.count() <= longest(it)
         });
         let needed = Tokens(tokens.0.saturating_add(reserved.tokens));
-        let room = self.room(posted, posted.settings.quota);
+        let room = self.listings().room(posted, posted.settings.quota);
         let mut tied = tied_outputs(&room, &stock, needed).ok_or_else(gone)?;
         for output in self
+            .maker()
             .displaced_outputs(reserved, &funds)?
             .into_iter()
-            .chain(self.line_output(quote, &funds)?)
+            .chain(self.purse().line_output(quote, &funds)?)
         {
             tied.extend(tied.iter().all(|it| it.outpoint != output.outpoint).then_some(output));
         }
-        let inputs = self.pick(terms, tied, stock, is_on_chain)?;
+        let inputs = self.maker().pick(terms, tied, stock, is_on_chain)?;
         let quota = posted.settings.quota;
         self.keys.lend(reserved.scripts.iter());
-        let draft = self.draft_share(terms, &inputs)?;
+        let draft = self.maker().draft_share(terms, &inputs)?;
         let own = draft.outputs.iter().map(|output| &output.script_pubkey);
         self.keys.lend(reserved.scripts.iter().chain(own));
         let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
@@ -155,11 +116,47 @@ impl Wallet {
             outputs: draft.payments().collect(),
             least_fee_rate,
             parents: Lineage::of(&self.graph, draft.spends(), &[]).to_show()?,
-            tag: self.tag_of_quote(quote, draft.spends()),
+            tag: self.listings().tag_of_quote(quote, draft.spends()),
             quota,
         })
     }
 
+    /// Whether full nodes would take no swap that spends this coin of a taker's before the next block.
+    pub fn is_on_full_chain(&self, coin: OutPoint) -> bool {
+        self.reader().view().get(coin.txid).is_some_and(|parent| parent.cluster > LONGEST_CHAIN)
+    }
+
+    /// The most that a share's inputs could trade now. A share outlives a change of its quote, so
+    /// the quota that it was given under counts too.
+    pub fn room_for(&self, share: &Share) -> Tokens {
+        let Some(posted) = self.postings.get(share.quote) else { return Tokens::ZERO };
+        let inputs: Vec<_> = share.outpoints().collect();
+        let room = |quota| self.listings().room(posted, quota).with(&inputs);
+        room(share.quota).max(room(posted.settings.quota))
+    }
+
+    /// The most that a new share in a quote could trade, whatever it spends.
+    pub fn room_in(&self, quote: u64) -> Tokens {
+        let room = |posted: &Posted| self.listings().room(posted, posted.settings.quota).with(&[]);
+        self.postings.get(quote).map_or(Tokens::ZERO, room)
+    }
+
+    /// Whether some shares of one side take at most half of the outputs that it trades from, by
+    /// their number and by their worth.
+    pub fn is_half_of_stock(&self, side: Side, outputs: &BTreeSet<OutPoint>) -> bool {
+        let stock = self.maker().likely_stock().of_side(side);
+        let (taken, free): (Vec<_>, Vec<_>) =
+            stock.iter().partition(|output| outputs.contains(&output.outpoint));
+        let worth = |part: &[&Spendable]| part.iter().map(|it| it.worth(side)).sum::<u64>();
+        taken.len() <= free.len() && worth(&taken) <= worth(&free)
+    }
+
+    pub fn usual_least_fee_rate(&self) -> u64 {
+        self.facts().usual_least_fee_rate()
+    }
+}
+
+impl Maker<'_> {
     /// The displaced outputs that nothing has spent. It refuses if one can't be spent just now, since the
     /// swap would then leave a slower taker's valid, with too little of the quote for it.
     fn displaced_outputs(
@@ -177,18 +174,13 @@ impl Wallet {
         unspent.map(|at| free(at).copied().ok_or_else(busy)).collect()
     }
 
-    /// Whether full nodes would take no swap that spends this coin of a taker's before the next block.
-    pub fn is_on_full_chain(&self, coin: OutPoint) -> bool {
-        self.view().get(coin.txid).is_some_and(|parent| parent.cluster > LONGEST_CHAIN)
-    }
-
     /// The part of the stock that a quote trades from. A taker does not pay for a stranger's
     /// transactions, so its swap would linger behind a cheap one.
-    pub(crate) fn without_cheap_parents(&self, settings: &Settings, stock: &Funds) -> Funds {
+    pub fn without_cheap_parents(&self, settings: &Settings, stock: &Funds) -> Funds {
         let rate = self.least_fee_rate(settings).min(self.usual_least_fee_rate());
         let mut stock = stock.clone();
         stock.retain(|it| {
-            it.confirmed || self.owed_for_parents([it.outpoint].into_iter(), rate) == 0
+            it.confirmed || self.graph.owed_for_parents([it.outpoint].into_iter(), rate) == 0
         });
         stock
     }
@@ -203,7 +195,7 @@ impl Wallet {
         mut stock: Vec<Spendable>,
         is_on_takers_chain: impl Fn(&Spendable) -> bool,
     ) -> Result<Vec<Spendable>, Error> {
-        let (needed, stake) = (self.cost_of(terms), self.stake(None));
+        let (needed, stake) = (self.network.cost_of(terms), self.stake(None));
         let worth = |output: &Spendable| output.worth(terms.side);
         let short = |chosen: &[Spendable]| needed.saturating_sub(chosen.iter().map(worth).sum());
         let spendable = stock.iter().map(worth).sum();
@@ -232,14 +224,6 @@ impl Wallet {
         }
     }
 
-    /// What a maker must bring: tokens, or base coin for the price, a carrier and change.
-    pub(crate) fn cost_of(&self, terms: Terms) -> u64 {
-        match terms.side {
-            Side::Buy => terms.price.saturating_add(2 * self.network.dust),
-            Side::Sell => terms.tokens.0,
-        }
-    }
-
     fn draft_share(&self, terms: Terms, inputs: &[Spendable]) -> Result<Draft, Error> {
         let (mut draft, dust) = (self.leg(terms, inputs), self.network.dust);
         let brought = inputs.iter().map(|input| input.value).sum::<u64>();
@@ -262,31 +246,6 @@ impl Wallet {
         Ok(draft)
     }
 
-    /// The most that a share's inputs could trade now. A share outlives a change of its quote, so
-    /// the quota that it was given under counts too.
-    pub fn room_for(&self, share: &Share) -> Tokens {
-        let Some(posted) = self.postings.get(share.quote) else { return Tokens::ZERO };
-        let inputs: Vec<_> = share.outpoints().collect();
-        let room = |quota| self.room(posted, quota).with(&inputs);
-        room(share.quota).max(room(posted.settings.quota))
-    }
-
-    /// The most that a new share in a quote could trade, whatever it spends.
-    pub fn room_in(&self, quote: u64) -> Tokens {
-        let room = |posted: &Posted| self.room(posted, posted.settings.quota).with(&[]);
-        self.postings.get(quote).map_or(Tokens::ZERO, room)
-    }
-
-    /// Whether some shares of one side take at most half of the outputs that it trades from, by
-    /// their number and by their worth.
-    pub fn is_half_of_stock(&self, side: Side, outputs: &BTreeSet<OutPoint>) -> bool {
-        let stock = self.likely_stock().of_side(side);
-        let (taken, free): (Vec<_>, Vec<_>) =
-            stock.iter().partition(|output| outputs.contains(&output.outpoint));
-        let worth = |part: &[&Spendable]| part.iter().map(|it| it.worth(side)).sum::<u64>();
-        taken.len() <= free.len() && worth(&taken) <= worth(&free)
-    }
-
     /// Adds to `chosen` the largest of `outputs` that one share can bring together with all of their parents.
     fn largest(
         &self,
@@ -299,7 +258,7 @@ impl Wallet {
         // Looking further down would cost a walk for each of a busy maker's outputs.
         for output in outputs.into_iter().take(2 * MAX_SHARE_INPUTS) {
             let inputs: Vec<_> = chosen.iter().chain([&output]).map(|it| it.outpoint).collect();
-            let fits = output.confirmed || Lineage::of(&self.graph, inputs, &[]).can_be_shown();
+            let fits = output.confirmed || Lineage::of(self.graph, inputs, &[]).can_be_shown();
             if fits && chosen.len() < MAX_SHARE_INPUTS {
                 chosen.push(output);
             }
@@ -308,19 +267,15 @@ impl Wallet {
     }
 
     /// The most of a quote that one swap could trade now.
-    pub(crate) fn tradable(&self, posted: &Posted, funds: &Funds) -> Tokens {
+    pub fn tradable(&self, posted: &Posted, funds: &Funds) -> Tokens {
         let rate = posted.settings.quoted.rate;
         let Some((room, tied)) = self.bounds_of(posted, funds) else { return Tokens::ZERO };
-        self.affordable(self.worth_in_one_swap(funds, rate.side, tied), rate).min(room)
+        self.network.affordable(self.worth_in_one_swap(funds, rate.side, tied), rate).min(room)
     }
 
     /// The most that a quote has left for a swap from `funds`, and the outputs which that swap must
     /// spend. None while its limit order's coin is not among them.
-    pub(crate) fn bounds_of(
-        &self,
-        posted: &Posted,
-        funds: &Funds,
-    ) -> Option<(Tokens, Vec<Spendable>)> {
+    pub fn bounds_of(&self, posted: &Posted, funds: &Funds) -> Option<(Tokens, Vec<Spendable>)> {
         let line = self.line_output(posted.item, funds).ok()?;
         let Settings { quoted, quota, .. } = posted.settings;
         let (stock, room) = (funds.of_side(quoted.rate.side), self.room(posted, quota));
@@ -332,33 +287,13 @@ impl Wallet {
     }
 
     /// The most tokens that one swap can trade at a rate.
-    pub(crate) fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
-        self.affordable(self.worth_in_one_swap(funds, rate.side, Vec::new()), rate)
+    pub fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
+        self.network.affordable(self.worth_in_one_swap(funds, rate.side, Vec::new()), rate)
     }
 
     /// For a swap that must spend the `tied` outputs.
-    pub(crate) fn worth_in_one_swap(&self, funds: &Funds, side: Side, tied: Vec<Spendable>) -> u64 {
+    pub fn worth_in_one_swap(&self, funds: &Funds, side: Side, tied: Vec<Spendable>) -> u64 {
         self.largest(side, tied, funds.of_side(side)).iter().map(|output| output.worth(side)).sum()
-    }
-
-    /// The most tokens that stock of this `worth` can trade at a rate.
-    pub(crate) fn affordable(&self, worth: u64, rate: Terms) -> Tokens {
-        if rate.side == Side::Sell {
-            return Tokens(worth);
-        }
-        let coin = worth.saturating_sub(self.cost_of(Terms { price: 0, ..rate }));
-        let affordable = u128::from(coin) * u128::from(rate.tokens.0) / u128::from(rate.price);
-        Tokens(affordable.try_into().unwrap_or(u64::MAX))
-    }
-
-    pub(crate) fn least_fee_rate(&self, settings: &Settings) -> u64 {
-        settings.least_fee_rate.unwrap_or(self.usual_least_fee_rate())
-    }
-
-    /// The least rate at which a maker completes a swap, unless it names one. Other makers hear the
-    /// same providers' estimates, and so ask about the same.
-    pub fn usual_least_fee_rate(&self) -> u64 {
-        (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start())
     }
 }
 

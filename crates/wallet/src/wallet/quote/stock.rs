@@ -8,119 +8,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use kestrel_ledger::{Tokens, View};
+use kestrel_ledger::Tokens;
 
 use crate::api::State;
-use crate::coins::{Coins, Funds};
-use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES};
-use crate::limits::{BUDGET_SHARE, BUDGET_SPLITS, FILLS_PER_OUTPUT, STOCK_OUTPUTS};
-use crate::lineage::{Lineage, WithPending};
-use crate::plan::Plan;
-use crate::postings::{Part, Posted, Quoted};
-use crate::record::Record;
-use crate::{Error, Ledger, Offer, Quote, Side, Wallet};
+use crate::base::{
+    BUDGET_SHARE, BUDGET_SPLITS, Error, FILLS_PER_OUTPUT, Fee, INPUT_VBYTES, Ledger, OUTPUT_VBYTES,
+    STOCK_OUTPUTS, Side,
+};
+use crate::history::Quote;
+use crate::intents::{Offer, Part, Posted, Quoted};
+use crate::plans::{Funds, Plan};
+use crate::storage::Record;
+use crate::wallet::{Maker, Wallet};
 
 impl Wallet {
-    /// What this wallet may bring to a swap: outputs that the other side can check against its own
-    /// ledger, if need be by replaying their unconfirmed ancestors.
-    pub(crate) fn swap_funds(&self, ledger: &dyn Ledger) -> Result<Funds, Error> {
-        self.swap_funds_among(&Coins::of(self), ledger)
-    }
-
-    pub(crate) fn swap_funds_among(
-        &self,
-        coins: &Coins,
-        ledger: &dyn Ledger,
-    ) -> Result<Funds, Error> {
-        let mut funds = coins.for_swap();
-        let unconfirmed = funds.tokens.iter().filter(|it| !it.confirmed).map(|it| it.outpoint);
-        let view = WithPending::new(self, ledger, &Lineage::of(&self.graph, unconfirmed, &[]))?;
-        let is_sure = |at: &OutPoint| view.entry(at).is_some() && !view.is_unsure(at);
-        funds.tokens.retain(|output| output.confirmed || is_sure(&output.outpoint));
-        funds.retain(|it| {
-            it.confirmed || Lineage::of(&self.graph, [it.outpoint], &[]).can_be_shown()
-        });
-        Ok(funds)
-    }
-
     /// Changes with what decides the stock between blocks. Providers' verdicts cause no event.
     pub fn stock_version(&self) -> u64 {
         self.last_event() + self.verdicts.changes
-    }
-
-    /// What a maker trades from, on chains of up to this length.
-    pub(crate) fn stock(&self, ledger: &dyn Ledger, longest: usize) -> Result<Funds, Error> {
-        let funds = self.swap_funds_among(&Coins::within(self, longest), ledger)?;
-        Ok(self.without_blocked(funds))
-    }
-
-    /// The same as far as it can be told without the ledger, which is near enough for a listing.
-    pub(crate) fn likely_stock(&self) -> Funds {
-        self.without_blocked(Coins::of(self).for_swap())
-    }
-
-    /// How much each of the active ones among `quotes` is listed for. They share the stock, so it goes to
-    /// them in the order in which takers would come, and the book shows no token or coin twice.
-    pub(crate) fn allot(
-        &self,
-        quotes: impl Iterator<Item = u64>,
-        stock: &Funds,
-    ) -> BTreeMap<u64, Tokens> {
-        let active = quotes.filter(|&quote| self.is_active(quote));
-        let mut active: Vec<_> =
-            active.filter_map(|quote| Some((quote, self.postings.get(quote)?))).collect();
-        active.sort_by(|(_, a), (_, b)| a.settings.quoted.rate.cmp_in_book(b.settings.quoted.rate));
-        let (mut tokens_taken, mut coin_taken) = (0, 0);
-        // Weighing the stock walks every chain, and a ladder's quotes all get the same result.
-        let mut weighed = BTreeMap::new();
-        let allot = |(quote, posted): (u64, &Posted)| {
-            let Quoted { rate, least, .. } = posted.settings.quoted;
-            let taken = if rate.side == Side::Sell { &mut tokens_taken } else { &mut coin_taken };
-            let alike = (rate.side == Side::Sell, posted.settings.least_fee_rate);
-            let (worth, in_one_swap, usable) = weighed.entry(alike).or_insert_with(|| {
-                let usable = self.without_cheap_parents(&posted.settings, stock);
-                let outputs = usable.of_side(rate.side);
-                let worth: u64 = outputs.iter().map(|output| output.worth(rate.side)).sum();
-                (worth, self.worth_in_one_swap(&usable, rate.side, Vec::new()), usable)
-            });
-            let Some((room, tied)) = self.bounds_of(posted, usable) else {
-                return (quote, Tokens::ZERO);
-            };
-            let in_one_swap = match tied.is_empty() {
-                true => *in_one_swap,
-                false => self.worth_in_one_swap(usable, rate.side, tied),
-            };
-            let most =
-                self.affordable(worth.saturating_sub(*taken).min(in_one_swap), rate).min(room);
-            // A quote that gets less than its least part is not listed.
-            if most > Tokens::ZERO
-                && most >= least.min(self.tally(posted, posted.settings.quota).left())
-            {
-                *taken += self.cost_of(rate.part(most));
-            }
-            (quote, most)
-        };
-        active.into_iter().map(allot).collect()
-    }
-
-    /// Providers may have refused a swap because other people's transactions have filled its
-    /// parent's chain. They would then refuse every further swap on that output until it is mined.
-    fn without_blocked(&self, mut funds: Funds) -> Funds {
-        funds.retain(|output| output.confirmed || !self.has_refused_spender(&output.outpoint));
-        funds
-    }
-
-    pub(crate) fn has_refused_spender(&self, outpoint: &OutPoint) -> bool {
-        self.graph
-            .spenders(outpoint)
-            .any(|(txid, known)| !known.dead && self.verdicts.is_refused(txid))
     }
 
     /// The standing offers that buyers can take once their openings are mined.
     pub fn coming_offers(&self) -> Vec<Offer> {
         let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
         let signed = items.filter(|it| it.state == Some(State::Signed) && !it.has_ended);
-        let offers = signed.filter_map(|it| self.listing(it)?.1.as_ref());
+        let offers = signed.filter_map(|it| self.reader().listing(it)?.1.as_ref());
         offers.filter(|offer| self.graph.open.contains(&offer.outpoint.txid)).cloned().collect()
     }
 
@@ -149,7 +60,7 @@ impl Wallet {
     /// Splits the stock of the open quotes where it is in too few outputs, within their fee budgets.
     /// Gives the items that it made.
     pub fn restock(&mut self, ledger: &dyn Ledger, time: u64) -> Result<Vec<u64>, Error> {
-        let quotes = self.quotes(time).filter(|quote| self.is_active(quote.id));
+        let quotes = self.listings().quotes(time).filter(|quote| self.postings.is_active(quote.id));
         let (quotes, mut items) = (quotes.collect::<Vec<_>>(), Vec::new());
         let permit = (!quotes.is_empty()).then(|| self.permit(ledger).ok()).flatten();
         let Some(permit) = permit.filter(|_| self.check_unlocked().is_ok()) else {
@@ -158,16 +69,20 @@ impl Wallet {
         for side in [Side::Sell, Side::Buy] {
             let own = || quotes.iter().filter(|quote| quote.rate.side == side);
             let for_stake = |quote: &Quote| {
-                let posted = self.postings.get(quote.id).filter(|_| self.lacks_stake())?;
-                Some((quote.id, self.plan_stake(self.fee_budget_left(posted))?))
+                let posted = self.postings.get(quote.id).filter(|_| self.maker().lacks_stake())?;
+                Some((quote.id, self.maker().plan_stake(self.listings().fee_budget_left(posted))?))
             };
             let is_rung = |quote: &&Quote| self.postings.is_rung(quote.id);
-            let of_ladder =
-                own().filter(is_rung).map(|rung| self.takers_of(rung)).fold(0, u64::saturating_add);
-            let takers = |quote| if is_rung(&quote) { of_ladder } else { self.takers_of(quote) };
+            let of_ladder = own()
+                .filter(is_rung)
+                .map(|rung| self.maker().takers_of(rung))
+                .fold(0, u64::saturating_add);
+            let takers =
+                |quote| if is_rung(&quote) { of_ladder } else { self.maker().takers_of(quote) };
             let shared: Vec<_> =
-                own().filter(|&quote| self.wants_split(quote, takers(quote))).collect();
-            let plan = self.plan_restock(side, &shared).or_else(|| own().find_map(for_stake));
+                own().filter(|&quote| self.maker().wants_split(quote, takers(quote))).collect();
+            let plan =
+                self.maker().plan_restock(side, &shared).or_else(|| own().find_map(for_stake));
             let Some((quote, plan)) = plan else { continue };
             let id = self.carry_out(permit, time, plan)?;
             self.record(Record::Attached { id, quote, part: Part::Split });
@@ -176,6 +91,68 @@ impl Wallet {
         }
         Ok(items)
     }
+}
+
+impl Maker<'_> {
+    /// What a maker trades from, on chains of up to this length.
+    pub fn stock(&self, ledger: &dyn Ledger, longest: usize) -> Result<Funds, Error> {
+        let funds = self.swap_funds_among(&self.coins_within(longest), ledger)?;
+        Ok(self.without_blocked(funds))
+    }
+
+    /// The same as far as it can be told without the ledger, which is near enough for a listing.
+    pub fn likely_stock(&self) -> Funds {
+        self.without_blocked(self.coins().for_swap())
+    }
+
+    /// How much each of the active ones among `quotes` is listed for. They share the stock, so it goes to
+    /// them in the order in which takers would come, and the book shows no token or coin twice.
+    pub fn allot(&self, quotes: impl Iterator<Item = u64>, stock: &Funds) -> BTreeMap<u64, Tokens> {
+        let active = quotes.filter(|&quote| self.postings.is_active(quote));
+        let mut active: Vec<_> =
+            active.filter_map(|quote| Some((quote, self.postings.get(quote)?))).collect();
+        active.sort_by(|(_, a), (_, b)| a.settings.quoted.rate.cmp_in_book(b.settings.quoted.rate));
+        let (mut tokens_taken, mut coin_taken) = (0, 0);
+        // Weighing the stock walks every chain, and a ladder's quotes all get the same result.
+        let mut weighed = BTreeMap::new();
+        let allot = |(quote, posted): (u64, &Posted)| {
+            let Quoted { rate, least, .. } = posted.settings.quoted;
+            let taken = if rate.side == Side::Sell { &mut tokens_taken } else { &mut coin_taken };
+            let alike = (rate.side == Side::Sell, posted.settings.least_fee_rate);
+            let (worth, in_one_swap, usable) = weighed.entry(alike).or_insert_with(|| {
+                let usable = self.without_cheap_parents(&posted.settings, stock);
+                let outputs = usable.of_side(rate.side);
+                let worth: u64 = outputs.iter().map(|output| output.worth(rate.side)).sum();
+                (worth, self.worth_in_one_swap(&usable, rate.side, Vec::new()), usable)
+            });
+            let Some((room, tied)) = self.bounds_of(posted, usable) else {
+                return (quote, Tokens::ZERO);
+            };
+            let in_one_swap = match tied.is_empty() {
+                true => *in_one_swap,
+                false => self.worth_in_one_swap(usable, rate.side, tied),
+            };
+            let most = self
+                .network
+                .affordable(worth.saturating_sub(*taken).min(in_one_swap), rate)
+                .min(room);
+            // A quote that gets less than its least part is not listed.
+            if most > Tokens::ZERO
+                && most >= least.min(self.tally(posted, posted.settings.quota).left())
+            {
+                *taken += self.network.cost_of(rate.part(most));
+            }
+            (quote, most)
+        };
+        active.into_iter().map(allot).collect()
+    }
+
+    /// Providers may have refused a swap because other people's transactions have filled its
+    /// parent's chain. They would then refuse every further swap on that output until it is mined.
+    fn without_blocked(&self, mut funds: Funds) -> Funds {
+        funds.retain(|output| output.confirmed || !self.has_refused_spender(&output.outpoint));
+        funds
+    }
 
     /// Whether there is no output to list quotes against, and no payment on its way that will make one.
     fn lacks_stake(&self) -> bool {
@@ -183,7 +160,7 @@ impl Wallet {
     }
 
     /// A small payment to the wallet, for one whose deposits are all too large to prove in a listing.
-    pub(crate) fn plan_stake(&self, budget: u64) -> Option<Plan> {
+    pub fn plan_stake(&self, budget: u64) -> Option<Plan> {
         let (coins, fee) = (self.funds().coin, Fee::at(self.fee_estimate()));
         let largest = *coins.iter().max_by_key(|coin| coin.value)?;
         self.split(largest, 2, coins, fee).ok().filter(|plan| plan.funded.fee <= budget)
@@ -210,12 +187,13 @@ impl Wallet {
         let takers = quotes.iter().map(|quote| self.takers_of(quote)).fold(0, u64::saturating_add);
         let wanted = (takers / FILLS_PER_OUTPUT as u64).min(STOCK_OUTPUTS as u64);
 
-        let coins = Coins::of(self);
+        let coins = self.coins();
         let worths: Vec<_> =
             coins.free_soon().of_side(side).iter().map(|it| it.worth(side)).collect();
-        let quoted = quotes.iter().map(|quote| self.cost_of(quote.rate.part(quote.most)));
+        let quoted = quotes.iter().map(|quote| self.network.cost_of(quote.rate.part(quote.most)));
         let quoted = quoted.fold(0, u64::saturating_add).min(worths.iter().sum());
-        let least = quotes.iter().map(|quote| self.cost_of(quote.rate.part(quote.least))).min()?;
+        let least =
+            quotes.iter().map(|quote| self.network.cost_of(quote.rate.part(quote.least))).min()?;
         // A much smaller output than the rest serves too few takers to count.
         let useful = (quoted / wanted / 2).max(least).max(1);
         let held = worths.iter().filter(|&&worth| worth >= useful).count() as u64;
@@ -234,34 +212,8 @@ impl Wallet {
         plans.flatten().find(|plan| plan.funded.fee <= budget).map(|plan| (payer, plan))
     }
 
-    /// What the wallet has paid unasked for a quote's splits, and for cancelling its fills. The quotes of
-    /// the ladder share one budget.
-    pub(crate) fn spent_of_budget(&self, posted: &Posted) -> u64 {
-        match self.postings.of_item(posted.item).is_some_and(|quote| self.postings.is_rung(quote)) {
-            true => self.spent_on_ladder(),
-            false => self.spent_on(posted),
-        }
-    }
-
-    pub(crate) fn spent_on_ladder(&self) -> u64 {
-        self.postings.paying_rungs().map(|rung| self.spent_on(rung)).sum()
-    }
-
-    fn spent_on(&self, posted: &Posted) -> u64 {
-        let splits = posted.splits.iter().filter_map(|&id| self.activities.get(id).ok());
-        let first_versions =
-            splits.filter_map(|split| self.graph.txs[&split.txs.first()?.0].made.as_ref());
-        let fills = posted.cancellations.iter().filter_map(|&id| self.activities.get(id).ok());
-        let cancellations = fills.map(|fill| self.dearest_cancellation(fill));
-        first_versions.map(|made| made.fee).chain(cancellations).sum()
-    }
-
-    pub(crate) fn fee_budget_left(&self, posted: &Posted) -> u64 {
-        posted.settings.fee_budget.saturating_sub(self.spent_of_budget(posted))
-    }
-
     /// Enough for a few whole splits at today's rate, but only a small share of the quote's price.
-    pub(crate) fn usual_fee_budget(&self, price: u64) -> u64 {
+    pub fn usual_fee_budget(&self, price: u64) -> u64 {
         // The change, the payload and the rest of a transaction come to about four more outputs.
         let vbytes = 2 * INPUT_VBYTES + (STOCK_OUTPUTS as u64 + 4) * OUTPUT_VBYTES;
         Fee::at(self.fee_estimate()).of(BUDGET_SPLITS * vbytes).min(price / BUDGET_SHARE)

@@ -22,19 +22,16 @@ use bitcoin::sighash::SighashCache;
 use bitcoin::{OutPoint, Psbt, Transaction, TxOut, Witness};
 use kestrel_ledger::{Tokens, View};
 
-use crate::activity::{Negotiation, Role};
 use crate::api::State;
-use crate::check::{Checked, Gate, is_signed, require};
-use crate::coins::{Coins, Funds, Spendable};
-use crate::draft::{Draft, Fee, OUTPUT_VBYTES, output, value_of};
-use crate::graph::spends;
-use crate::keys::Branch;
-use crate::limits::{MAX_PAYLOAD_BYTES, MAX_RELAYED_FEE_KVB};
-use crate::lineage::{Lineage, WithPending, attach_parents, detach_parents, read_parents};
-use crate::order::swap::{Deal, SwapProposal};
-use crate::postings::Part;
-use crate::record::Record;
-use crate::{Error, Ledger, Share, Side, Terms, Ties, Wallet, error};
+use crate::base::{
+    Error, Fee, Ledger, MAX_PAYLOAD_BYTES, MAX_RELAYED_FEE_KVB, OUTPUT_VBYTES, Side, Terms, coin,
+    is_signed, require, spends, value_of,
+};
+use crate::facts::{Lineage, WithPending, attach_parents, detach_parents, read_parents};
+use crate::intents::{Negotiation, Part, Role};
+use crate::plans::{Checked, Funds, Gate, Share};
+use crate::storage::Record;
+use crate::wallet::{Deal, SwapProposal, Ties, Wallet};
 
 /// What a taker will pay in fees for one swap.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,7 +45,7 @@ pub struct FeeLimit {
 impl FeeLimit {
     pub(crate) fn check(&self, fee: u64) -> Result<(), Error> {
         self.most.filter(|&most| fee > most).map_or(Ok(()), |most| {
-            let (is, most) = (error::coin(fee), error::coin(most));
+            let (is, most) = (coin(fee), coin(most));
             Err(Error::Changed(format!("the fee would be {is}, and {most} was agreed")))
         })
     }
@@ -85,23 +82,6 @@ impl TakersInputs {
 }
 
 impl Wallet {
-    /// This wallet's inputs, the output that it trades for, and a seller's token change.
-    pub(crate) fn leg(&self, terms: Terms, inputs: &[Spendable]) -> Draft {
-        let mut draft = Draft::default();
-        if terms.side == Side::Buy {
-            self.spend(&mut draft, inputs);
-            draft.pay_tokens(self.carrier(Branch::TokenChange), terms.tokens.0);
-        } else {
-            let payout = self.change_script(inputs.iter().map(|input| input.outpoint));
-            draft.outputs.push(output(terms.price, payout));
-            self.give_tokens(&mut draft, inputs, terms.tokens.0);
-            if draft.amounts.is_empty() {
-                draft.outputs[0].value += bitcoin::Amount::from_sat(self.network.dust);
-            }
-        }
-        draft
-    }
-
     /// As the taker: whether the ledger and a share's parents bear out the tokens that it brings.
     /// If not, its maker may be a block ahead.
     pub fn sees_tokens_of(&self, ledger: &dyn Ledger, theirs: &Share) -> bool {
@@ -110,7 +90,7 @@ impl Wallet {
         let brought = || -> Result<u128, Error> {
             let foreign = read_parents(&self.graph, theirs.outpoints(), &theirs.parents)?;
             let lineage = Lineage::of(&self.graph, theirs.outpoints(), &foreign);
-            let view = WithPending::new(self, ledger, &lineage)?;
+            let view = WithPending::new(&self.purse(), ledger, &lineage)?;
             Ok(sum(&mut theirs.outpoints().filter_map(|it| Some(view.entry(&it)?.amount))))
         };
         let owed = sum(&mut theirs.outputs.iter().map(|it| it.1).chain([theirs.terms.tokens]));
@@ -144,7 +124,7 @@ impl Wallet {
         let is_alike =
             |it: &Negotiation| (it.terms.side, it.terms.tokens) == (terms.side, terms.tokens);
         let is_open = activity.negotiation.as_deref().is_some_and(is_alike)
-            && self.assess(activity).0 == State::Signed;
+            && self.reader().assess(activity).0 == State::Signed;
         if !is_open {
             return Err(Error::WrongState(format!(
                 "item {id} is no swap that waits for its maker"
@@ -165,10 +145,10 @@ impl Wallet {
         fees: FeeLimit,
     ) -> Result<TakersInputs, Error> {
         let (terms, fee) = (theirs.terms.mirrored(), self.tied_fee(ties, fees)?);
-        let (deal, funds) = (Deal::Live(terms, theirs), self.swap_funds(ledger)?);
+        let (deal, funds) = (Deal::Live(terms, theirs), self.purse().swap_funds(ledger)?);
         let (mut draft, coin) = (deal.draft(self, ledger, &funds, ties.replaces, fee)?, funds.coin);
         let ((paid, _), least_fee_rate) =
-            (self.fund_coin(&mut draft, coin, 0, fee)?, theirs.least_fee_rate);
+            (self.purse().fund_coin(&mut draft, coin, 0, fee)?, theirs.least_fee_rate);
         let surplus =
             paid.saturating_sub(Fee::at(least_fee_rate).of(draft.vbytes() + OUTPUT_VBYTES));
         let inputs = draft.inputs.into_iter().map(|(input, from)| (input.previous_output, from));
@@ -186,19 +166,20 @@ impl Wallet {
         terms: Terms,
         fees: FeeLimit,
     ) -> Result<Option<OutPoint>, Error> {
-        let (theirs, fee) = (self.usual_share(terms.mirrored()), self.tied_fee(ties, fees)?);
-        let (deal, funds) = (Deal::Live(terms, &theirs), self.swap_funds(ledger)?);
+        let (theirs, fee) =
+            (self.purse().usual_share(terms.mirrored()), self.tied_fee(ties, fees)?);
+        let (deal, funds) = (Deal::Live(terms, &theirs), self.purse().swap_funds(ledger)?);
         let mut draft = deal.draft(self, ledger, &funds, ties.replaces, fee)?;
-        self.fund_coin(&mut draft, funds.coin, 0, fee)?;
+        self.purse().fund_coin(&mut draft, funds.coin, 0, fee)?;
         let own = draft.spends().filter(|from| !theirs.spends(from));
-        Ok(own.max_by_key(|from| self.view().get(from.txid).map(|parent| parent.cluster)))
+        Ok(own.max_by_key(|from| self.reader().view().get(from.txid).map(|parent| parent.cluster)))
     }
 
     /// As the taker: spends a coin last until it is mined, because a maker says that others have filled
     /// its chain. Says whether that is news.
     pub fn note_full_chain(&mut self, coin: OutPoint) -> bool {
-        self.on_full_chains.retain(|noted| self.graph.open.contains(&noted.txid));
-        self.graph.open.contains(&coin.txid) && self.on_full_chains.insert(coin)
+        self.run.on_full_chains.retain(|noted| self.graph.open.contains(&noted.txid));
+        self.graph.open.contains(&coin.txid) && self.run.on_full_chains.insert(coin)
     }
 
     /// As [`Wallet::propose`], for a swap of a market order.
@@ -225,30 +206,10 @@ impl Wallet {
     /// As the taker: brings a proposal's parents and block up to date. A fork may have returned the
     /// transactions that its tokens came in to the mempools, and the maker must then be shown them.
     pub fn update_proposal(&self, ledger: &dyn Ledger, proposal: &mut Psbt) {
-        let own = spends(&proposal.unsigned_tx).filter(|from| self.own_key(from).is_some());
+        let own = spends(&proposal.unsigned_tx).filter(|from| self.facts().own_key(from).is_some());
         if let Ok(parents) = Lineage::of(&self.graph, own, &[]).to_show() {
             attach_basis(proposal, parents, ledger);
         }
-    }
-
-    /// Both sides' inputs and outputs, still without the taker's coin.
-    pub(crate) fn draft_swap(&self, terms: Terms, theirs: &Share, own: &[Spendable]) -> Draft {
-        let ours = self.leg(terms, own);
-        let mut legs = [theirs.outputs.clone(), ours.payments().collect()];
-        if terms.side == Side::Sell {
-            legs.reverse();
-        }
-        let [seller, buyer] = &legs;
-        let inputs = [self.inputs_in(theirs), ours.inputs].concat();
-        let mut draft =
-            Draft { inputs, has_proceeds: terms.side == Side::Sell, ..Draft::default() };
-        for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
-            match tokens {
-                Tokens(0) => draft.outputs.push(output),
-                Tokens(tokens) => draft.pay_tokens(output, tokens),
-            }
-        }
-        draft
     }
 
     /// The height to which the last reorganisation led, or 0.
@@ -281,7 +242,7 @@ impl Wallet {
         let permit = self.permit(ledger)?;
         let (quote, terms) = (share.quote, share.terms);
         // The taker has signed, so a chain that has filled since the share was given is no excuse.
-        let Funds { coin, tokens } = Coins::within(self, usize::MAX).for_swap();
+        let Funds { coin, tokens } = self.purse().coins_within(usize::MAX).for_swap();
         let free = coin.iter().chain(&tokens).filter(|free| share.spends(&free.outpoint));
         if free.count() < share.inputs.len() || self.room_for(share) < terms.tokens {
             return Err(Error::Changed("the share has gone to another swap".into()));
@@ -291,7 +252,7 @@ impl Wallet {
         let is_behind = theirs.is_some_and(|block| ledger.contains(block) != Some(true));
         let parents = detach_parents(&mut proposal);
         let foreign = read_parents(&self.graph, spends(&proposal.unsigned_tx), &parents)?;
-        let checked = Gate::new(self, ledger).check_signed(
+        let checked = Gate::new(&self.purse(), ledger).check_signed(
             proposal,
             foreign,
             |it| share.spends(it),
@@ -300,7 +261,7 @@ impl Wallet {
         // The taker's tokens may have come in a block that this node has yet to see.
         let checked = checked.map_err(|error| if is_behind { Error::Unsynced } else { error })?;
         self.check_shape(share, &checked)?;
-        self.check_line(
+        self.listings().check_line(
             self.limit_orders.order_of(quote),
             &checked.psbt().unsigned_tx,
             terms.tokens,
@@ -312,7 +273,7 @@ impl Wallet {
         require(fee >= at(share.least_fee_rate), "its fee is too low")?;
         require(fee <= at(MAX_RELAYED_FEE_KVB), "its fee is higher than full nodes take")?;
 
-        let item = self.item_for_fill(self.posted(quote)?, terms);
+        let item = self.listings().item_for_fill(self.postings.posted(quote)?, terms);
         let id = self.commit((permit, time), item, Role::Deal, &checked, checked.made(0, false))?;
         // The quote shrinks in the same write as the signature, so no crash can fill it twice.
         self.record(Record::Attached { id, quote, part: Part::Fill });
@@ -331,7 +292,8 @@ impl Wallet {
         let has_tag = |tag| {
             spent.clone().any(|it| {
                 it.sequence == tag
-                    && Some(it.previous_output) == self.first_without_lock(share.outpoints())
+                    && Some(it.previous_output)
+                        == self.network.first_without_lock(share.outpoints())
             })
         };
         require(share.tag.is_none_or(has_tag), "it lacks the tag that this wallet asked for")?;

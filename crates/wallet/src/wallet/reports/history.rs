@@ -1,17 +1,15 @@
 //! The history as traders read it.
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_ledger::{Payload, Tokens};
+use kestrel_ledger::Tokens;
 
-use crate::activity::{Activity, Role, is_on_offer};
-use crate::amounts::Amounts;
-use crate::api::{self, Deposit, History, Kind, Listed, Purpose, State, Units};
-use crate::graph::is_recovery;
+use crate::api::{
+    self, Deposit, History, Kind, Listed, Purpose, Refused, RefusedPart, State, Units,
+};
+use crate::base::{Error, is_recovery};
+use crate::intents::{Activity, Labelled, Offer, Role, is_on_offer};
 use crate::keys::Branch;
-use crate::labels::Labelled;
-use crate::legs::Legs;
-use crate::quote::SharedStock;
-use crate::{Error, Offer, Side, Wallet};
+use crate::wallet::{Report, Wallet};
 
 /// Which items a page of the history has, and in what order.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,32 +49,21 @@ impl Wallet {
         let items = self.items(order.by_ref().take(limit).map(|(_, id)| id));
         let items = items.expect("a selection has only items");
         let next = order.next().map(|(place, _)| place + 1);
-        let (incomplete_from, incomplete) = self.incomplete().unzip();
+        let (incomplete_from, incomplete) = self.reader().incomplete().unzip();
         let why_unknown = || {
             incomplete
                 .clone()
-                .unwrap_or_else(|| format!("Some token amounts {}.", self.why_unknown()))
+                .unwrap_or_else(|| format!("Some token amounts {}.", self.report().why_unknown()))
         };
         History {
             unknown: items.iter().any(|item| item.tokens.is_none()).then(why_unknown),
-            block: self.history_block(),
+            block: self.facts().history_block(),
             incomplete_from,
             incomplete,
             event: self.last_event(),
             cursor: self.cursor(),
             items,
             next,
-        }
-    }
-
-    /// Why a history that is otherwise whole lacks some token amounts, as the end of a sentence.
-    fn why_unknown(&self) -> String {
-        match self.search.tip() {
-            _ if self.history_entries().is_some() => "can't be proved: those tokens have left the wallet, and the base chain does not say which transfers were valid or what they left over".into(),
-            Some(tip) => {
-                format!("are unknown until the node is synced at block {} or later", tip.height)
-            }
-            None => "are unknown until the node is synced".into(),
         }
     }
 
@@ -91,16 +78,29 @@ impl Wallet {
     }
 
     pub fn activity(&self, id: u64) -> Result<api::Activity, Error> {
-        self.with_pause(id, &SharedStock::default())
+        self.report().with_pause(id)
     }
 
     /// Several items, for less work than each would take alone.
     pub fn items(&self, ids: impl IntoIterator<Item = u64>) -> Result<Vec<api::Activity>, Error> {
-        let stock = SharedStock::default();
-        ids.into_iter().map(|id| self.with_pause(id, &stock)).collect()
+        let report = self.report();
+        ids.into_iter().map(|id| report.with_pause(id)).collect()
+    }
+}
+
+impl Report<'_> {
+    /// Why a history that is otherwise whole lacks some token amounts, as the end of a sentence.
+    fn why_unknown(&self) -> String {
+        match self.search.tip() {
+            _ if self.history_entries().is_some() => "can't be proved: those tokens have left the wallet, and the base chain does not say which transfers were valid or what they left over".into(),
+            Some(tip) => {
+                format!("are unknown until the node is synced at block {} or later", tip.height)
+            }
+            None => "are unknown until the node is synced".into(),
+        }
     }
 
-    fn with_pause(&self, id: u64, stock: &SharedStock) -> Result<api::Activity, Error> {
+    fn with_pause(&self, id: u64) -> Result<api::Activity, Error> {
         let (activity, item) = (self.activities.get(id)?, self.figures(id)?);
         let is_current = self.old_outcome(activity).is_none();
         let own = || {
@@ -120,25 +120,25 @@ impl Wallet {
              a miner could still take it until your next payment spends its coin. Bump its parent \
              again if that is not mined"
         });
-        let paused = (spurned.or_else(|| self.pause_of(id, stock)))
+        let paused = (spurned.or_else(|| self.pause_of(id)))
             .or_else(|| self.pause_of_cancellation(activity))
             .or_else(own)
             .filter(|_| is_current)
             .map(String::from)
-            .or_else(|| self.pause_of_order(id, stock))
+            .or_else(|| self.pause_of_order(id))
             .or_else(|| {
                 let into = activity.merged_into?;
                 Some(format!("it was another version of item {into}, which now stands for it"))
             });
         let fee_if_mined = self.fee_if_mined(&item).filter(|fee| Some(*fee) != item.fee);
-        let order = self.limit_order(id, stock).map(Box::new);
+        let order = self.limit_order(id).map(Box::new);
         let ran_out = item.ran_out || self.has_lot_run_out(id);
         let refusal = self.refusal_of_order(id).or(item.refusal);
         Ok(api::Activity { refusal, paused, fee_if_mined, order, ran_out, ..item })
     }
 
     /// An item without its `paused` and its `order`, which depend on many others.
-    pub(crate) fn figures(&self, id: u64) -> Result<api::Activity, Error> {
+    pub fn figures(&self, id: u64) -> Result<api::Activity, Error> {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.state_of(activity);
         let block = txid.and_then(|txid| self.listed_block(state, txid));
@@ -147,10 +147,6 @@ impl Wallet {
         let (txid, refusal) =
             if is_current { self.refusal_of(activity, txid) } else { (txid, None) };
         let listing = self.shown_listing(activity);
-        let deal = self.read(activity).version(Role::Deal).map(|(txid, _)| txid);
-        let old_deal = txid.filter(|_| !is_current && state != State::Cancelled);
-        let deal = old_deal.or(deal);
-        let deal = deal.or(activity.txs.first().map(|(txid, _)| *txid));
         let fees = self.counted(activity).map(|known| self.fee(known));
         // Another copy's cancellation shows before the search has come to it and linked it.
         let lacks_fee = matches!(state, State::Cancelling | State::Cancelled)
@@ -159,19 +155,7 @@ impl Wallet {
         let is_hidden = |(txid, _)| self.may_lie_in_gap(txid) && !self.view().is_leading(txid);
         let lacks_fee =
             lacks_fee || self.read(activity).version(Role::Split).is_some_and(is_hidden);
-        let legs = match (listing, deal, &activity.negotiation) {
-            (Some((outpoint, offer)), ..) => self.sale_legs(outpoint, offer.as_ref()),
-            (_, Some(txid), _) => self.deal_legs(txid),
-            (_, _, Some(negotiation)) => {
-                let sign = if negotiation.terms.side == Side::Buy { 1 } else { -1 };
-                let (tokens, price) = (negotiation.terms.tokens.0, negotiation.terms.price);
-                Legs::exact(Some(sign * i128::from(tokens)), Some(-sign * i128::from(price)))
-            }
-            _ if activity.kind == Some(Kind::Order) || activity.merged_into.is_some() => {
-                Legs::exact(Some(0), Some(0))
-            }
-            _ => Legs::default(),
-        };
+        let (deal, legs) = (self.shown_deal(activity), self.legs_of(activity));
         let is_open_offer = listing.is_some() && state == State::Signed;
         let is_sold = listing.is_some() && matches!(state, State::Confirmed | State::Final);
         let sold_at = block.filter(|_| is_sold).map(|block| self.graph.blocks[&block].time);
@@ -237,9 +221,9 @@ impl Wallet {
     }
 
     /// The outputs that pay receiving keys. In a stranger's payment no output is change, so any key counts.
-    fn deposits(&self, txid: Txid, kind: Kind) -> Vec<Deposit> {
+    pub fn deposits(&self, txid: Txid, kind: Kind) -> Vec<Deposit> {
         let known = &self.graph.txs[&txid];
-        let (sales, mut amounts) = (self.sales_in(known), Amounts::of(self));
+        let (sales, mut amounts) = (self.sales_in(known), self.amounts());
         let outputs = known.tx.output.iter().enumerate().filter(|(at, _)| !sales.contains(at));
         let deposits = outputs.filter_map(|(at, output)| {
             let key = self.keys.owner(&output.script_pubkey)?;
@@ -263,132 +247,8 @@ impl Wallet {
         deposits.collect()
     }
 
-    /// Whether an offer's tokens are on its output at the history's block.
-    fn is_live(&self, activity: &Activity, lot: &OutPoint) -> bool {
-        if let Some(is_live) = self.is_in_ledger(lot).or_else(|| self.was_in_ledger(activity, lot))
-        {
-            return is_live;
-        }
-        // The file does not say, and the search may have yet to find the sale.
-        let is_searched = self.search.rescanning_from().is_none();
-        self.graph.coins.contains_key(lot)
-            && Amounts::of(self).on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)
-    }
-
-    /// None unless the wallet has its entries at the history's block.
-    pub(crate) fn is_in_ledger(&self, lot: &OutPoint) -> Option<bool> {
-        Some(self.entries.at(self.history_block()?)?.contains_key(lot))
-    }
-
-    /// The ledger's saved answer. A later fork may have taken the history below the offer's opening.
-    pub(crate) fn was_in_ledger(&self, activity: &Activity, lot: &OutPoint) -> Option<bool> {
-        let is_unopened = activity.has_fork_since_stocked
-            && self.graph.txs[&lot.txid].was_mined
-            && self.listed_block(State::Confirmed, lot.txid).is_none();
-        Some(activity.is_live? && !is_unopened)
-    }
-
-    /// The offer that the history shows. Orders need the [present one](Wallet::listing) instead.
-    pub(crate) fn shown_listing<'a>(
-        &self,
-        activity: &'a Activity,
-    ) -> Option<&'a (OutPoint, Option<Offer>)> {
-        let on_old_chain =
-            activity.offers.iter().find(|(lot, _)| self.old_block(lot.txid).is_some());
-        on_old_chain.or_else(|| self.listing(activity))
-    }
-
-    /// The offer that goes with the split that is mined, or likeliest to be.
-    pub(crate) fn listing<'a>(
-        &self,
-        activity: &'a Activity,
-    ) -> Option<&'a (OutPoint, Option<Offer>)> {
-        let split = self.read(activity).version(Role::Split).map(|(txid, _)| txid);
-        activity.offers.iter().max_by_key(|(outpoint, _)| Some(outpoint.txid) == split)
-    }
-
-    fn sale_legs(&self, outpoint: &OutPoint, offer: Option<&Offer>) -> Legs {
-        match self.graph.mined_spender(outpoint).filter(|(_, known)| self.takes(known, outpoint)) {
-            Some((txid, known)) => self.legs(txid, |at| Some(at) == known.input_of(outpoint)),
-            None => Legs {
-                tokens: Amounts::of(self).on(outpoint).map(|amount| -i128::from(amount.0)),
-                likely_tokens: self.amount_on(outpoint).map(|amount| -i128::from(amount.0)),
-                coin: offer
-                    .map(|offer| offer.price)
-                    .or_else(|| self.shared_price(outpoint.txid))
-                    .map(i128::from),
-            },
-        }
-    }
-
-    fn deal_legs(&self, txid: Txid) -> Legs {
-        let known = &self.graph.txs[&txid];
-        let sales = self.sales_in(known);
-        if self.may_lack_inputs(known) {
-            let tokens = self.tokens_without_parents(txid, &sales);
-            return Legs::exact(tokens, self.signed_coin_leg(known));
-        }
-        let legs = self.legs(txid, |at| !sales.contains(&at));
-        // Only a swap that is known from the chain alone has an unknown fee inside its coin leg.
-        let fee =
-            self.fee(known).or_else(|| self.signed_versions(known).next().is_none().then_some(0));
-        Legs { coin: legs.coin.zip(fee).map(|(coin, fee)| coin + fee), ..legs }
-    }
-
-    /// The token leg, apart from `sales`, where it can be told without knowing whose the inputs are.
-    fn tokens_without_parents(&self, txid: Txid, sales: &[usize]) -> Option<i128> {
-        let known = &self.graph.txs[&txid];
-        if is_recovery(&known.tx) || Payload::from_transaction(&known.tx).is_err() {
-            return Some(0);
-        }
-        let sold = self.legs(txid, |at| sales.contains(&at)).tokens?;
-        Some(known.moved.as_ref()?.net() - sold)
-    }
-
-    fn kind_of(&self, txid: Txid, legs: Legs) -> Kind {
-        let known = &self.graph.txs[&txid];
-        // A swap's first output always pays the seller.
-        let is_sale = || Self::is_swap(known) && self.own_key(&OutPoint::new(txid, 0)).is_some();
-        // Its item becomes the offer's once the search has found where the offer was opened.
-        let ends_unfound_offer = || {
-            let mut lots = known.spends().filter(|from| !self.activities.listed.contains_key(from));
-            lots.any(|from| self.is_offered(&from))
-        };
-        let (spends, reattaches) = (self.spends_own(known), self.reattaches(txid));
-        match (legs.likely_tokens.map(i128::signum), legs.coin.map(i128::signum)) {
-            _ if self.network.genesis_txid == Some(txid) => Kind::Receive,
-            _ if reattaches.is_none() => Kind::Unknown,
-            _ if reattaches == Some(true) => Kind::Reattach,
-            _ if self.detaches(txid) => Kind::Detach,
-            (Some(-1), _) if is_sale() => Kind::Sell,
-            (Some(1), _) if spends => Kind::Buy,
-            _ if self.may_lack_inputs(known) || ends_unfound_offer() => Kind::Unknown,
-            _ if !spends => Kind::Receive,
-            _ if self.is_all_own(known) => Kind::Send,
-            (Some(-1), _) => Kind::Sell,
-            (None, _) if !Self::is_swap(known) => Kind::Send,
-            (None, _) if is_sale() => Kind::Sell,
-            (None, _) => Kind::Buy,
-            (_, Some(1)) => Kind::Receive,
-            _ => Kind::Send,
-        }
-    }
-
-    /// Whether a transaction spent tokens as plain coin.
-    fn detaches(&self, txid: Txid) -> bool {
-        let known = &self.graph.txs[&txid];
-        let has_proof =
-            known.block.is_some_and(|block| self.graph.detachment(block, txid).is_some());
-        let (is_plain, mut amounts) = (!self.is_transfer(txid), Amounts::of(self));
-        known.spends().filter(|from| !known.has_moved(from)).any(|from| {
-            (has_proof || is_plain && self.graph.recovered.contains_key(&from))
-                && self.own_key(&from).is_some()
-                && amounts.likely_on(&from) != Some(Tokens::ZERO)
-        })
-    }
-
     /// What a restore has not been able to find out, in sentences.
-    pub(crate) fn gaps(&self) -> Vec<String> {
+    pub fn gaps(&self) -> Vec<String> {
         let coverage = self.coverage();
         let mut gaps = Vec::from_iter(coverage.why_no_total().filter(|_| !coverage.is_rescanning));
         gaps.extend(coverage.pruned_below.map(|_| coverage.searching()));
@@ -403,7 +263,7 @@ impl Wallet {
             unknown +=
                 unseen.filter(|(txid, _)| self.legs(*txid, |_| true).tokens.is_none()).count();
         }
-        let entries = self.history_entries().unwrap_or(&self.entries).keys();
+        let entries = self.history_entries().unwrap_or(self.entries).keys();
         let unfound = entries.filter(|outpoint| self.graph.output(outpoint).is_none()).count();
         let unread = format!("Past transactions whose token amounts {}", self.why_unknown());
         let counted = [
@@ -424,5 +284,34 @@ impl Wallet {
                 .map(|(count, what)| format!("{what}: {count}.")),
         );
         gaps
+    }
+
+    /// What providers refuse of an item whose state `decisive` decides, and the transaction to show
+    /// for it. That is one which they accept, if there is any.
+    fn refusal_of(
+        &self,
+        activity: &Activity,
+        decisive: Option<Txid>,
+    ) -> (Option<Txid>, Option<Box<Refused>>) {
+        let is_open = |txid: &Txid| self.graph.open.contains(txid);
+        let role = activity.txs.iter().find(|(txid, _)| Some(*txid) == decisive && is_open(txid));
+        let Some(&(txid, role)) = role else { return (decisive, None) };
+        let newest = activity.txs.iter().rfind(|(txid, its)| *its == role && is_open(txid));
+        let (of, refused) = match (self.verdicts.is_refused(txid), role) {
+            (false, _) => (RefusedPart::Bump, newest.map_or(txid, |it| it.0)),
+            (true, Role::Cancel) => (RefusedPart::Cancellation, txid),
+            (true, _) => (RefusedPart::Order, txid),
+        };
+        let uncancelled = self.read(activity).version(Role::Deal).filter(|(deal, _)| {
+            of == RefusedPart::Cancellation && !self.verdicts.is_refused(*deal)
+        });
+        let shown = uncancelled.map_or(txid, |(deal, _)| deal);
+        let refusal = self.verdicts.refusal(refused).map(|refusal| Refused {
+            of,
+            fee_to_beat: refusal.fee_to_beat.map(Into::into),
+            fee_rate_needed: self.rate_to_unpin(refused).map(|rate| rate as f64 / 1000.0),
+            reason: refusal.reason.clone(),
+        });
+        (Some(shown), refusal.map(Box::new))
     }
 }

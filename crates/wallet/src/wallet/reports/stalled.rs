@@ -2,64 +2,32 @@
 
 use bitcoin::{OutPoint, TxOut, Txid};
 
-use crate::activity::{Activity, Role};
 use crate::api::State;
-use crate::view::Doubt;
-use crate::{Error, Wallet};
-
-/// Why the other side of a live swap could still complete it whenever that suits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stalled {
-    /// The maker has not signed.
-    Unsigned,
-    /// Providers refuse it.
-    Refused,
-    /// It had failed before a fork made it possible again.
-    Revived,
-}
+use crate::base::Error;
+use crate::history::{Doubt, Stalled};
+use crate::intents::{Activity, Role};
+use crate::wallet::{Report, Wallet};
 
 impl Wallet {
     /// The live swaps that have stalled, oldest first. One that the wallet has since shut out with
     /// a transaction that is likely to be mined is not among them.
     pub fn stalled_swaps(&self) -> Vec<(u64, Stalled)> {
-        let stalled = |id: u64| Some((id, self.stall_of(id)?));
+        let stalled = |id: u64| Some((id, self.reader().stall_of(id)?));
         self.activities.unsettled.iter().copied().filter_map(stalled).collect()
-    }
-
-    fn stall_of(&self, id: u64) -> Option<Stalled> {
-        let activity = self.activities.get(id).ok().filter(|it| it.negotiation.is_some())?;
-        let (State::Signed | State::Pending | State::Reorged, Some(txid)) = self.assess(activity)
-        else {
-            return None;
-        };
-        let (view, swap) = (self.view(), self.view().get(txid)?);
-        let shuts_out = |txid: &Txid| {
-            let known = &self.graph.txs[txid];
-            // A payment that providers refuse is sent again, and a cancellation would fare no better.
-            let is_sent =
-                view.get(*txid).is_some_and(|open| !open.inherits_doubt && !open.is_withdrawn);
-            known.made.is_some()
-                && known.activity != Some(id)
-                && (view.is_sound(*txid) || is_sent && self.is_all_own(known))
-        };
-        match () {
-            _ if swap.replacements.iter().any(shuts_out) => None,
-            _ if !self.graph.txs[&txid].is_complete() => Some(Stalled::Unsigned),
-            _ if swap.doubt == Some(Doubt::Ended) => Some(Stalled::Revived),
-            _ => self.verdicts.is_refused(txid).then_some(Stalled::Refused),
-        }
     }
 
     /// The coin that has the tag of a swap's key. Another copy with that key spends the same coin, and
     /// a cancellation would race that copy's swap.
     pub fn tagged_coin(&self, id: u64) -> Option<(OutPoint, TxOut)> {
         let (_, swap) = self.activities.get(id).ok()?.versions(&self.graph, Role::Deal).last()?;
-        let coin = self.tagged_input(&swap.tx)?;
+        let coin = self.facts().tagged_input(&swap.tx)?;
         Some((coin, self.graph.output(&coin)?.clone()))
     }
+}
 
+impl Report<'_> {
     /// Why the wallet leaves a stalled swap open, if it does.
-    pub(crate) fn pause_of_fill(&self, id: u64) -> Option<&'static str> {
+    pub fn pause_of_fill(&self, id: u64) -> Option<&'static str> {
         let activity = self.activities.get(id).ok()?;
         if activity.quote.is_none() {
             return (activity.abandoned && self.stall_of(id) == Some(Stalled::Unsigned)).then_some(
@@ -72,15 +40,15 @@ impl Wallet {
             return Some(why);
         }
         self.stall_of(id)?;
-        self.is_too_dear_to_cancel(id).then_some(
+        self.canceller().is_too_dear_to_cancel(id).then_some(
             "the quote's fee budget can't pay to cancel it, so its taker can complete it until you \
              cancel it or spend its coins",
         )
     }
 
     /// What keeps an item from ending, if its owner has ended it or has been told that it had.
-    pub(crate) fn pause_of_cancellation(&self, activity: &Activity) -> Option<&'static str> {
-        let threats = activity.threats(&self.graph);
+    pub fn pause_of_cancellation(&self, activity: &Activity) -> Option<&'static str> {
+        let threats = activity.threats(self.graph);
         let view = self.view();
         let is_missing = |txid: &Txid| view.doubt(*txid) == Some(Doubt::Missing);
         let is_running = |txid: &Txid| !self.verdicts.is_refused(*txid) && !is_missing(txid);
@@ -93,8 +61,8 @@ impl Wallet {
         let is_receipt = activity.kind.is_none() && !versions().any(|it| self.is_own(it));
         let is_dropped =
             activity.offers.is_empty() && versions().all(|it| it.made.is_none() && it.was_mined);
-        let is_unopposed = || !activity.is_cancel_asked(&self.graph) && !is_raced();
-        Some(match self.check_unlocked() {
+        let is_unopposed = || !activity.is_cancel_asked(self.graph) && !is_raced();
+        Some(match self.custody.signer().map(drop) {
             Err(Error::Locked) if threats.is_empty() && self.lacks_spare(activity) => {
                 "a reorganisation could undo its cancellation, which another copy of this wallet \
                  made; unlock the wallet once, so that this copy can then cancel it anew"

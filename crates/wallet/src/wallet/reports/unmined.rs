@@ -3,10 +3,10 @@
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_chain::is_marked;
 use kestrel_ledger::Payload;
+use kestrel_messages::query::Answer;
 
-use crate::Wallet;
 use crate::api::{Deposit, Units, Unmined};
-use crate::query::Answer;
+use crate::wallet::{Report, Wallet};
 
 const WARNING: &str = "Unverified. Until a block has this transaction, its payer can replace it, and it may \
     name tokens that it does not have. Credit only what the history shows.";
@@ -30,11 +30,13 @@ impl Wallet {
             warning: WARNING.into(),
             answered,
             held_by,
-            unverified: shown.map(|tx| self.claims_of(txid, &tx)),
-            item: self.item_of_transaction(txid),
+            unverified: shown.map(|tx| self.report().claims_of(txid, &tx)),
+            item: self.report().item_of_transaction(txid),
         }
     }
+}
 
+impl Report<'_> {
     /// An offer's item does not list its buyer's transaction, which may take several offers.
     fn item_of_transaction(&self, txid: Txid) -> Option<u64> {
         let known = self.graph.txs.get(&txid)?;

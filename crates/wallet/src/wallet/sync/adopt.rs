@@ -4,26 +4,17 @@
 //! A search that began late, or that a liar led, shows a transaction without those before it. An
 //! item is for ever, so each choice here must still hold once they are found.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 
-use crate::Wallet;
-use crate::activity::Role;
 use crate::api::Kind;
-use crate::graph::Known;
-use crate::keys::Branch;
-use crate::record::Record;
+use crate::intents::{Batch, Role};
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 impl Wallet {
-    /// Whether an entry may be in a standing offer. One on the offer branch is, until its
-    /// transaction has been found and has shown otherwise.
-    pub(crate) fn is_offered(&self, outpoint: &OutPoint) -> bool {
-        let is_unread =
-            || self.graph.txs.get(&outpoint.txid).is_none_or(|it| it.activity.is_none());
-        self.activities.listed.contains_key(outpoint)
-            || is_unread() && self.own_key(outpoint).is_some_and(|key| key.branch == Branch::Offer)
-    }
-
     /// Adopts all that is in the blocks above height `after` and up to `searched`, oldest first.
     pub(crate) fn adopt_searched(&mut self, after: u32, searched: u32) {
         let blocks = self.graph.placed_between(after, searched);
@@ -33,7 +24,7 @@ impl Wallet {
     /// Gives an item to each transaction in a placed block that has none. During a restore, a block
     /// that was only replayed waits for the search, so that the items come in the chain's order.
     pub(crate) fn adopt(&mut self, block: BlockId, is_searched: bool) {
-        let is_early = self.is_past_horizon(block)
+        let is_early = self.facts().is_past_horizon(block)
             || self.search.rescanning_from().is_some()
                 && !is_searched
                 && block.height > self.search.front();
@@ -47,8 +38,8 @@ impl Wallet {
                 self.link_version(txid);
             }
             let known = &self.graph.txs[&txid];
-            let lot = self.lot_in(txid, known);
-            let is_opening = lot.map_or(Some(false), |_| self.is_own_opening(known));
+            let lot = self.facts().lot_in(txid, known);
+            let is_opening = lot.map_or(Some(false), |_| self.reader().is_own_opening(known));
             if is_early || is_opening.is_none() {
                 continue;
             }
@@ -58,13 +49,17 @@ impl Wallet {
                 continue;
             }
             let cancelled = known.spends().find_map(|lot| {
-                self.activities.listed.get(&lot).filter(|_| self.cancels(known, &lot)).copied()
+                self.activities
+                    .listed
+                    .get(&lot)
+                    .filter(|_| self.facts().cancels(known, &lot))
+                    .copied()
             });
             if let Some(id) = cancelled {
                 self.record(Record::Linked { id, txid, role: Role::Cancel });
             } else if let Some(lot) = lot {
                 self.adopt_offer(lot, time);
-            } else if self.has_own_part(known, &self.sales_in(known)) {
+            } else if self.facts().has_own_part(known, &self.reader().sales_in(known)) {
                 let id = self.open_activity(None, time, None);
                 self.record(Record::Linked { id, txid, role: Role::Deal });
             }
@@ -72,54 +67,21 @@ impl Wallet {
         }
     }
 
-    fn cancels(&self, spender: &Known, lot: &OutPoint) -> bool {
-        !self.takes(spender, lot) && self.is_to_self(spender)
-    }
-
     /// A plain item that becomes an offer's may have gathered several versions of the cancellation.
     /// Any that stayed a deal would read as the sale.
     pub(crate) fn note_cancellations(&mut self, id: u64, lot: &OutPoint) -> Option<()> {
-        let ends = self.graph.spenders(lot).filter(|(_, spender)| self.cancels(spender, lot));
+        let ends =
+            self.graph.spenders(lot).filter(|(_, spender)| self.facts().cancels(spender, lot));
         let ends = Vec::from_iter(ends.map(|(txid, _)| txid));
         let txs = self.activities.edit(id)?.txs.iter_mut();
         txs.filter(|(txid, _)| ends.contains(txid)).for_each(|(_, role)| *role = Role::Cancel);
         Some(())
     }
 
-    /// The output that a transaction sets apart for an offer, if the wallet made it. A recovery may pay
-    /// the key of an earlier offer too, and opens none.
-    fn lot_in(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
-        let vout = (0..).zip(&known.tx.output).find_map(|(vout, to)| {
-            let key = self.keys.owner(&to.script_pubkey)?;
-            (key.branch == Branch::Offer).then_some(vout)
-        })?;
-        (self.is_to_self(known) && self.is_transfer(txid)).then_some(OutPoint::new(txid, vout))
-    }
-
-    /// Whether the wallet made a transaction that looks like an offer's opening. Strangers know the
-    /// keys of earlier offers, which come round again, so only its inputs can show that. None until they do.
-    fn is_own_opening(&self, known: &Known) -> Option<bool> {
-        if self.is_all_own(known) {
-            return Some(true);
-        }
-        if let Some(moved) = &known.moved {
-            // Whoever takes an offer spends the wallet's tokens too.
-            let is_taken =
-                |from| self.activities.listed.contains_key(from) && self.takes(known, from);
-            return Some(moved.spent.iter().any(|(from, _)| !is_taken(from)));
-        }
-        let coverage = self.coverage();
-        if coverage.gap.is_some() {
-            // Its inputs may never be found, and an offer that is not listed could not be cancelled.
-            return Some(true);
-        }
-        known.block.filter(|block| block.height <= coverage.corroborated()).map(|_| false)
-    }
-
     /// Makes a plain item an offer's, once a provider that was away has shown whose its inputs are.
     fn list_after_all(&mut self, id: u64, lot: OutPoint) {
         let is_plain = self.activities.get(id).is_ok_and(|item| item.kind.is_none());
-        let is_own = self.is_all_own(&self.graph.txs[&lot.txid]);
+        let is_own = self.facts().is_all_own(&self.graph.txs[&lot.txid]);
         if is_plain && is_own && self.graph.spenders(&lot).all(|(_, it)| it.activity.is_none()) {
             self.record(Record::Linked { id, txid: lot.txid, role: Role::Split });
             self.record(Record::Listed { id, outpoint: lot, offer: None });
@@ -129,7 +91,9 @@ impl Wallet {
     /// Takes back an offer's item if its transaction has turned out to be no opening of the wallet's.
     pub(crate) fn unlist_if_foreign(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
-        let is_foreign = || !self.is_transfer(txid) || self.is_own_opening(known) == Some(false);
+        let is_foreign = || {
+            !self.facts().is_transfer(txid) || self.reader().is_own_opening(known) == Some(false)
+        };
         let listed = known.outpoints(txid).find_map(|lot| self.activities.listed.get(&lot));
         let Some(&id) = listed.filter(|_| known.made.is_none() && is_foreign()) else {
             return;
@@ -145,12 +109,78 @@ impl Wallet {
         let end = self.graph.spenders(&lot).find_map(|(_, spender)| {
             let id = spender.activity?;
             self.activities.get(id).ok().filter(|item| item.kind.is_none())?;
-            let mut sales = self.sales_in(spender);
-            sales.extend(spender.input_of(&lot).filter(|_| self.takes(spender, &lot)));
-            (self.cancels(spender, &lot) || !self.has_own_part(spender, &sales)).then_some(id)
+            let mut sales = self.reader().sales_in(spender);
+            sales.extend(spender.input_of(&lot).filter(|_| self.facts().takes(spender, &lot)));
+            (self.facts().cancels(spender, &lot) || !self.facts().has_own_part(spender, &sales))
+                .then_some(id)
         });
         let id = end.unwrap_or_else(|| self.open_activity(Some(Kind::Sell), time, None));
         self.record(Record::Linked { id, txid: lot.txid, role: Role::Split });
         self.record(Record::Listed { id, outpoint: lot, offer: None });
+    }
+
+    /// Gives a transaction from the chain to the order that it carries out or cancels, if there is one.
+    pub(crate) fn link_version(&mut self, txid: Txid) {
+        if self.link_sent_by_signer(txid) {
+            return;
+        }
+        let new = &self.graph.txs[&txid];
+        if !self.reader().has_own_signature(new) {
+            return;
+        }
+        let Some((id, role)) =
+            self.reader().item_of_rival(new).or_else(|| self.reader().item_of_later_part(new))
+        else {
+            return;
+        };
+        self.link_unsigned(id, txid, role);
+        self.gather_parts_after(id);
+    }
+
+    /// Adds a transaction to an item, without the signatures that this copy would have if it had placed it.
+    pub(crate) fn link_unsigned(&mut self, id: u64, txid: Txid, role: Role) {
+        let lot = OutPoint::new(txid, 0);
+        if role != Role::Split {
+            self.record(Record::Linked { id, txid, role });
+        } else if self.graph.spenders(&lot).all(|(_, end)| end.activity.is_none()) {
+            // If an offer's end was found before its opening, that has an item, which becomes the offer's.
+            self.record(Record::Linked { id, txid, role });
+            self.record(Record::Listed { id, outpoint: lot, offer: None });
+        }
+    }
+
+    /// Records the batch that another copy has placed under `key`.
+    pub(crate) fn adopt_batch(&mut self, batch: Batch, key: &str) {
+        let first = batch.parts[0].0;
+        self.record(Record::Batched(batch));
+        self.record(Record::ListKey { first, key: key.into() });
+        self.gather_parts_after(first);
+        self.restate();
+    }
+
+    /// Gives one item to all versions of each part that follows item `id`. A version gets an item of its
+    /// own if it is found before its parent, or if only the key shows what it is.
+    fn gather_parts_after(&mut self, id: u64) {
+        let mut parts = vec![id];
+        while let Some(part) = parts.pop() {
+            while let Some(merged) = self.stray_version_after(part) {
+                self.record(merged);
+            }
+            let reader = self.reader();
+            let next = reader.spenders_of_change(part).filter_map(|known| {
+                let is_part = self.reader().item_of_later_part(known).is_some();
+                known.activity.filter(|_| is_part)
+            });
+            parts.extend(BTreeSet::from_iter(next).into_iter().filter(|&next| next != part));
+        }
+    }
+
+    fn stray_version_after(&self, part: u64) -> Option<Record> {
+        self.reader().spenders_of_change(part).find_map(|known| {
+            let (id, (into, role)) = (known.activity?, self.reader().item_of_later_part(known)?);
+            let is_stray =
+                self.activities.get(id).ok()?.kind.is_none() && self.batches.find(id).is_none();
+            (is_stray && id != into).then_some(Record::Merged { id, into, role })
+        })
     }
 }

@@ -1,16 +1,15 @@
 //! Following the chain: reading blocks as the node applies them, and settling on the chain that it
 //! shows. The two are apart because a node also applies blocks that it never comes to show.
 
-use bitcoin::{OutPoint, Script, Transaction, Txid};
-use kestrel_chain::{BlockId, Bundle, Leaf, TokenBlock, Tx};
-use kestrel_ledger::{Delta, Payload, SpendProof, Tokens};
+use bitcoin::{Transaction, Txid};
+use kestrel_chain::{BlockId, Bundle, Leaf, TokenBlock};
+use kestrel_ledger::{Delta, Payload, SpendProof};
 
-use crate::entries::{Held, Seen};
-use crate::graph::{Known, Moved};
+use crate::base::{Error, FINAL_DEPTH, Ledger, MAX_MORE_KEYS};
+use crate::facts::{Moved, Seen};
 use crate::keys::{Branch, Extent, Keychain, OutputKey};
-use crate::limits::FINAL_DEPTH;
-use crate::record::Record;
-use crate::{Ledger, Wallet};
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 impl Wallet {
     /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.
@@ -34,7 +33,7 @@ impl Wallet {
                 .input
                 .iter()
                 .map(|input| input.previous_output)
-                .any(|from| !spent.contains_key(&from) && self.may_hold_tokens(&from));
+                .any(|from| !spent.contains_key(&from) && self.facts().may_hold_tokens(&from));
             let known = self.graph.txs[&txid].moved.as_ref();
             if data.rests_on_proof() && moved.spent.is_empty() && moved.created.is_empty() {
                 // No ledger hash covers a transaction with no effect, so a false proof can repeat an old one.
@@ -81,7 +80,7 @@ impl Wallet {
             let (mut found, watched, derived) =
                 (Vec::new(), self.keys.watched_extent(), self.keys.extent());
             for tx in data.marked() {
-                if self.concerns(tx) {
+                if self.facts().concerns(tx) {
                     let transaction = tx.to_transaction();
                     self.learn(&transaction);
                     self.keys.reach_past(&transaction);
@@ -101,15 +100,6 @@ impl Wallet {
         let leaves = data.bundle().into_iter().flat_map(Bundle::leaves);
         let bare = leaves.filter(|leaf| matches!(leaf, Leaf::Bare(_))).map(|leaf| leaf.txid());
         bare.filter_map(|txid| Some((txid, self.graph.txs.get(&txid)?.tx.clone()))).collect()
-    }
-
-    pub(crate) fn concerns(&self, tx: Tx<'_>) -> bool {
-        tx.outputs().any(|(_, script)| self.keys.owner(Script::from_bytes(script)).is_some())
-            || tx.inputs().map(|input| input.outpoint).any(|outpoint| {
-                self.own_key(&outpoint).is_some()
-                    || self.graph.spenders(&outpoint).next().is_some()
-                    || self.graph.replaces_foreign(&outpoint, || tx.txid())
-            })
     }
 
     /// Records a mined transaction.
@@ -178,22 +168,9 @@ impl Wallet {
     /// Drops what a replay told of a transaction, if that was before one of its keys was derived.
     fn forget_partial_reading(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
-        if known.moved.is_some() && self.was_read_in_part(known) {
+        if known.moved.is_some() && self.facts().was_read_in_part(known) {
             self.graph.txs[&txid].moved = None;
         }
-    }
-
-    fn was_read_in_part(&self, known: &Known) -> bool {
-        let paid = self.keys.paid_by(&known.tx);
-        let mut keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
-        !keys.all(|key| known.moved_with.covers(key))
-    }
-
-    pub(crate) fn may_hold_tokens(&self, outpoint: &OutPoint) -> bool {
-        self.entries.contains_key(outpoint)
-            || self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin())
-            || self.graph.txs.get(&outpoint.txid).and_then(|parent| parent.created(outpoint.vout))
-                > Some(Tokens::ZERO)
     }
 
     /// Moves to the block that the node shows, if the node is synced. That may be an ancestor of the
@@ -202,7 +179,8 @@ impl Wallet {
     pub fn follow(&mut self, ledger: &dyn Ledger) {
         self.follow_chain(ledger);
         // The history may still be that of a chain which the ledger has left.
-        let is_shared = self.history_block().and_then(|block| ledger.contains(block)) == Some(true);
+        let is_shared =
+            self.facts().history_block().and_then(|block| ledger.contains(block)) == Some(true);
         self.certified = ledger.certified().filter(|_| is_shared).map(|block| block.height);
     }
 
@@ -218,7 +196,7 @@ impl Wallet {
             return;
         }
         let fork = self.fork_height(ledger);
-        let old_tip = fork.and(self.history_block());
+        let old_tip = fork.and(self.facts().history_block());
         let (fork, mut replaced) = (fork.or(self.search.step_back(shown)), Vec::new());
         if let Some((fork, from)) = fork.zip(tip) {
             self.record(Record::Reorganised { from, to: shown });
@@ -249,7 +227,9 @@ impl Wallet {
             }
             self.place_blocks(ledger);
             if has_skipped
-                && (self.lacks_old_transactions() || self.belies_ledger() || self.awaits_branches())
+                && (self.facts().lacks_old_transactions()
+                    || self.reader().belies_ledger()
+                    || self.reader().awaits_branches())
             {
                 self.search.missed();
             }
@@ -259,18 +239,6 @@ impl Wallet {
         self.restate_unsettled();
         let oldest = self.search.front().min(shown.height).saturating_sub(2 * FINAL_DEPTH);
         self.entries.forget_seen_below(oldest);
-    }
-
-    /// Whether the wallet is at the ledger's block. A node that shows a far lower one is stale, or
-    /// on a lighter fork that the wallet can't tell. Nothing is placed or signed until it moves on.
-    pub(crate) fn is_at(&self, ledger: &dyn Ledger) -> bool {
-        self.entries.block() == Some(ledger.block()) && self.has_entries_at_tip()
-    }
-
-    /// False after a start until the node is synced, and while it shows a far lower block. The copy of
-    /// the entries then says nothing about what is unspent at the history's block.
-    pub(crate) fn has_entries_at_tip(&self) -> bool {
-        self.entries.block().is_some() && self.entries.block() == self.search.tip()
     }
 
     /// Has the entries saved if they tell amounts that no replay did. The history needs them after a
@@ -287,11 +255,6 @@ impl Wallet {
         if known.moved.is_none() && Payload::from_transaction(&known.tx).is_ok() {
             self.entries.save_from_now_on();
         }
-    }
-
-    /// The entries at the wallet's tip.
-    pub(crate) fn history_entries(&self) -> Option<&Held> {
-        self.entries.at(self.search.tip()?)
     }
 
     /// Gives the blocks that have left the chain.
@@ -352,5 +315,17 @@ impl Wallet {
                 return;
             }
         }
+    }
+
+    /// Adds `count` keys to each chain, for an owner who was paid further out than the wallet looks.
+    /// Follow it with a rescan.
+    pub fn look_further(&mut self, count: u32) -> Result<(), Error> {
+        if count > MAX_MORE_KEYS {
+            return Err(Error::BadRequest(format!("add at most {MAX_MORE_KEYS} keys at a time")));
+        }
+        self.record(Record::LookedFurther);
+        self.add_keys(|keys, branch| keys.further(branch, count));
+        self.derive();
+        Ok(())
     }
 }

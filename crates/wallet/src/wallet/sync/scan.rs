@@ -5,17 +5,15 @@ use std::ops::Range;
 
 use bitcoin::{Script, Txid};
 use kestrel_chain::{BlockId, Header, Tx};
+use kestrel_messages::filter::{self, fingerprint, script_item, spend_item};
+use kestrel_messages::lookup::Fingerprint;
+use kestrel_messages::proofs::Proofs;
 use kestrel_search::{Claim, OlderFindings, Search, Subject, Unsaved, Witnesses};
 
-use crate::filter::{self, fingerprint, script_item, spend_item};
+use crate::base::{Ledger, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES, ProviderKey};
 use crate::keys::{Extent, OutputKey};
-use crate::limits::{
-    FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES,
-};
-use crate::lookup::Fingerprint;
-use crate::proofs::Proofs;
-use crate::record::Record;
-use crate::{Ledger, ProviderKey, Wallet};
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 impl Wallet {
     /// Searches the chain again, from `from_height` on. The history loses nothing by it.
@@ -34,19 +32,14 @@ impl Wallet {
         }
     }
 
-    /// Whether the search covers what happens to an output of this height.
-    pub(crate) fn search_covers(&self, height: u32) -> bool {
-        self.search.covers(height.max(self.network.genesis_height))
-    }
-
     /// Searches again if the search has ended without the transaction of an entry outside the rings,
     /// since it may have passed that block before it watched that key.
     fn search_for_far_entries(&mut self) {
-        let (watched, coverage) = (self.keys.watched_extent(), self.coverage());
+        let (watched, coverage) = (self.keys.watched_extent(), self.facts().coverage());
         if self.keys.searched_anew_for != watched
             && coverage.lag() == 0
-            && self.has_entries_at_tip()
-            && self.lacks_far_parent()
+            && self.facts().has_entries_at_tip()
+            && self.facts().lacks_far_parent()
         {
             self.keys.searched_anew_for = watched;
             self.rescan_all();
@@ -91,9 +84,10 @@ impl Wallet {
     /// Whether a transaction has detached tokens, and the wallet lacks the evidence to recover them.
     fn lacks_proof(&self, block: BlockId, txid: Txid) -> bool {
         // An entry that a recovery has moved comes back if the recovery's block is replaced.
-        let is_plain = !self.is_transfer(txid);
-        let detaches =
-            |from| self.entries.contains_key(&from) || is_plain && self.may_hold_tokens(&from);
+        let is_plain = !self.facts().is_transfer(txid);
+        let detaches = |from| {
+            self.entries.contains_key(&from) || is_plain && self.facts().may_hold_tokens(&from)
+        };
         self.graph.detachment(block, txid).is_none() && self.graph.txs[&txid].spends().any(detaches)
     }
 
@@ -113,7 +107,7 @@ impl Wallet {
         header: &Header,
         proofs: Proofs,
     ) -> Option<()> {
-        self.is_at(ledger).then_some(())?;
+        self.facts().is_at(ledger).then_some(())?;
         let is_older = block.height < self.network.genesis_height;
         let mut proven = proofs.verify(header)?;
         proven.sort_by_key(|(_, proof)| proof.position);
@@ -124,7 +118,7 @@ impl Wallet {
         for (tx, inclusion) in proven {
             let (txid, transaction) = (tx.txid(), tx.to_transaction());
             let is_held = self.graph.holds(block, txid);
-            if !is_held && !self.concerns(tx) {
+            if !is_held && !self.facts().concerns(tx) {
                 continue;
             }
             if !self.graph.txs.contains_key(&txid) {
@@ -193,16 +187,11 @@ impl Wallet {
         self.conclude_with(providers, blamed, awaited, overdue, &witnesses)
     }
 
-    /// The height up to which most of the providers that answer have been searched.
-    pub fn scanned(&self) -> u32 {
-        self.search.searched()
-    }
-
     /// The height that the search is about to reach, which makes every figure whole. None if it is
     /// there, or has so far to go that no reader should wait. A history of a replaced chain is always
     /// worth the wait.
     pub fn nearly_searched(&self) -> Option<u32> {
-        let coverage = self.coverage();
+        let coverage = self.facts().coverage();
         let is_near = (1..=MAX_SIGNING_LAG_BLOCKS).contains(&coverage.lag())
             || self.search.old_chain().is_some();
         coverage.tip.filter(|_| is_near && !coverage.is_rescanning)
@@ -211,13 +200,13 @@ impl Wallet {
     /// The height that the search must reach before the wallet signs again after an absence. None
     /// if it is there, or if the wait is for a restore or a rescan.
     pub fn signs_from(&self) -> Option<u32> {
-        let coverage = self.coverage();
+        let coverage = self.facts().coverage();
         (coverage.is_far_behind() && !coverage.is_rescanning).then(|| coverage.needed_to_sign())
     }
 
     /// Whether the wallet waits for something that a search could find or tell, or is falling behind.
     pub fn is_expecting(&self) -> bool {
-        let coverage = self.coverage();
+        let coverage = self.facts().coverage();
         coverage.is_far_behind()
             || coverage.lag() > MAX_SIGNING_LAG_BLOCKS / 2
             || self.graph.placed_above(coverage.seen).next().is_some()
@@ -232,12 +221,8 @@ impl Wallet {
         };
     }
 
-    /// The median estimate, within bounds that limit what liars can cost.
-    pub(crate) fn fee_estimate(&self) -> u64 {
-        let mut rates: Vec<u64> = self.fee_rates.values().copied().collect();
-        rates.sort_unstable();
-        let median = rates.get(rates.len() / 2).copied().unwrap_or(FALLBACK_FEE_KVB);
-        median.clamp(*FEE_RATE_KVB.start(), MAX_ESTIMATE_KVB)
+    pub fn scanned(&self) -> u32 {
+        self.facts().scanned()
     }
 }
 
@@ -251,7 +236,7 @@ impl Subject for Wallet {
     }
 
     fn is_at(&self, ledger: &dyn Ledger) -> bool {
-        Wallet::is_at(self, ledger)
+        self.facts().is_at(ledger)
     }
 
     fn is_expecting(&self) -> bool {
@@ -271,8 +256,7 @@ impl Subject for Wallet {
     }
 
     fn older(&self) -> Option<(Range<u32>, &OlderFindings)> {
-        let blocks = self.network.first_coin_height..self.network.genesis_height;
-        (self.search.first().is_some() && !blocks.is_empty()).then_some((blocks, &self.older))
+        Some((self.facts().older_blocks()?, &self.older))
     }
 
     fn note_older(&mut self, findings: OlderFindings) {
@@ -299,7 +283,7 @@ impl Subject for Wallet {
     }
 
     fn concerns(&self, tx: Tx<'_>) -> bool {
-        Wallet::concerns(self, tx)
+        self.facts().concerns(tx)
     }
 
     fn found_under(
@@ -386,7 +370,7 @@ impl Subject for Wallet {
         overdue: u32,
         witnesses: &Witnesses,
     ) -> Option<u32> {
-        let (before, corroborated) = (self.search.front(), self.coverage().corroborated());
+        let (before, corroborated) = (self.search.front(), self.facts().coverage().corroborated());
         let lost_below = self.search.lost_below();
         let lead = self.search.advance(providers, blamed, awaited, overdue, witnesses);
         if self.search.lost_below() != lost_below {
@@ -397,7 +381,7 @@ impl Subject for Wallet {
         self.search.complete(witnesses);
         self.adopt_searched(before, self.search.front());
         // Only now can it be told whose the inputs in these blocks are.
-        self.adopt_searched(corroborated, self.coverage().corroborated().min(before));
+        self.adopt_searched(corroborated, self.facts().coverage().corroborated().min(before));
         self.release_history();
         self.search_for_far_entries();
         self.review();

@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
+use kestrel_messages::query::{Answer, Query};
+pub use kestrel_messages::query::{Recipient, Request};
 use kestrel_search::Calls;
 pub use kestrel_search::{Provider, Situation};
 
 use self::traces::Traces;
-use crate::ancestors::Reward;
-use crate::query::{Answer, Query};
-pub use crate::query::{Recipient, Request};
-use crate::{Ledger, ProviderKey, Wallet};
+use crate::base::{Ledger, ProviderKey};
+use crate::history::Reward;
+use crate::wallet::Wallet;
 
 /// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or a provider changes, when
 /// a client asks about the wallet, and at the [deadline](Searcher::deadline). It must start a new
@@ -119,7 +120,7 @@ impl<'a> Context<'a> {
         ledger: &'a dyn Ledger,
         calls: &'a mut Calls<Purpose>,
     ) -> Self {
-        let is_ready = ledger.is_synced() && wallet.is_at(ledger);
+        let is_ready = ledger.is_synced() && wallet.facts().is_at(ledger);
         Self { provider, wallet, ledger, calls, is_ready }
     }
 

@@ -1,17 +1,23 @@
-//! Asks one provider for the [ancestors](crate::ancestors) that forks have taken from the wallet's
+//! Asks one provider for the [ancestors](crate::history::ancestors) that forks have taken from the wallet's
 //! transactions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::Txid;
-use kestrel_chain::BlockId;
-use kestrel_messages::highest_tips;
+use bitcoin::{OutPoint, Txid};
+use kestrel_chain::{BlockId, Tx};
+use kestrel_messages::proofs::Inclusion;
 use kestrel_messages::query::Query;
+use kestrel_messages::{fit_one_answer, highest_tips};
 
-use super::Context;
-use super::Purpose;
-use crate::ancestors::Reward;
-use crate::limits::{MAX_OPEN_TRACINGS, MAX_TRACED_BYTES, MAX_TRACING_CALLS, MAX_TRACINGS};
+use super::{Context, Purpose};
+use crate::base::{
+    Ledger, MAX_KEPT_ANCESTOR_BYTES, MAX_OPEN_TRACINGS, MAX_TRACED_BYTES, MAX_TRACING_CALLS,
+    MAX_TRACINGS,
+};
+use crate::facts::{Lineage, Parent};
+use crate::history::Reward;
+use crate::storage::Record;
+use crate::wallet::Wallet;
 
 #[derive(Default)]
 pub(super) struct Traces {
@@ -67,7 +73,7 @@ impl Traces {
         let (wallet, ledger) = (&*context.wallet, context.ledger);
         let (mut due, mut needs_tips) = (Vec::new(), false);
         self.by_orphan.retain(|txid, _| wallet.graph.open.contains(txid));
-        for txid in wallet.orphans() {
+        for txid in wallet.reader().orphans() {
             if due.len() >= room {
                 break;
             }
@@ -77,7 +83,7 @@ impl Traces {
             }
             round.take_if(|round| round.tip != tip);
             let Round { floor, calls_left, .. } = round.get_or_insert_with(|| {
-                let floor = wallet.ancestors_floor(ledger, txid);
+                let floor = wallet.reader().ancestors_floor(ledger, txid);
                 Round { tip, floor, calls_left: MAX_TRACING_CALLS }
             });
             // A coinbase from before BIP34 may seem to name any height, but none lies above the floor.
@@ -103,7 +109,7 @@ impl Traces {
                 {
                     *calls_left -= 1;
                     (walk.asked_at, walk.known) = (Some(tip), known);
-                    let query = wallet.ask_for_ancestors(txid, walk.next);
+                    let query = wallet.reader().ask_for_ancestors(txid, walk.next);
                     due.push((query, Purpose::Ancestors(txid, walk.next)));
                 }
             }
@@ -144,7 +150,7 @@ impl Traces {
                 self.has_added = true;
             }
         }
-        for reward in wallet.rewards_among(txid, shown) {
+        for reward in wallet.reader().rewards_among(txid, shown) {
             trace.rewards.entry(reward).or_default();
         }
         let known = wallet.graph.txs[&txid].foreign.len();
@@ -153,6 +159,57 @@ impl Traces {
             if next.height < block.height || next == block && known > walk.known {
                 (walk.next, walk.asked_at) = (next, None);
             }
+        }
+    }
+}
+
+impl Wallet {
+    /// Keeps those of `shown` that are an orphan's ancestors, and gives the bytes of the new ones. If
+    /// there are any, the blocks that may hold their rivals are searched again, and the caller must
+    /// [restate](Wallet::restate_unsettled) once it has taken all its answers.
+    fn trace(&mut self, ledger: &dyn Ledger, txid: Txid, shown: &[Vec<u8>]) -> usize {
+        if !self.graph.open.contains(&txid) || !fit_one_answer(shown) {
+            return 0;
+        }
+        let shown = shown.iter().filter_map(|bytes| Tx::parse(bytes));
+        // A copy that the other side of a swap gave has its signatures, and these have none.
+        let shown = shown.filter(|tx| !tx.is_coinbase() && self.graph.foreign(tx.txid()).is_none());
+        let shown: Vec<Parent> = shown.map(|tx| tx.to_transaction().into()).collect();
+        let orphan = &self.graph.txs[&txid];
+        let reader = self.reader();
+        let wanted = reader.unknown_parents(txid).map(|parent| OutPoint::new(parent, 0));
+        let kept = BTreeSet::from_iter(orphan.foreign.iter().map(|it| it.txid));
+        let lineage = Lineage::of(&self.graph, wanted, &shown);
+        let is_new = |txid: &Txid| !self.graph.txs.contains_key(txid) && !kept.contains(txid);
+        let new = lineage.transactions().filter(|(txid, _)| is_new(txid));
+        let parents: Vec<_> = new.map(|(_, tx)| tx.clone()).collect();
+        let bytes: usize = parents.iter().map(|tx| tx.total_size()).sum();
+        let held: usize = orphan.foreign.iter().map(|it| it.tx.total_size()).sum();
+        if parents.is_empty() || held + bytes > MAX_KEPT_ANCESTOR_BYTES {
+            return 0;
+        }
+        let oldest = self.reader().ancestors_floor(ledger, txid) + 1;
+        let first = self.search.first().unwrap_or(self.network.genesis_height);
+        self.record(Record::Descended { txid, parents });
+        self.search.repeat_from(oldest.max(first));
+        bytes
+    }
+
+    /// Ends an orphan if `proof` shows that the chain has another coinbase in the place of its `reward`.
+    /// That the old block is gone would not do, since a miner may put one coinbase into two rival blocks.
+    pub(crate) fn check_reward(
+        &mut self,
+        ledger: &dyn Ledger,
+        (txid, reward): (Txid, Reward),
+        proof: &Inclusion,
+    ) {
+        if let Some(header) = ledger.header(reward.height)
+            && proof.coinbase_of(&header).is_some_and(|own| own.txid() != reward.txid)
+            && self.graph.open.contains(&txid)
+        {
+            let block = BlockId { height: reward.height, hash: header.block_hash() };
+            self.record(Record::Uprooted { txid, block });
+            self.settle(ledger);
         }
     }
 }

@@ -1,0 +1,126 @@
+//! Which outputs the totals count, and at which block.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Txid};
+use kestrel_chain::BlockId;
+
+use crate::api::{Uncounted, Units};
+use crate::base::{Error, Fee, INPUT_VBYTES, Ledger};
+use crate::facts::Facts;
+
+impl Facts<'_> {
+    /// Whether the balances count one of the wallet's outputs. The ledger names an entry's key before
+    /// the search has found its transaction.
+    pub fn counts(&self, output: &OutPoint) -> bool {
+        !self.keys.has_left_ring() || self.own_key(output).is_none_or(|it| self.keys.is_in_ring(it))
+    }
+
+    pub fn uncounted(&self) -> Uncounted {
+        let entries = self.entries.iter().filter(|(entry, _)| !self.counts(entry));
+        let coins = self.graph.coins.iter().filter(|(coin, _)| !self.counts(coin));
+        Uncounted {
+            tokens: Units(entries.map(|(_, entry)| i128::from(entry.amount.0)).sum()),
+            coin: Units(coins.map(|(_, coin)| i128::from(coin.value)).sum()),
+        }
+    }
+
+    /// Whether a search has yet to find the block of some entry outside the rings.
+    pub fn lacks_far_parent(&self) -> bool {
+        let is_placed =
+            |at: &OutPoint| self.graph.txs.get(&at.txid).is_some_and(|it| it.block.is_some());
+        self.search.lost_below().is_none()
+            && self.entries.keys().any(|entry| !self.counts(entry) && !is_placed(entry))
+    }
+
+    /// The outputs outside the rings that hold tokens, or coin that is worth the fee of moving it.
+    pub fn outside_ring(&self) -> impl Iterator<Item = &OutPoint> {
+        let has_left = self.keys.has_left_ring();
+        let entries = self.entries.keys().take_while(move |_| has_left);
+        let coins = self.graph.coins.iter().take_while(move |_| has_left);
+        let cost = Fee::at(self.fee_estimate()).of(INPUT_VBYTES);
+        let coins = coins.filter(move |(outpoint, coin)| {
+            (coin.key.branch.is_coin() || self.is_plain_payment(outpoint))
+                && coin.value > cost
+                && self.search_covers(coin.height)
+                && !self.entries.contains_key(outpoint)
+        });
+        let held = entries.chain(coins.map(|(outpoint, _)| outpoint));
+        held.filter(|held| self.own_key(held).is_some_and(|key| !self.keys.is_in_ring(key)))
+    }
+
+    /// The block for which base coin is stated, and why some may be missing or spent even there.
+    pub fn last_whole_block(
+        &self,
+        ledger: &dyn Ledger,
+    ) -> Result<(BlockId, Option<String>), Error> {
+        let coverage = self.coverage();
+        let whole = if coverage.lacks_older && coverage.gap.is_none() { 0 } else { coverage.whole };
+        let block = self.search.shared_block(ledger, whole).ok_or(Error::Unsynced)?;
+        let is_begun = coverage.whole >= self.network.genesis_height;
+        Ok((block, coverage.why_no_total().or_else(|| (!is_begun).then(|| coverage.searching()))))
+    }
+
+    /// The transactions above `height` that bring the wallet base coin, and all that descend from
+    /// them. Those blocks may also hold spends that the wallet has yet to find, so counting these
+    /// as spendable could give more than it ever had.
+    pub fn gains_above(&self, height: u32) -> BTreeSet<Txid> {
+        let mut next = self.graph.mined_between(height, u32::MAX);
+        next.retain(|txid| {
+            let known = &self.graph.txs[txid];
+            let value =
+                |at| self.own_key(&at).and(self.graph.output(&at)).map(|it| it.value.to_sat());
+            sum(known.outpoints(*txid).filter_map(value)) > sum(known.spends().filter_map(value))
+        });
+        let mut gains = BTreeSet::new();
+        while let Some(txid) = next.pop() {
+            if gains.insert(txid) {
+                next.extend(self.graph.children(txid));
+            }
+        }
+        gains
+    }
+
+    /// What those transactions add to the coins found which must be mined, since a descendant is, though
+    /// the wallet has not seen their blocks.
+    pub fn moved_unseen(&self) -> i128 {
+        let graph = &self.graph;
+        let mined = graph.mined_unseen();
+        let is_spent = |at: &OutPoint| {
+            graph.spenders(at).any(|(txid, it)| it.block.is_some() || mined.contains(&txid))
+        };
+        let made = mined.iter().flat_map(|txid| graph.txs[txid].outpoints(*txid));
+        let made = made.filter(|at| self.own_key(at).is_some() && !is_spent(at));
+        let spent = mined.iter().flat_map(|txid| graph.txs[txid].spends());
+        let spent =
+            spent.filter_map(|from| graph.coins.get(&from).filter(|it| self.counts_coin(it)));
+        sum(made.filter_map(|at| Some(graph.output(&at)?.value.to_sat()))).0
+            - sum(spent.map(|it| it.value)).0
+    }
+
+    /// Whether the output of one of the ledger's entries has been spent.
+    pub fn is_detached(&self, outpoint: &OutPoint) -> bool {
+        let at = self.entries.block().map_or(0, |block| block.height);
+        let spent = self.graph.mined_spender(outpoint).and_then(|(_, known)| known.block);
+        spent.is_some_and(|block| block.height <= at)
+    }
+
+    /// The confirmed base coin after the block at `height`. Later blocks are only partly known
+    /// until they are searched, so their transactions are left out.
+    pub fn coin_at(&self, height: u32) -> Units {
+        let counts = |mined| mined <= height && self.search_covers(mined);
+        let unspent =
+            self.graph.coins.iter().filter(|(at, coin)| counts(coin.height) && self.counts(at));
+        let later = self.graph.placed_above(height).flat_map(|(_, contents)| &contents.txids);
+        let spent_later = later.flat_map(|txid| self.graph.txs[txid].spends()).filter_map(|from| {
+            self.own_key(&from).filter(|_| self.counts(&from))?;
+            self.graph.txs.get(&from.txid)?.block.filter(|block| counts(block.height))?;
+            Some(self.graph.output(&from)?.value.to_sat())
+        });
+        sum(unspent.map(|(_, coin)| coin.value).chain(spent_later))
+    }
+}
+
+pub(crate) fn sum(amounts: impl Iterator<Item = u64>) -> Units {
+    Units(amounts.map(i128::from).sum())
+}

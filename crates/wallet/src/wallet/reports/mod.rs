@@ -1,0 +1,25 @@
+//! The balances, the history and the events, as clients read them.
+
+mod balance;
+mod events;
+mod export;
+mod history;
+mod orders;
+mod stalled;
+mod unmined;
+
+pub use self::history::*;
+use crate::base::rests_on;
+use crate::intents::Labels;
+use crate::keys::Custody;
+use crate::wallet::{Maker, SharedStock};
+
+/// Describes the items of one reply.
+pub(super) struct Report<'a> {
+    pub maker: Maker<'a>,
+    pub labels: &'a Labels,
+    pub custody: &'a Custody,
+    pub certified: Option<u32>,
+    pub shared: SharedStock,
+}
+rests_on!(Report.maker: Maker);

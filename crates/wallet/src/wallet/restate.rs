@@ -1,0 +1,115 @@
+//! Announcing each item whose state has changed.
+
+use bitcoin::Txid;
+
+use crate::api::Kind;
+use crate::intents::{Activities, is_on_offer};
+use crate::storage::Record;
+use crate::wallet::Wallet;
+
+impl Wallet {
+    pub(crate) fn open_activity(
+        &mut self,
+        kind: Option<Kind>,
+        time: u64,
+        to: Option<String>,
+    ) -> u64 {
+        self.record(Record::Opened { kind, time, to });
+        self.activities.last_id()
+    }
+
+    /// Has the next [`Wallet::restate`] look at the items that a transaction bears on.
+    pub(crate) fn unsettle(&mut self, txid: Txid) {
+        let Activities { listed, stale, .. } = &mut self.activities;
+        let known = &self.graph.txs[&txid];
+        stale.extend(
+            known.spends().filter_map(|from| listed.get(&from).copied()).chain(known.activity),
+        );
+    }
+
+    /// The same for every item that is under way. One that has ended may be so again, if it has a
+    /// cancellation that can still be mined.
+    pub(crate) fn unsettle_open(&mut self) {
+        let Activities { unsettled, stale, .. } = &mut self.activities;
+        let open = self.graph.open.iter().filter_map(|txid| self.graph.txs[txid].activity);
+        stale.extend(open.chain(unsettled.iter().copied()));
+    }
+
+    /// Announces the changes of every item that is still under way.
+    pub(crate) fn restate_unsettled(&mut self) {
+        self.graph.bury();
+        self.memo.clear();
+        self.unsettle_open();
+        self.restate();
+    }
+
+    /// Announces an item whose state is the same, since clients read it again only when they hear of it.
+    pub(crate) fn announce_again(&mut self, id: u64) {
+        if let Some(state) = self.activities.get(id).ok().and_then(|item| item.state) {
+            self.record(Record::Changed { id, state, block: self.facts().history_block() });
+        }
+    }
+
+    /// Announces the states that have changed, and what that means for the quotes.
+    pub(crate) fn restate(&mut self) {
+        self.announce_read();
+        self.restate_stale();
+        self.review_quotes();
+        self.restate_stale();
+        self.restate_orders();
+        self.save_verdicts();
+    }
+
+    /// Announces again the items whose kind and legs have become known, unless a new state does that.
+    fn announce_read(&mut self) {
+        let is_unread =
+            |id| self.activities.get(id).is_ok_and(|item| self.reader().is_unread(item));
+        let Some(unread) = &self.activities.unread else {
+            // A search that has gone back also makes items unread whose events had their kinds.
+            let has_gone_back =
+                self.facts().coverage().is_rescanning || self.search.old_chain().is_some();
+            let all = (1..=self.activities.last_id()).filter(|&id| !has_gone_back && is_unread(id));
+            self.activities.unread = Some(all.collect());
+            return;
+        };
+        for id in Vec::from_iter(unread.iter().copied().filter(|&id| !is_unread(id))) {
+            self.activities.unread.get_or_insert_default().remove(&id);
+            self.activities.stale.insert(id);
+            if self
+                .activities
+                .get(id)
+                .is_ok_and(|it| it.state == Some(self.reader().state_of(it).0))
+            {
+                self.announce_again(id);
+            }
+        }
+    }
+
+    /// Reads the stale items from one view, and reports where that differs from the last report.
+    fn restate_stale(&mut self) {
+        let (mut reports, mut unread) = (Vec::new(), Vec::new());
+        for id in std::mem::take(&mut self.activities.stale) {
+            if self.limit_orders.unsettle(id) {
+                continue;
+            }
+            let activity = self.activities.get(id).expect("only items go stale");
+            let (state, _) = self.reader().state_of(activity);
+            if activity.state != Some(state) {
+                reports.push(Record::Changed { id, state, block: self.facts().history_block() });
+                unread.extend(self.reader().is_unread(activity).then_some(id));
+            }
+            if is_on_offer(state)
+                && let Some((lot, _)) = self.reader().shown_listing(activity)
+            {
+                let saved = self.reader().was_in_ledger(activity, lot);
+                let is_live =
+                    self.facts().is_in_ledger(lot).filter(|&is_live| saved != Some(is_live));
+                reports.extend(is_live.map(|is_live| Record::Stocked { id, is_live }));
+            }
+            self.activities.note_restated(id, state);
+        }
+        reports.into_iter().for_each(|report| self.record(report));
+        self.activities.stale.clear();
+        self.activities.unread.get_or_insert_default().extend(unread);
+    }
+}
