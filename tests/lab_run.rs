@@ -140,6 +140,17 @@ fn a_scaled_fleet_that_wakes_at_once_keeps_the_promises_and_recovers_and_its_loa
 }
 
 #[test]
+fn blocks_reach_every_node_while_the_lines_of_the_providers_and_their_full_nodes_overflow() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("test.toml"), include_str!("scenarios/flood.toml")).unwrap();
+    let run = lab(folder.path(), "run test.toml --out out").output().unwrap();
+    let report = report(folder.path(), run);
+    let blocks = &report["waits"]["main"];
+    assert_eq!([&blocks["count"], &blocks["never"]], [2 * 12, 0], "{report:#}");
+    assert!(report["load"]["dropped_share"].as_f64().unwrap() > 0.05, "{report:#}");
+}
+
+#[test]
 fn a_node_takes_a_sleep_for_a_sleep_and_a_pause_for_a_stall() {
     let step =
         |verb, node| format!("[[step]]\nat_s = 0\ndo = '{verb}'\nnodes = [{node}]\nfor_s = 6\n");

@@ -118,7 +118,7 @@ impl World {
                 roster: keys.iter().map(SigningKey::verifying_key).collect(),
                 monitors: monitor_keys.iter().map(SigningKey::verifying_key).collect(),
                 roster_number: 0,
-                poll_window: Duration::ZERO,
+                poll_window: Duration::from_secs(timeline.poll_window_s().into()),
                 private_addresses: false,
                 release: None,
                 revoked: Vec::new(),

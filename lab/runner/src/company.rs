@@ -109,7 +109,7 @@ impl Venue {
             failure: watch::Sender::new(None),
             pulse: Default::default(),
         };
-        product::write_network_file(&stage, timeline.providers.len() as u32)?;
+        product::write_network_file(&stage, timeline)?;
         Ok(Arc::new(stage))
     }
 }

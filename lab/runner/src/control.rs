@@ -82,6 +82,9 @@ pub struct Conditions {
     /// Before time zero a front drops nothing, since the whole fleet starts at once.
     #[serde(default)]
     pub has_begun: bool,
+    /// What strangers offer its front.
+    #[serde(default)]
+    pub flood_mbit: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

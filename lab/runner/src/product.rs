@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash as _;
 use kestrel_network::{Monitor, Network, Provider, Roster, SigningKey};
-use kestrel_scenario::{Hash, Host};
+use kestrel_scenario::{Hash, Host, Timeline};
 
 use crate::stage::Stage;
 
@@ -55,12 +55,14 @@ pub fn roster(seed: u64, addresses: impl IntoIterator<Item = SocketAddr>) -> Ros
 
 /// Gives the world's network file this run's roster, and its providers' signatures of the release. Their
 /// folders are copies of the ledger from which that was built.
-pub fn write_network_file(stage: &Stage, providers: u32) -> Result<()> {
+pub fn write_network_file(stage: &Stage, timeline: &Timeline) -> Result<()> {
+    let providers = timeline.providers.len() as u32;
     let addresses = (0..providers).map(|index| stage.layout.peer_address(Host::Provider(index)));
     let mut network = Network::read(&stage.world.network_file())?;
     // A build that signs no release in its own world can't read signatures either.
     let signed = network.release_ledger_hash();
     (network.roster, network.signatures) = (roster(stage.seed, addresses), Vec::new());
+    network.roster.poll_window = timeline.poll_window_s();
     network.roster.monitors.extend(stage.layout.monitors().map(|host| Monitor {
         name: host.to_string(),
         key: (&monitor_key(stage.seed, host)).into(),

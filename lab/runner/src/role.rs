@@ -128,6 +128,7 @@ impl Role {
                 unreachable: Vec::new(),
                 clock_offset_s: stage.clock_offset_s,
                 disk_full: false,
+                flood_mbit: 0,
                 lying: None,
                 is_asleep: false,
                 has_begun: stage.watch.now() > 0,
@@ -175,6 +176,7 @@ impl Role {
                 conditions.clock_offset_s = stage.clock_offset_s + offset_s;
             }
             HostEvent::Line(line) => conditions.speed = speed(*line, stage),
+            HostEvent::Flood { mbit } => conditions.flood_mbit = *mbit,
             HostEvent::FillDisk {} => conditions.disk_full = true,
             HostEvent::FreeDisk {} => conditions.disk_full = false,
             HostEvent::Lie(lying) => conditions.lying = Some(lying.clone()),

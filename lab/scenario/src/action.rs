@@ -208,6 +208,11 @@ pub enum HostEvent {
     Late {
         by_ms: u32,
     },
+    /// Has strangers offer a provider's downlink so many Mbit/s, of packets that its kernel drops. Only the home
+    /// world has lines that lose packets when they are full.
+    Flood {
+        mbit: u32,
+    },
 }
 
 impl HostEvent {

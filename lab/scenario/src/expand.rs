@@ -196,6 +196,9 @@ fn check(step: &Planned, world: &World, has_homes: bool) -> Result<(), Mistake> 
         What::Host(HostEvent::FailRpc(_)) => {
             require(schedule.providers.is_some(), "`fail-rpc` needs `providers`")
         }
+        What::Host(HostEvent::Flood { .. }) => {
+            require(schedule.providers.is_some(), "`flood` needs `providers`")
+        }
         What::Host(HostEvent::Late { .. }) => require(
             schedule.providers.is_some() && world.full_nodes != FullNodes::Shared,
             "`late` needs `providers`, and `full_nodes` of their own in `[world]`",
@@ -317,6 +320,7 @@ fn opposite(action: &Action) -> Option<Action> {
         SlowCpu { .. } => SlowCpu { times: NonZeroU16::MIN },
         FillDisk {} => FreeDisk {},
         Late { .. } => Late { by_ms: 0 },
+        Flood { .. } => Flood { mbit: 0 },
         Lie(_) | Cheat { .. } => Honest {},
         _ => return None,
     };

@@ -71,10 +71,19 @@ pub struct Timeline {
     pub limits: Limits,
 }
 
+const NODES_PER_POLL_SECOND: f64 = 14_500.0;
+const LONGEST_POLL_WINDOW_S: f64 = 60.0;
+
 impl Timeline {
     /// The earliest moment at which the run may end.
     pub fn end(&self) -> Millis {
         self.steps.last().map_or(0, |step| step.at) + millis(self.run.linger_s)
+    }
+
+    /// The roster's poll window in seconds, as the manual has the maintainer set it for a fleet of this size.
+    pub fn poll_window_s(&self) -> u8 {
+        let fleet = self.nodes.len() as f64 * f64::from(self.run.scale);
+        (fleet / NODES_PER_POLL_SECOND).round().min(LONGEST_POLL_WINDOW_S) as u8
     }
 
     /// Whether any step trades in the market.

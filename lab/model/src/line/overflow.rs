@@ -54,6 +54,8 @@ pub struct Overflow {
     stalled: BTreeMap<PeerId, Nanos>,
     /// Until when the host's kernel ignores new TCP callers.
     swamped_until: Nanos,
+    /// What strangers offer beside that.
+    pub flood_bits_per_s: u64,
     rng: SmallRng,
 }
 
@@ -64,6 +66,7 @@ impl Overflow {
             first_slot: 0,
             stalled: BTreeMap::new(),
             swamped_until: 0,
+            flood_bits_per_s: 0,
             rng,
         }
     }
@@ -76,8 +79,9 @@ impl Overflow {
 
     fn loss(&mut self, now: Nanos, bits_per_s: u64) -> f64 {
         self.advance(now);
-        let offered: u64 = self.offered.iter().take(WINDOW_SLOTS as usize).sum();
-        let carried = bits_per_s / 8 * WINDOW_SLOTS * SLOT / SECOND;
+        let [carried, flood] =
+            [bits_per_s, self.flood_bits_per_s].map(|rate| rate / 8 * WINDOW_SLOTS * SLOT / SECOND);
+        let offered = flood + self.offered.iter().take(WINDOW_SLOTS as usize).sum::<u64>();
         offered.saturating_sub(carried) as f64 / offered.max(1) as f64
     }
 

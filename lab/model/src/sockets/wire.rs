@@ -191,6 +191,10 @@ impl Wire {
         None
     }
 
+    pub fn set_flood(&mut self, mbit: u32) {
+        self.overflow.iter_mut().for_each(|it| it.flood_bits_per_s = u64::from(mbit) * 1_000_000);
+    }
+
     pub fn on_swamped(&mut self, now: Nanos) {
         self.overflow.iter_mut().for_each(|overflow| overflow.on_swamped(now));
     }

@@ -210,6 +210,7 @@ impl Controls {
         self.line.set_unreachable(new.unreachable.iter().copied().collect());
         self.line.set_asleep(new.is_asleep);
         self.line.front().inspect(|front| front.set_speed(new.has_begun.then_some(new.speed)));
+        self.line.front().inspect(|front| front.set_flood(new.flood_mbit));
         self.clock.set_offset_s(new.clock_offset_s);
         self.clock.set_asleep(new.is_asleep);
         self.disk.set_full(new.disk_full);

@@ -88,6 +88,8 @@ pub enum Way {
 struct Lane {
     bytes_per_s: f64,
     offered_per_s: f64,
+    /// What strangers offer beside that.
+    flood_per_s: f64,
     passage: Passage,
 }
 
@@ -154,6 +156,10 @@ impl Front {
         }
     }
 
+    pub fn set_flood(&self, mbit: u32) {
+        self.state().lanes[Way::In as usize].flood_per_s = f64::from(mbit) * 1e6 / 8.0;
+    }
+
     pub fn passage(&self, way: Way) -> Passage {
         self.state().lanes[way as usize].passage
     }
@@ -171,7 +177,8 @@ impl Front {
         lanes.iter_mut().for_each(|lane| lane.offered_per_s *= kept);
         let lane = &mut lanes[way as usize];
         lane.offered_per_s += weight as f64 / MEMORY_S;
-        let passes = rng.random::<f64>() * lane.offered_per_s < lane.bytes_per_s;
+        let passes =
+            rng.random::<f64>() * (lane.offered_per_s + lane.flood_per_s) < lane.bytes_per_s;
         *if passes { &mut lane.passage.served } else { &mut lane.passage.dropped } += weight;
         passes
     }
