@@ -20,11 +20,12 @@ use super::bells::Bells;
 use super::callers::Callers;
 use super::delivery::{Delivery, Verdict};
 use super::engine::Engine;
+use super::insistence::Insistence;
 use super::ports::Ports;
 use super::socket::Socket;
 use super::{Cause, Driver};
 use crate::SourceLink;
-use crate::limits::{CALLERS_PER_TURN, DELIVERY_POLL, HANDSHAKE_TIMEOUT, PULSE};
+use crate::limits::{CALLERS_PER_TURN, DELIVERY_POLL, DOUBT_TIMEOUT, HANDSHAKE_TIMEOUT, PULSE};
 use crate::net::dial::{Over, Route};
 use crate::net::tls::Keys;
 use crate::net::{Caller, Secured, close};
@@ -60,6 +61,9 @@ pub struct Links {
     watched: RefCell<BTreeMap<PeerId, Watched>>,
     /// From when a turn reviews those again, and when that is worth a turn of its own.
     next_review: Cell<(Instant, Option<Instant>)>,
+    /// The lasting QUIC connections with a provider at either end, and when the next ping on one is due.
+    insistent: RefCell<BTreeMap<PeerId, Insistence>>,
+    next_ping: Cell<Option<Instant>>,
     callers: RefCell<Callers>,
     /// How many callers there have been.
     accepted: Cell<u64>,
@@ -93,6 +97,8 @@ impl Links {
             next_stall_check: Cell::new(Instant::now()),
             watched: RefCell::default(),
             next_review: Cell::new((Instant::now(), None)),
+            insistent: RefCell::default(),
+            next_ping: Cell::default(),
             callers,
             accepted: Cell::default(),
             uncounted: RefCell::default(),
@@ -160,6 +166,7 @@ impl Links {
     fn remove(&self, peer: PeerId) -> Option<Link> {
         self.callers.borrow_mut().forget(peer);
         self.watched.borrow_mut().remove(&peer);
+        self.insistent.borrow_mut().remove(&peer);
         let link = self.all.borrow_mut().remove(&peer);
         if let Some(Link::Opening(task)) = &link {
             task.abort();
@@ -193,13 +200,34 @@ impl Links {
                 socket.send(|| self.engine.input(Input::Flushed { peer }))
             });
         }
+        self.insist();
         self.ports.quic.iter().for_each(|quic| quic.transmit());
+    }
+
+    fn insist(&self) {
+        let (now, mut all) = (Instant::now(), self.all.borrow_mut());
+        let review = |(peer, insistence): (&PeerId, &mut Insistence)| {
+            let Some(Link::Socket(socket)) = all.get_mut(peer) else { return None };
+            let flow = socket.stream.flow()?;
+            if insistence.review(now, flow) {
+                socket.stream.ping();
+            }
+            Some(insistence.deadline(flow))
+        };
+        self.next_ping.set(self.insistent.borrow_mut().iter_mut().filter_map(review).min());
     }
 
     /// When the next turn is due.
     pub fn deadline(&self) -> Option<Instant> {
         let (_, review) = self.next_review.get();
-        self.ports.quic.as_ref()?.deadline().into_iter().chain(review).min()
+        self.ports
+            .quic
+            .as_ref()?
+            .deadline()
+            .into_iter()
+            .chain(review)
+            .chain(self.next_ping.get())
+            .min()
     }
 
     /// Ends the QUIC connections that have stopped delivering where TCP would.
@@ -212,7 +240,11 @@ impl Links {
         for (&peer, watched) in self.watched.borrow_mut().iter_mut() {
             let mut all = self.all.borrow_mut();
             let Some(Link::Socket(socket)) = all.get_mut(&peer) else { continue };
-            let Some(flow) = socket.stream.flow() else { continue };
+            let Some(mut flow) = socket.stream.flow() else { continue };
+            // A provider that is heard and gets little of what it is sent has a full line, on which TCP does worse.
+            if self.insistent.borrow().contains_key(&peer) && now < flow.heard_at + DOUBT_TIMEOUT {
+                flow.acknowledged = flow.written;
+            }
             let verdict = watched.delivery.review(now, flow, socket.is_mid_frame());
             let wanted_at = match verdict {
                 Verdict::Idle => continue,
@@ -246,9 +278,14 @@ impl Links {
     }
 
     /// The machine has made the peer a member, or has become a member of it.
-    pub fn note_lasting(&self, peer: PeerId) {
+    pub fn note_lasting(&self, peer: PeerId, dialled: Option<Target>) {
         if let Some(Link::Socket(socket)) = self.all.borrow_mut().get_mut(&peer) {
             socket.stream.note_lasting();
+            let is_providers = matches!(dialled, Some(Target::Provider(_)))
+                || self.driver.handle.config().provider_key.is_some();
+            if is_providers && socket.stream.flow().is_some() {
+                self.insistent.borrow_mut().entry(peer).or_default();
+            }
         }
     }
 

@@ -4,6 +4,7 @@ mod bells;
 mod callers;
 mod delivery;
 mod engine;
+mod insistence;
 mod jobs;
 mod links;
 mod location;

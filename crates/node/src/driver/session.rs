@@ -313,7 +313,7 @@ impl Session {
         let shared = &self.driver.handle.0;
         match event {
             Event::PeerUp { peer, dialled, also_at, relays } => {
-                self.links.note_lasting(peer);
+                self.links.note_lasting(peer, dialled);
                 shared
                     .peers
                     .send_modify(|peers| _ = peers.insert(peer, Peer { dialled, also_at, relays }));
