@@ -347,6 +347,11 @@ pub(crate) const LONGEST_RETRY: Duration = secs(30);
 /// The same from then on, while most of the others are heard. With a round's 10 s for the answer, it must
 /// stay within the 55 s in which a provider that returns is promised its say, whatever relays do.
 pub(crate) const DOWN_RETRY: std::ops::Range<Duration> = secs(36)..secs(40);
+/// The shortest of those waits after a probe by datagram, while another provider is heard.
+pub(crate) const LEAST_PROBE_GAP: Duration = secs(16);
+/// A fleet anchors a provider's new boot within the roster's poll window, but within these bounds. With a dial's
+/// time, the longest must end before the provider's last word does.
+pub const ANCHOR_WINDOW: std::ops::RangeInclusive<Duration> = ASK_JITTER..=secs(20);
 /// A node may make this many dials to one provider that all fail. Each further one waits for its price, which
 /// is this long for each provider in the roster, and never more than the highest.
 pub const DIAL_BURST: u32 = 8;

@@ -125,6 +125,11 @@ impl Backoff {
         self.attempts = (self.attempts + 1).min(12);
     }
 
+    /// Skips the waits that are shorter than this.
+    pub fn grow_to(&mut self, least: Duration) {
+        self.attempts = self.attempts.max(least.div_duration_f32(FIRST_RETRY).log2() as u8);
+    }
+
     /// Whether the last wait was already the longest.
     pub fn has_grown_to(self, longest: Duration) -> bool {
         FIRST_RETRY * (1 << self.attempts) >= longest * 2

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::address::canonical;
+use super::dialler::is_heard;
 use super::peer::Errand;
 use super::reach::{Report, Reporter, Via};
 use super::sendings::{Purpose, Sent};
@@ -18,8 +19,14 @@ impl Machine {
         // A node that is still dialable is still listed.
         let port = self.reach.outside_port().filter(|_| !self.reach.profile().reach.is_dialable());
         self.sendings.run(&mut self.out, port);
-        while let Some((host, purpose)) = self.sendings.poll_dial() {
+        let (now, roster) = (self.out.now, &self.check.roster);
+        let is_heard = |provider| is_heard(roster, now, provider);
+        let dials = Vec::from_iter(std::iter::from_fn(|| self.sendings.poll_dial(is_heard)));
+        for (host, purpose) in dials {
             match host {
+                Listed::Provider(provider) if purpose == Purpose::Probe => {
+                    self.dialler.follow_up(provider, Errand::Listen)
+                }
                 Listed::Provider(provider) => self.dialler.stand_in(provider, errand(purpose)),
                 Listed::Monitor(monitor) => self.query(Target::Monitor(monitor)),
             }
@@ -82,7 +89,7 @@ impl Machine {
             true => sent.asked_at.saturating_sub(held.min(SOURCE_SILENCE)),
             false => now.min(sent.asked_at + held),
         };
-        self.dialler.on_visit_served(now, provider);
+        self.dialler.on_answered(now, &statement.claim);
         if sent.is_prompt {
             self.check.on_first_try(provider, sent.left_at);
         }

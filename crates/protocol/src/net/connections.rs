@@ -11,7 +11,9 @@ use super::directory::{Action, Probe};
 use super::door::Reception;
 use super::downlink::Downlink;
 use super::peer::{Errand, Kind, Peer, Phase};
+use super::sendings::Purpose;
 use super::uplink::Meter;
+use crate::check::table;
 use crate::limits::{
     CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES,
     VISIT_LINGER,
@@ -67,7 +69,7 @@ impl Machine {
             };
             let (peers, roster, target) = (&self.peers, &self.check.roster, &self.target);
             let (now, lateness) = (self.out.now, self.out.lateness);
-            let reach = self.reach.profile().reach;
+            let (reach, busy) = (self.reach.profile().reach, table::busy(roster, now));
             let (downloads, takes_proofs) = (&self.downloads, self.takes_proofs());
             let view = View {
                 now,
@@ -76,6 +78,7 @@ impl Machine {
                 sendings: &self.sendings,
                 keeps_visits: self.check.keeps_visits(),
                 roster,
+                busy,
                 target,
                 downloads,
                 takes_proofs,
@@ -101,6 +104,10 @@ impl Machine {
                         self.check.on_visit_began(self.out.now);
                     }
                     self.sendings.begin(&mut self.out, purpose, asked, dialled);
+                    // A round's dial needs all of its time, whatever the provider says.
+                    if purpose == Purpose::Probe {
+                        self.sendings.expect_crowds(busy);
+                    }
                 }
                 Some(dialler::Action::ForgetSilence) => self.sendings.forget_silence(),
                 Some(dialler::Action::DialPunched(target, lineage)) => {
@@ -160,9 +167,12 @@ impl Machine {
             self.check.on_visit_began(self.out.now);
         }
         let is_unanswered = self.sendings.has_udp && self.sendings.needs_dial(provider);
+        let (now, roster) = (self.out.now, &self.check.roster);
+        // A visit over TCP takes a third of the downlink that one over QUIC does. A member needs QUIC on a full line.
         let tcp_only = is_unanswered
             || ticket.is_tcp_only
-            || dialler::seems_down(&self.check.roster, self.out.now, provider);
+            || errand != Errand::Join && table::busy(roster, now).contains(provider)
+            || dialler::seems_down(roster, now, provider);
         let id = self.open(target, errand, hello, tcp_only);
         self.peers.update(id, |peer| peer.ticket = Some(ticket));
         id

@@ -29,7 +29,7 @@ pub(crate) enum Purpose {
     Round,
     /// The same, and the providers answer without asking their full nodes.
     Block,
-    /// A provider is overdue. The dialler paces these, so they have no repeats and no dials.
+    /// A provider is overdue. The dialler paces these, so they have no repeats.
     Probe,
     /// A monitor times the providers, at its own pace too.
     Sounding,
@@ -54,6 +54,11 @@ impl Purpose {
 
     fn insists(self) -> bool {
         !matches!(self, Self::Probe | Self::Sounding)
+    }
+
+    /// Whether a host that does not answer is dialled. Its UDP port may be closed.
+    fn falls_back(self) -> bool {
+        self != Self::Sounding
     }
 }
 
@@ -103,7 +108,7 @@ struct Sending {
     dialled: ProviderSet,
     /// These are dialled early if nothing comes, to see whether the line has only TCP.
     tests: ProviderSet,
-    /// These have sent a cookie, so datagrams reach them, and they may be in a crowd.
+    /// These are probably in a crowd, which dials would add to: they have sent a cookie, or were busy at a probe.
     crowded: ProviderSet,
     has_reply: bool,
     questions: Vec<Sent>,
@@ -119,7 +124,7 @@ impl Sending {
         let answered = self.asked.len() - self.awaited.len();
         let may_lack_udp = self.purpose == Purpose::Arrival && !self.has_reply;
         let asks_all = matches!(self.purpose, Purpose::Arrival | Purpose::Block);
-        let due = self.awaited.without(self.dialled).iter().filter(|_| self.purpose.insists());
+        let due = self.awaited.without(self.dialled).iter().filter(|_| self.purpose.falls_back());
         due.map(move |place| {
             let wait = match () {
                 _ if self.crowded.contains(place) => CROWDED_DIAL_AFTER,
@@ -257,6 +262,11 @@ impl Sendings {
         self.due = Duration::ZERO;
     }
 
+    /// Puts off the dials of the sending that has just begun to these providers.
+    pub fn expect_crowds(&mut self, providers: ProviderSet) {
+        self.open.values_mut().next_back().into_iter().for_each(|it| it.crowded = providers);
+    }
+
     fn ask(
         &mut self,
         out: &mut Outbox,
@@ -300,7 +310,7 @@ impl Sendings {
         let (Listed::Provider(place) | Listed::Monitor(place)) = to;
         sending.questions.iter_mut().for_each(|it| it.is_prompt &= it.to != to);
         let is_undialled = sending.awaited.without(sending.dialled).contains(place);
-        if is_lost && is_undialled && sending.purpose.insists() {
+        if is_lost && is_undialled && sending.purpose.falls_back() {
             sending.dialled.insert(place);
             self.dials.push_back((to, sending.purpose));
             self.due = Duration::ZERO;
@@ -412,13 +422,25 @@ impl Sendings {
         }
     }
 
-    /// The next host that must be dialled, because it has not answered in time.
-    pub fn poll_dial(&mut self) -> Option<(Listed, Purpose)> {
+    /// The next host that must be dialled, because it has not answered in time. A probe needs no dial if its
+    /// provider is heard by now.
+    pub fn poll_dial(
+        &mut self,
+        is_heard: impl Fn(ProviderId) -> bool,
+    ) -> Option<(Listed, Purpose)> {
+        self.dials.retain(
+            |dial| !matches!(dial, &(Listed::Provider(it), Purpose::Probe) if is_heard(it)),
+        );
         let (host, purpose) = self.dials.pop_front()?;
         if let Listed::Provider(provider) = host {
             self.providers[usize::from(provider)].is_silent = true;
         }
         Some((host, purpose))
+    }
+
+    /// Relays have brought its word after a silence, so a fleet need not dial it beside its next datagrams.
+    pub fn on_returned(&mut self, provider: ProviderId) {
+        self.providers[usize::from(provider)].is_silent = false;
     }
 
     /// The silence so far was the node's own.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::dialler::is_heard;
 use super::feeds::Overdue;
 use crate::check::table;
 use crate::limits::SIGNATURE_EFFORT;
@@ -35,8 +36,14 @@ impl Machine {
                 continue;
             }
             self.peers.update(from, |peer| peer.feed.brought_news());
+            self.dialler.on_relayed(&mut self.out, claim, self.rules.poll_window);
             self.want_header(from, statement.claim.block);
-            self.check.on_statement(self.out.now, statement);
+            let (now, provider) = (self.out.now, claim.provider);
+            let was_heard = is_heard(&self.check.roster, now, provider);
+            self.check.on_statement(now, statement);
+            if !was_heard && is_heard(&self.check.roster, now, provider) {
+                self.sendings.on_returned(provider);
+            }
             self.act_on_check();
         }
     }
@@ -58,7 +65,7 @@ impl Machine {
             self.want_header(from, claim.block);
             return false;
         }
-        self.dialler.on_visit_served(self.out.now, provider);
+        self.dialler.on_answered(self.out.now, claim);
         let dialled_at = self.peers.get(&from).map_or(asked_at, |peer| peer.since);
         self.sendings.on_visit_answered(provider, asked_at);
         self.check.on_answer(self.out.now, dialled_at, asked_at, statement);

@@ -227,6 +227,11 @@ impl Bench {
     pub fn meet_relay(&mut self) -> PeerId {
         self.refer_to_relay();
         self.wait(1);
+        self.relay_link()
+    }
+
+    /// The connection to the relay that the node has dialled last.
+    pub fn relay_link(&self) -> PeerId {
         self.relay.and_then(|(_, peer)| peer).expect("the node has dialled it")
     }
 

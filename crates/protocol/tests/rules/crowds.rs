@@ -270,3 +270,27 @@ fn the_table_shows_who_is_busy_and_that_excuses_nobody() {
     };
     assert_eq!(standings(true), standings(false));
 }
+
+#[test]
+fn a_call_to_a_busy_provider_leaves_at_once_and_by_tcp_alone() {
+    for is_busy in [false, true] {
+        let mut bench = Bench::new(3);
+        (bench.providers[0].full, bench.providers[0].busy) = (true, is_busy);
+        bench.wait(4);
+        bench.dialled.clear();
+        let (to, service, body) = (Callee::Provider(0), Service::Market, Default::default());
+        bench.give(Input::Command(Command::Ask { call: 0, to, service, body }));
+        assert_eq!(bench.dialled, [(bench.now, 0, is_busy)]);
+    }
+}
+
+#[test]
+fn a_node_that_lacks_a_block_turns_first_to_the_provider_that_is_not_busy() {
+    for calm in 0..5 {
+        let mut bench = Bench::new(5);
+        bench.providers.iter_mut().for_each(|it| (it.full, it.busy) = (true, true));
+        bench.providers[usize::from(calm)].busy = false;
+        bench.wait(4);
+        assert_eq!(bench.dialled.get(5).map(|it| it.1), Some(calm));
+    }
+}

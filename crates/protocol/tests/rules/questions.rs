@@ -289,3 +289,89 @@ fn a_split_just_after_the_answers_to_a_poll_does_not_hide_their_tips() {
         assert_never_shows(&mut bench, "x5", 60);
     }
 }
+
+/// A node that hears all three providers through a relay, and has no place at any.
+fn behind_a_relay(seed: u8, window_s: u64) -> Bench {
+    let mut bench = among_the_full(3);
+    (bench.blocks.seed, bench.blocks.poll_window) = (seed, Duration::from_secs(window_s));
+    bench.machine = bench.blocks.machine(Role::Leaf, 3);
+    bench.wait(1);
+    bench
+}
+
+/// Lets so many seconds pass, in each of which the relay passes on these providers' heartbeats.
+fn hear(bench: &mut Bench, providers: std::ops::Range<u8>, seconds: u64) {
+    for _ in 0..seconds {
+        let heartbeats = providers.clone().map(|it| bench.sign(it, None).into()).collect();
+        let peer = bench.relay_link();
+        bench.give(Input::Received { peer, message: Message::Statements(heartbeats) });
+        bench.wait(1);
+    }
+}
+
+#[test]
+fn a_provider_that_returns_is_dialled_by_nobody_even_if_relays_hide_it() {
+    for (down_s, relayed) in [(20, 0..2), (200, 0..2), (200, 0..3)] {
+        let mut bench = behind_a_relay(1, 0);
+        bench.providers[2].mute = true;
+        hear(&mut bench, 0..2, down_s);
+        assert!(asked_of(&bench, 2).len() as u64 <= 2 + down_s / 25, "{down_s}");
+        assert_ne!(dials_of(&bench, 2), []);
+        (bench.providers[2].mute, bench.providers[2].restarts) = (false, 1);
+        hear(&mut bench, relayed.clone(), 1);
+        bench.dialled.clear();
+        hear(&mut bench, relayed, 45);
+        assert_eq!((bench.standing(2), &bench.dialled[..]), (Standing::Current, &[][..]));
+    }
+}
+
+#[test]
+fn a_fleet_spreads_its_anchors_of_a_new_boot_over_the_poll_window() {
+    let mut seconds = [0; 14];
+    for seed in 0..70 {
+        let mut bench = behind_a_relay(seed, 14);
+        let restarted_at = bench.now;
+        (bench.providers[2].restarts, bench.udp.asked) = (1, Vec::new());
+        hear(&mut bench, 0..3, 40);
+        let [asked] = &asked_of(&bench, 2)[..] else { panic!("seed {seed} did not ask once") };
+        seconds[(asked.at - restarted_at - Duration::from_millis(1)).as_secs() as usize] += 1;
+        assert_eq!((bench.standing(2), &bench.dialled[..]), (Standing::Current, &[][..]));
+    }
+    assert!(seconds.iter().all(|count| *count <= 12), "{seconds:?}");
+}
+
+#[test]
+fn a_busy_provider_that_falls_silent_is_dialled_later_and_is_heard_before_its_word_lapses() {
+    for (is_busy, wait) in [(false, DIAL_AFTER), (true, limits::CROWDED_DIAL_AFTER)] {
+        let mut bench = behind_a_relay(1, 0);
+        bench.providers[2].busy = is_busy;
+        hear(&mut bench, 0..3, 1);
+        (bench.providers[2].lacks_udp, bench.udp.asked) = (true, Vec::new());
+        for _ in 0..60 {
+            hear(&mut bench, 0..2, 1);
+            assert!(bench.machine.providers()[2].heard_at.is_some());
+        }
+        assert_eq!(bench.dialled[0].0 - asked_of(&bench, 2)[0].at, wait);
+    }
+}
+
+#[test]
+fn a_provider_that_relays_bring_back_is_not_dialled_beside_its_next_datagram() {
+    let mut bench = behind_a_relay(1, 0);
+    bench.providers[2].mute = true;
+    hear(&mut bench, 0..2, 30);
+    (bench.providers[2].mute, bench.dialled) = (false, Vec::new());
+    hear(&mut bench, 0..3, 1);
+    bench.providers[..2].iter_mut().for_each(|it| it.answer_takes = Duration::from_millis(900));
+    (0..2).for_each(|_| {
+        bench.give(Input::Command(Command::HearProvider));
+        bench.wait(1);
+    });
+    assert_eq!(
+        (
+            asked_of(&bench, 2).last().map(|it| it.at > bench.now - 3 * DIAL_AFTER),
+            &bench.dialled[..]
+        ),
+        (Some(true), &[][..])
+    );
+}

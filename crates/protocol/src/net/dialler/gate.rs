@@ -86,6 +86,11 @@ impl Gate {
         now >= self.opens_at(provider, priority)
     }
 
+    /// Whether a dial that fails would still leave half of the budget.
+    pub fn has_plenty(&self, now: Duration, provider: ProviderId) -> bool {
+        self.accounts[usize::from(provider)].clear_at <= now + self.price() * (DIAL_BURST / 2 - 1)
+    }
+
     pub fn pass(
         &mut self,
         now: Duration,

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use kestrel_chain::{Chain, Work};
 use kestrel_poll::ProviderSet;
+use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::book::AddressBook;
@@ -36,11 +37,12 @@ use super::call_counts::CallCounter;
 use super::download::Scheduler;
 use super::peer::{Errand, Kind, Peer};
 use super::peers::Peers;
-use super::sendings::{Purpose, Sendings};
+use super::sendings::{Purpose, Sendings, Way};
 use crate::check::roster::Roster;
-use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW, SLOW_DIAL};
+use crate::limits::{ANCHOR_WINDOW, FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW, SLOW_DIAL};
+use crate::outbox::Outbox;
 use crate::timing::{Alarm, Backoff, Lateness};
-use crate::{CloseReason, Contact, PeerId, ProviderId, Reach, Target};
+use crate::{Claim, CloseReason, Contact, PeerId, ProviderId, Reach, Target};
 
 /// What the dialler reads of the rest of the machine.
 pub(crate) struct View<'a> {
@@ -51,6 +53,8 @@ pub(crate) struct View<'a> {
     /// The cross-check needs connections to the providers, to see when the line drops.
     pub keeps_visits: bool,
     pub roster: &'a Roster,
+    /// The providers that say that callers are filling their downlinks.
+    pub busy: ProviderSet,
     pub target: &'a Chain,
     pub downloads: &'a Scheduler,
     pub takes_proofs: bool,
@@ -120,6 +124,13 @@ impl View<'_> {
     /// Whether a nonce to this provider takes a dial at once.
     fn needs_dial(&self, provider: ProviderId) -> bool {
         !self.asks_by_datagram() || self.keeps_visits || self.sendings.needs_dial(provider)
+    }
+
+    /// Whether a datagram may well reach this provider, if it is up.
+    fn may_probe(&self, provider: ProviderId) -> bool {
+        self.asks_by_datagram()
+            && self.sendings.do_work()
+            && self.sendings.way(provider) != Some(Way::Visit)
     }
 
     /// Whether the providers' answers, with their referrals, may be just about to come.
@@ -306,7 +317,7 @@ impl Dialler {
         self.providers.want_visit(provider, errand, Priority::Question);
     }
 
-    /// This provider's answer asks for a visit.
+    /// This provider's answer asks for a visit, or it has left a probe unanswered.
     pub fn follow_up(&mut self, provider: ProviderId, errand: Errand) {
         self.providers.want_visit(provider, errand, Priority::Routine);
     }
@@ -324,12 +335,23 @@ impl Dialler {
     /// `former` has each provider's place in the last roster.
     pub fn change_roster(&mut self, now: Duration, former: &[Option<ProviderId>]) {
         self.gate.change_roster(former);
-        self.providers.change_roster(now, former.len());
+        self.providers.change_roster(now, former);
     }
 
     /// A provider with a free place asks this relay to take it.
     pub fn on_invitation(&mut self, provider: ProviderId) {
         self.providers.on_invitation(provider);
+    }
+
+    /// A statement has come unasked. If it is of a new boot, the node anchors that within the `window`.
+    pub fn on_relayed(&mut self, out: &mut Outbox, claim: &Claim, window: Duration) {
+        let window = window.clamp(*ANCHOR_WINDOW.start(), *ANCHOR_WINDOW.end());
+        self.providers.on_relayed(claim, || out.now + window.mul_f64(out.rng.random()));
+    }
+
+    /// A provider has answered a nonce.
+    pub fn on_answered(&mut self, now: Duration, claim: &Claim) {
+        self.providers.on_answered(now, claim);
     }
 
     /// A provider has given what it was visited for.

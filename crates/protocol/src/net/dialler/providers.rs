@@ -17,12 +17,12 @@ use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
     ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LATE_AFTER,
-    LONGEST_RETRY, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
+    LEAST_PROBE_GAP, LONGEST_RETRY, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::sendings::{Purpose, Way};
 use crate::timing::{Allowance, Backoff};
-use crate::{PeerId, ProviderId};
+use crate::{Claim, PeerId, ProviderId};
 
 /// Why a provider is to be visited, least urgent first. Only an invitation lapses if the gate is shut.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,10 +41,19 @@ struct Visits {
     /// A visit that a datagram has made necessary, by its answer or for lack of one.
     wanted: Option<(Errand, Priority)>,
     backoff: Backoff,
+    /// The last of its boots that the node has anchored, or has planned to.
+    boot: Option<u32>,
+    /// When to do that. A whole fleet learns of a restart at once.
+    anchor_at: Option<Duration>,
 }
 
-const AT_START: Visits =
-    Visits { summons: Some(Summons::Starting), wanted: None, backoff: Backoff::NEW };
+const AT_START: Visits = Visits {
+    summons: Some(Summons::Starting),
+    wanted: None,
+    backoff: Backoff::NEW,
+    boot: None,
+    anchor_at: None,
+};
 
 /// The providers of one sending, and those of them that are dialled too.
 #[derive(Default)]
@@ -107,10 +116,14 @@ impl ProviderVisits {
     }
 
     /// Relays are about to bring every provider's word under its new place.
-    pub fn change_roster(&mut self, now: Duration, providers: usize) {
+    pub fn change_roster(&mut self, now: Duration, former: &[Option<ProviderId>]) {
         let backoff = Backoff { next: now + LATE_AFTER, attempts: 0 };
-        self.providers = vec![Visits { summons: None, backoff, ..AT_START }; providers];
-        self.first = self.first.min(providers as ProviderId);
+        let visits = |place: &Option<ProviderId>| {
+            let boot = place.and_then(|it| self.providers[usize::from(it)].boot);
+            Visits { summons: None, backoff, boot, ..AT_START }
+        };
+        self.providers = former.iter().map(visits).collect();
+        self.first = self.first.min(former.len() as ProviderId);
     }
 
     fn summoned(&self, least: Summons) -> ProviderSet {
@@ -141,7 +154,10 @@ impl ProviderVisits {
     }
 
     pub fn want_visit(&mut self, provider: ProviderId, errand: Errand, priority: Priority) {
-        self.providers[usize::from(provider)].wanted = Some((errand, priority));
+        let wanted = &mut self.providers[usize::from(provider)].wanted;
+        if !matches!(wanted, Some((_, Priority::Question))) {
+            *wanted = Some((errand, priority));
+        }
     }
 
     pub fn on_invitation(&mut self, provider: ProviderId) {
@@ -152,6 +168,20 @@ impl ProviderVisits {
         if let Some(visits) = self.providers.get_mut(usize::from(provider)) {
             visits.summons = visits.summons.max(Some(summons));
         }
+    }
+
+    /// A statement has come that answers no nonce of this node's.
+    pub fn on_relayed(&mut self, claim: &Claim, anchor_at: impl FnOnce() -> Duration) {
+        let visits = &mut self.providers[usize::from(claim.provider)];
+        if visits.boot.replace(claim.boot) != Some(claim.boot) {
+            visits.anchor_at.get_or_insert_with(anchor_at);
+        }
+    }
+
+    pub fn on_answered(&mut self, now: Duration, claim: &Claim) {
+        let visits = &mut self.providers[usize::from(claim.provider)];
+        (visits.boot, visits.anchor_at) = (Some(claim.boot), None);
+        self.on_served(now, claim.provider);
     }
 
     pub fn on_served(&mut self, now: Duration, provider: ProviderId) {
@@ -179,7 +209,11 @@ impl ProviderVisits {
                 (Some(Summons::Asked), _) if !has_just_asked(view, provider) => {
                     if !self.has_socket(view, plan) {
                         // A busy maker asks before each trade, which is more often than sockets come.
-                        if self.visit(view, plan, provider, Errand::Listen, Priority::Question) {
+                        // Dials must not take what a poll will need of the budget.
+                        if plan.gate.has_plenty(view.now, provider)
+                            && !view.busy.contains(provider)
+                            && self.visit(view, plan, provider, Errand::Listen, Priority::Question)
+                        {
                             self.providers[usize::from(provider)].summons = None;
                         }
                     } else if self.may_ask(view, plan, provider) {
@@ -189,9 +223,15 @@ impl ProviderVisits {
                 }
                 (_, Some((errand, priority))) => {
                     let is_done = has_just_dialled(view, provider)
-                        || self.visit(view, plan, provider, errand, priority);
+                        || match priority {
+                            Priority::Question => {
+                                self.visit(view, plan, provider, errand, priority)
+                            }
+                            // The datagram has counted as this try.
+                            _ => plan.visit(view.now, provider, errand, priority),
+                        };
                     let visits = &mut self.providers[usize::from(provider)];
-                    visits.wanted.take_if(|_| is_done || priority != Priority::Question);
+                    visits.wanted.take_if(|_| is_done);
                     visits.summons = None;
                 }
                 // What this turn has planned is not yet in the view.
@@ -296,6 +336,7 @@ impl ProviderVisits {
     fn visit_for_calls(&mut self, view: &View, plan: &mut Plan) {
         let usable = view.roster.iter().filter(|&(id, watch)| {
             watch.is_heard(view.now)
+                && !view.busy.contains(id)
                 && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
                 && plan.gate.is_open(view.now, id, Priority::Routine)
                 && !connections(view, id).any(|peer| peer.nonce.is_some())
@@ -319,6 +360,11 @@ impl ProviderVisits {
         {
             return false;
         }
+        self.back_off(view, plan, provider);
+        true
+    }
+
+    fn back_off(&mut self, view: &View, plan: &mut Plan, provider: ProviderId) {
         let backoff = &mut self.providers[usize::from(provider)].backoff;
         let is_long_down =
             backoff.has_grown_to(LONGEST_RETRY) && seems_down(view.roster, view.now, provider);
@@ -326,7 +372,6 @@ impl ProviderVisits {
         if is_long_down {
             backoff.next = view.now + plan.rng.random_range(DOWN_RETRY);
         }
-        true
     }
 
     /// The earlier visits failed through the node's own outage, so they earn the provider no rest.
@@ -362,21 +407,20 @@ impl ProviderVisits {
             view.roster.owes_header(since) + self.wait_for_header(view, provider)
         });
         // The poll's own question has just earned the provider a rest, which the first visit skips.
-        let backoff = self.providers[usize::from(provider)].backoff;
+        let Visits { backoff, anchor_at, .. } = self.providers[usize::from(provider)];
         let is_urgent = self.owes_header_at_once(view, provider)
             && view.asks_by_datagram()
             && !watch.failed_to_prove
             && backoff.attempts == 0;
         let unproven = if is_urgent { Duration::ZERO } else { unproven };
-        let due = match watch.heard {
+        let overdue_at = watch.heard.map_or(Duration::ZERO, |heard| heard + self.ask_delay);
+        let due = match anchor_at {
+            _ if is_urgent => Duration::ZERO,
             // Providers stay connected to each other.
-            _ if matches!(view.needs, Needs::Provider { .. }) && member().is_none() => {
-                Duration::ZERO
-            }
-            Some(heard) => unproven.min(heard + self.ask_delay),
-            None => Duration::ZERO,
+            _ if matches!(view.needs, Needs::Provider { .. }) && member().is_none() => backoff.next,
+            Some(anchor_at) => anchor_at.min(unproven.max(backoff.next)),
+            None => overdue_at.min(unproven).max(backoff.next),
         };
-        let due = if is_urgent { due } else { due.max(backoff.next) };
         let is_under_way = |peer: &Peer| peer.nonce.is_some() || peer.headers.is_busy();
         if !plan.alarm.reached(view.now, due)
             || connections(view, provider).any(is_under_way)
@@ -386,21 +430,21 @@ impl ProviderVisits {
         }
         // A connection that has brought no heartbeat may be dead.
         let is_silent = watch.heard.is_some_and(|heard| view.now >= heard + ASK_DIRECTLY);
-        let wants_header = view.now >= unproven;
-        let visits = &mut self.providers[usize::from(provider)];
-        // One that has missed a datagram may be back with its UDP port closed, and relays may hide that.
-        let is_dialled = wants_header
-            || view.sendings.way(provider) != Some(Way::Datagram)
-            || visits.backoff.attempts > 0
-            || is_silent && member().is_some();
-        if !is_dialled {
-            visits.backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
-            return Some(false);
+        let (dead, wants_header) = (member().filter(|_| is_silent), view.now >= unproven);
+        let is_dialled = wants_header || dead.is_some() || !view.may_probe(provider);
+        if is_dialled {
+            plan.may_visit(view.now, provider, Priority::Routine).then_some(())?;
+            plan.actions.extend(dead.map(Action::Close));
+            self.visit(view, plan, provider, Errand::Listen, Priority::Routine);
+        } else {
+            // Relays will tell of its return, and a fleet that asked every second would fill its line just then.
+            if view.roster.ids().any(|it| is_heard(view.roster, view.now, it)) {
+                self.providers[usize::from(provider)].backoff.grow_to(LEAST_PROBE_GAP);
+            }
+            self.back_off(view, plan, provider);
         }
-        plan.may_visit(view.now, provider, Priority::Routine).then_some(())?;
-        plan.actions.extend(member().filter(|_| is_silent).map(Action::Close));
-        self.visit(view, plan, provider, Errand::Listen, Priority::Routine);
-        (!wants_header).then_some(true)
+        self.providers[usize::from(provider)].anchor_at = None;
+        (!wants_header).then_some(is_dialled)
     }
 
     /// Datagrams name a block with no connection to ask on. One provider is enough to give its header, so the
@@ -423,7 +467,8 @@ impl ProviderVisits {
         self.in_turn(view).filter(move |id| block(*id) == block(provider))
     }
 
-    /// Visits a few providers at random, preferring the unblamed that have signed the most work.
+    /// Visits a few providers at random, preferring the unblamed that have signed the most work, and then
+    /// those that are not busy.
     pub fn visit_some(&mut self, view: &View, plan: &mut Plan, count: usize, errand: Errand) {
         // The others may all be withholding, and a blamed one repaired. Its blocks prove themselves.
         let is_starved = matches!(view.needs, Needs::Lite(progress) if progress.is_starved);
@@ -439,17 +484,23 @@ impl ProviderVisits {
                 .chosen()
                 .any(|(id, peer)| peer.provider() == Some(provider) && is_in_use(id, peer))
         };
+        // These visits only add to the suppliers that the node has.
+        let can_wait = matches!(errand, Errand::Join | Errand::Fetch)
+            && view.peers.chosen().any(|(_, peer)| peer.is_member() && peer.kind == Kind::Relay);
         let usable = view.roster.iter().filter(|&(id, watch)| {
             (is_starved || watch.blamed.is_none())
                 && watch.is_heard(view.now)
                 && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
                 && plan.gate.is_open(view.now, id, Priority::Routine)
                 && !is_used(id)
+                && !(can_wait && view.busy.contains(id))
         });
         let reach =
             |tip: &Chain| view.target.fork_point(tip).filter(|_| !is_lookup).map(Chain::height);
-        let rank = |watch: &Watch| (watch.blamed.is_none(), watch.tip.as_ref().and_then(reach));
-        let mut ranked: Vec<_> = usable.map(|(id, watch)| (rank(watch), id)).collect();
+        let rank = |id, watch: &Watch| {
+            (watch.blamed.is_none(), watch.tip.as_ref().and_then(reach), !view.busy.contains(id))
+        };
+        let mut ranked: Vec<_> = usable.map(|(id, watch)| (rank(id, watch), id)).collect();
         ranked.shuffle(plan.rng);
         ranked.sort_by_key(|(rank, _)| std::cmp::Reverse(*rank));
         for (_, provider) in ranked.into_iter().take(count) {
