@@ -1,0 +1,73 @@
+//! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
+
+use crate::base::Error;
+use crate::keys::{Blank, Sign, Signer, Vault};
+
+pub(crate) struct Custody {
+    vault: Option<Vault>,
+    signer: Option<Signer>,
+    /// A [dry run](crate::wallet::Wallet::dry_run) is under way, whose signatures are blank.
+    pub is_dry_run: bool,
+    words_backed_up: bool,
+    has_extension: bool,
+}
+
+impl Custody {
+    /// It starts locked.
+    pub fn new(vault: Option<Vault>) -> Self {
+        let (signer, is_dry_run, words_backed_up, has_extension) = Default::default();
+        Self { vault, signer, is_dry_run, words_backed_up, has_extension }
+    }
+
+    pub fn vault(&self) -> Result<&Vault, Error> {
+        self.vault.as_ref().ok_or(Error::WatchOnly)
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.vault().is_ok_and(Vault::is_encrypted)
+    }
+
+    pub fn signer(&self) -> Result<&dyn Sign, Error> {
+        if self.is_dry_run {
+            return Ok(&Blank);
+        }
+        self.vault()?;
+        Ok(self.signer.as_ref().ok_or(Error::Locked)?)
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.vault.is_some() && self.signer.is_none()
+    }
+
+    pub fn unlock(&mut self, signer: Signer) {
+        self.signer = Some(signer);
+    }
+
+    /// Forgets the private keys, unless no passphrase guards them anyway.
+    pub fn lock(&mut self) {
+        if self.is_encrypted() {
+            self.signer = None;
+        }
+    }
+
+    pub fn into_signer(self) -> Option<Signer> {
+        self.signer
+    }
+
+    /// The seed is sealed, so this is noted when it is first open.
+    pub fn has_extension(&self) -> bool {
+        self.has_extension
+    }
+
+    pub fn note_extension(&mut self) {
+        self.has_extension = true;
+    }
+
+    pub fn words_backed_up(&self) -> bool {
+        self.words_backed_up || self.vault.is_none()
+    }
+
+    pub fn mark_words_backed_up(&mut self) {
+        self.words_backed_up = true;
+    }
+}

@@ -1,0 +1,240 @@
+//! All that one order signs: its transactions, each planned and checked on top of the earlier ones.
+//!
+//! Planning a series changes nothing in the wallet, signing it changes nothing either, and recording it
+//! can't fail. So an order is saved whole or not at all, and its preview needs nothing undone.
+
+use bitcoin::{OutPoint, Psbt, ScriptBuf, Transaction};
+use kestrel_ledger::{Payload, find_nonce};
+
+use crate::base::{Error, Ledger, Net};
+use crate::intents::{Offer, Presigned};
+use crate::keys::{Branch, KeyId, Ring, Sign};
+use crate::plans::{Checked, Gate, Later, Permit, Plan, Purse, Spendable};
+
+/// One transaction that has passed the gate, and the offer on its first output if it opens one.
+pub(crate) struct Step {
+    pub plan: Plan,
+    pub checked: Checked,
+    pub listing: Option<Listing>,
+}
+
+/// An offer without its signature. One that is to end is never signed without its ending.
+pub(crate) struct Listing {
+    pub offer: Offer,
+    pub ending: Option<Checked>,
+}
+
+#[derive(Default)]
+pub(crate) struct Series(Vec<Step>);
+
+impl Series {
+    /// A plan, and the transactions that it says are to follow. Those get the tag of `key`.
+    pub fn of(
+        purse: &Purse,
+        ledger: &dyn Ledger,
+        mut plan: Plan,
+        key: Option<&str>,
+    ) -> Result<Self, Error> {
+        let (later, mut series) = (std::mem::take(&mut plan.later), Self::default());
+        series.push(purse, ledger, plan)?;
+        match later {
+            Later::None => {}
+            Later::Parts(parts) => parts.append_to(&mut series, purse, ledger, key)?,
+            Later::Versions(versions) => versions.append_to(&mut series, purse, ledger)?,
+        }
+        Ok(series)
+    }
+
+    /// A saved plan with its saved offer and ending, checked again at the present block.
+    pub fn of_saved(
+        purse: &Purse,
+        ledger: &dyn Ledger,
+        plan: Plan,
+        listing: Option<(Offer, Option<Psbt>)>,
+    ) -> Result<Self, Error> {
+        let checked = Gate::new(purse, ledger).check_plan(&plan)?;
+        let gate = Gate::after(purse, ledger, [&checked]);
+        let listing = listing.map(|(offer, ending)| Listing::new(&gate, offer, ending));
+        Ok(Self(vec![Step { plan, listing: listing.transpose()?, checked }]))
+    }
+
+    pub fn steps(&self) -> &[Step] {
+        &self.0
+    }
+
+    pub fn first(&self) -> &Step {
+        &self.0[0]
+    }
+
+    pub fn last(&self) -> &Step {
+        &self.0[self.0.len() - 1]
+    }
+
+    pub fn fee(&self) -> u64 {
+        self.0.iter().map(|step| step.plan.funded.fee).sum()
+    }
+
+    /// Adds a transaction, which must spend the change of the one before, if there is one.
+    pub fn push(
+        &mut self,
+        purse: &Purse,
+        ledger: &dyn Ledger,
+        mut plan: Plan,
+    ) -> Result<(), Error> {
+        if !self.0.is_empty() {
+            let change = plan.funded.change.then(|| self.change_script(purse));
+            self.give_own_keys(purse, &mut plan.funded.psbt, change)?;
+        }
+        let checked = self.gate(purse, ledger).check_plan(&plan)?;
+        self.0.push(Step { plan, checked, listing: None });
+        let Step { plan, checked, .. } = self.last();
+        let Some((tokens, price)) = plan.offer else { return Ok(()) };
+        assert!(checked.moved.created.contains(&(0, tokens)), "an opening pays its offer first");
+        let lot = (OutPoint::new(checked.txid, 0), &checked.psbt().unsigned_tx.output[0]);
+        let payout = self.free_script(purse, Branch::CoinChange);
+        let offer = Offer::new(purse.network, lot, tokens, price, &payout);
+        // No chain holds both the sale and the ending, so those two may pay one key.
+        let mut ending = plan.ends.map(|end| purse.draft_ending(&offer, end)).transpose()?;
+        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(purse, psbt, None))?;
+        let listing = Listing::new(&self.gate(purse, ledger), offer, ending)?;
+        self.0.last_mut().expect("it was just added").listing = Some(listing);
+        Ok(())
+    }
+
+    fn gate<'a>(&'a self, purse: &'a Purse<'a>, ledger: &'a dyn Ledger) -> Gate<'a> {
+        Gate::after(purse, ledger, self.0.iter().map(|step| &step.checked))
+    }
+
+    /// Every planner takes the wallet's next keys, which stay the next until the series is recorded. So
+    /// this moves a transaction's new outputs past the keys that the earlier steps pay. Its last output
+    /// goes to `change`, if that is given.
+    fn give_own_keys(
+        &self,
+        purse: &Purse,
+        psbt: &mut Psbt,
+        change: Option<ScriptBuf>,
+    ) -> Result<(), Error> {
+        let tx = &mut psbt.unsigned_tx;
+        for branch in [Branch::TokenChange, Branch::Offer] {
+            let (next, free) = (purse.keys.next_script(branch), self.free_script(purse, branch));
+            let new = tx.output.iter_mut().filter(|output| output.script_pubkey == next);
+            new.for_each(|output| output.script_pubkey = free.clone());
+        }
+        if let Some((output, script)) = tx.output.last_mut().zip(change) {
+            output.script_pubkey = script;
+        }
+        if Payload::from_transaction(tx).is_ok() {
+            find_nonce(tx, purse.network.mark).map_err(Error::unsafe_because)?;
+        }
+        Ok(())
+    }
+
+    fn ring(&self, purse: &Purse, branch: Branch) -> Ring {
+        purse.keys.ring_after(branch, self.0.iter().flat_map(Step::paid_scripts))
+    }
+
+    fn free_script(&self, purse: &Purse, branch: Branch) -> ScriptBuf {
+        purse.keys.script(KeyId { branch, index: self.ring(purse, branch).next() })
+    }
+
+    /// As [`Purse::change_script`], for a transaction that rests on all of the steps.
+    fn change_script(&self, purse: &Purse) -> ScriptBuf {
+        let (branch, earlier) = (Branch::CoinChange, self.0.iter().map(Step::transaction));
+        let paid = earlier.flat_map(|tx| purse.keys.paid_by(tx)).filter(|it| it.branch == branch);
+        let index = self.ring(purse, branch).next_behind(paid.map(|key| key.index));
+        purse.keys.script(KeyId { branch, index })
+    }
+
+    pub fn sign<'a>(
+        self,
+        purse: &Purse,
+        permit: Permit<'a>,
+        signer: &dyn Sign,
+    ) -> Result<Signed<'a>, Error> {
+        let sign = |Step { plan, checked, listing }| {
+            let tx = checked.signed_by(permit, purse.keys, signer)?;
+            let listing = listing.map(|it| it.sign(purse, permit, signer)).transpose()?;
+            Ok(SignedStep { plan, checked, tx, listing })
+        };
+        Ok(Signed { steps: self.0.into_iter().map(sign).collect::<Result<_, _>>()?, permit })
+    }
+}
+
+impl Step {
+    pub fn transaction(&self) -> &Transaction {
+        &self.checked.psbt().unsigned_tx
+    }
+
+    /// One of its outputs, as the next step would spend it. None unless that is the wallet's.
+    pub fn output(&self, purse: &Purse, vout: usize) -> Option<Spendable> {
+        let output = self.transaction().output.get(vout)?;
+        let key = purse.keys.owner(&output.script_pubkey)?;
+        let outpoint = OutPoint::new(self.checked.txid, vout as u32);
+        let tokens = self.checked.tokens_on(outpoint.vout).0;
+        Some(Spendable::unconfirmed(outpoint, key, output.value.to_sat(), tokens))
+    }
+
+    /// Its last output, if that is its change in base coin.
+    pub fn change(&self, purse: &Purse) -> Option<Spendable> {
+        let last = self.transaction().output.len() - 1;
+        self.output(purse, last).filter(|_| self.plan.funded.change)
+    }
+
+    /// What its preview shows, before the fee. For an opening, that is what the offer trades.
+    pub fn legs(&self) -> Net {
+        let Net { tokens, coin } = self.checked.net;
+        match &self.listing {
+            Some(Listing { offer, .. }) => {
+                Net { tokens: -i128::from(offer.tokens.0), coin: offer.price.into() }
+            }
+            None => Net { tokens, coin: coin + i128::from(self.plan.funded.fee) },
+        }
+    }
+
+    /// Those that its transaction, its offer and its ending pay.
+    pub fn paid_scripts(&self) -> impl Iterator<Item = ScriptBuf> {
+        let ending = self.listing.iter().flat_map(|listing| &listing.ending);
+        let transactions = [&self.checked].into_iter().chain(ending);
+        let outputs = transactions.flat_map(|it| it.psbt().unsigned_tx.output.iter().cloned());
+        let payout = self.listing.iter().map(|listing| listing.offer.payout());
+        outputs.chain(payout).map(|output| output.script_pubkey)
+    }
+}
+
+impl Listing {
+    pub fn new(gate: &Gate, offer: Offer, ending: Option<Psbt>) -> Result<Self, Error> {
+        Ok(Self { offer, ending: ending.map(|psbt| gate.check_kept_back(psbt)).transpose()? })
+    }
+
+    pub fn sign(
+        self,
+        purse: &Purse,
+        permit: Permit,
+        signer: &dyn Sign,
+    ) -> Result<SignedListing, Error> {
+        let key = purse.keys.owner(&self.offer.prevout().script_pubkey);
+        let offer = key.and_then(|key| self.offer.signed_by(purse.network, signer, key));
+        let sign = |checked| Presigned::of(permit, checked, purse.keys, signer);
+        Ok(SignedListing {
+            offer: offer.ok_or_else(|| Error::unsafe_because("the offer has no signature"))?,
+            ending: self.ending.map(sign).transpose()?,
+        })
+    }
+}
+
+pub(crate) struct SignedListing {
+    pub offer: Offer,
+    pub ending: Option<Presigned>,
+}
+
+pub(crate) struct SignedStep {
+    pub plan: Plan,
+    pub checked: Checked,
+    pub tx: Transaction,
+    pub listing: Option<SignedListing>,
+}
+
+pub(crate) struct Signed<'a> {
+    pub steps: Vec<SignedStep>,
+    pub permit: Permit<'a>,
+}

@@ -1,0 +1,335 @@
+//! The one path of the wallet's orders: look up the key, plan, check, and then preview or sign.
+
+use bitcoin::OutPoint;
+
+use crate::api::{Outcome, Placement, Preview, Units};
+use crate::base::{Error, Ledger, PreviewKey, Side, Terms};
+use crate::history::Relisting;
+use crate::intents::{Action, Item, Order, Quoting, Role};
+use crate::plans::{Funding, Permit, Plan, Series, Signed, SignedListing, SignedStep};
+use crate::storage::Record;
+use crate::wallet::Wallet;
+use crate::wallet::order::preview;
+
+/// All that an order would do, checked and unsigned. It holds the wallet, so nothing can change between
+/// its plan and its signatures, and dropping it leaves the order undone.
+pub struct Proposal<'a> {
+    wallet: &'a mut Wallet,
+    ledger: &'a dyn Ledger,
+    /// Unix seconds, for the history.
+    time: u64,
+    order: &'a Order,
+    work: Work<'a>,
+}
+
+enum Work<'a> {
+    /// The order's key has made this item, in this copy of the wallet or another.
+    Repeat(u64),
+    /// This item has taken the order's offer, under another key or none.
+    Taken(u64),
+    /// The key's order already waits for its signer, under this number.
+    Waiting(u64, Series),
+    /// It ends a live quote, which takes no transaction.
+    Withdrawal(u64),
+    /// It cancels a limit order.
+    Stop(u64),
+    /// With the coin that the order's key names, or should.
+    New(Series, Option<OutPoint>, Permit<'a>),
+    /// It posts or changes live quotes. A repeat lists nothing.
+    Quotes(&'a Quoting, Option<Relisting>),
+}
+
+impl<'a> Proposal<'a> {
+    /// It refuses as the order would, except for a lock and for what was `agreed`.
+    pub fn new(
+        wallet: &'a mut Wallet,
+        ledger: &'a dyn Ledger,
+        time: u64,
+        order: &'a Order,
+    ) -> Result<Self, Error> {
+        let work = match &order.action {
+            Action::Quote(quoting) => {
+                Work::Quotes(quoting, quoting.plan(wallet, (ledger, time), order.key.as_deref())?)
+            }
+            _ => match Work::found_by_key(wallet, ledger, time, order)? {
+                Some(work) => work,
+                None => Work::planned(wallet, ledger, time, order)?,
+            },
+        };
+        Ok(Self { wallet, ledger, time, order, work })
+    }
+
+    pub fn wallet(&mut self) -> &mut Wallet {
+        self.wallet
+    }
+
+    /// Whether its key has placed it before.
+    pub fn is_repeat(&self) -> bool {
+        matches!(self.work, Work::Repeat(_) | Work::Quotes(_, None))
+    }
+
+    /// What it would change among the wallet's listings, if it makes an offer or a quote.
+    pub fn listed(&self) -> Option<Relisting> {
+        match &self.work {
+            Work::Repeat(_) => None,
+            Work::Quotes(_, listed) => listed.clone(),
+            _ => self.order.listed_offer(self.wallet),
+        }
+    }
+
+    pub fn preview(&mut self) -> Result<Preview, Error> {
+        let Self { wallet, ledger, time, order, work } = self;
+        let (ledger, key, action) = (*ledger, order.key.as_deref(), order.action.tidied());
+        let (series, coin) = match &*work {
+            Work::Repeat(id) | Work::Taken(id) => {
+                return preview::of_repeat(wallet, ledger, *id, order);
+            }
+            Work::Withdrawal(_) => {
+                return Ok(Preview::new(ledger.block(), Units(0), Units(0), Units(0)));
+            }
+            Work::Stop(id) => {
+                let dry_run = Order { dry_run: true, ..order.clone() };
+                return match wallet.cancel_order(ledger, *time, *id, &dry_run)? {
+                    Outcome::Preview(preview) => Ok(preview),
+                    Outcome::Placed(_) => unreachable!("a dry run places nothing"),
+                };
+            }
+            Work::Quotes(quoting, Some(_)) => return quoting.preview(wallet, (ledger, *time)),
+            Work::Quotes(quoting, None) => {
+                let items = quoting.place(wallet, (ledger, *time), key)?;
+                return Ok(Preview::of_posted(ledger.block(), &items));
+            }
+            Work::Waiting(_, series) => (series, None),
+            Work::New(series, coin, _) => (series, *coin),
+        };
+        let key =
+            wallet.preview_key(key, coin, &action).amending(wallet.purse().hash_amended(&action));
+        let psbt =
+            wallet.purse().with_key_origins(series.first().checked.psbt().clone()).to_string();
+        let mut preview = preview::of_series(wallet, ledger, &action, series);
+        if let Work::Waiting(number, _) = work {
+            preview.advice.warn(format!(
+                "This order already waits for its signature, as unsigned order {number}. To change its fee, discard that first."
+            ));
+        }
+        Ok(Preview { key: Some(key), psbt: Some(psbt), ..preview })
+    }
+
+    /// Signs the order, or in a watch-only wallet saves it for its signer. `may_cross` is saved with it
+    /// for the caller, which compares an offer with the book.
+    pub fn place(self, may_cross: bool) -> Result<Placement, Error> {
+        self.require_agreed()?;
+        let Self { wallet, ledger, time, order, work } = self;
+        let id = match work {
+            Work::Repeat(id) => id,
+            Work::Taken(id) => order.bind_key(wallet, id),
+            Work::Waiting(number, _) => {
+                return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
+            }
+            Work::Withdrawal(id) => {
+                wallet.withdraw(id)?;
+                order.conclude(wallet, id)
+            }
+            Work::Stop(id) => {
+                wallet.cancel_order(ledger, time, id, order)?;
+                order.bind_key(wallet, id)
+            }
+            Work::Quotes(quoting, _) => {
+                let items = quoting.place(wallet, (ledger, time), order.key.as_deref())?;
+                return Ok(quoting.reply(items));
+            }
+            Work::New(series, ..) if wallet.vault().is_err() => {
+                let number = wallet.prepare(time, (order, may_cross), &series)?;
+                return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
+            }
+            Work::New(series, _, permit) => series
+                .sign(&wallet.purse(), permit, wallet.custody.signer()?)?
+                .place(wallet, time, order),
+        };
+        Ok(Outcome::Placed(wallet.activity(id)?).into())
+    }
+
+    fn require_agreed(&self) -> Result<(), Error> {
+        let Self { wallet, ledger, order, .. } = self;
+        match &self.work {
+            Work::New(series, ..) | Work::Waiting(_, series) => {
+                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
+                let preview = preview::of_series(wallet, *ledger, &order.action.tidied(), series);
+                order.agreed.allows(&preview, is_sweep)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl<'a> Work<'a> {
+    /// What the order's key has done already, if anything.
+    fn found_by_key(
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> Result<Option<Self>, Error> {
+        let key = order.key.as_deref();
+        wallet.waiting.require_same_action(key, &order.action)?;
+        if let Some(id) = order.item_of_key(wallet)? {
+            if let Some((batch, key)) = order.batch_elsewhere(wallet)?.zip(key)
+                && !wallet.batches.contains(&batch)
+            {
+                wallet.adopt_batch(batch, key);
+            }
+            wallet.batches.require_whole(id)?;
+            return Ok(Some(Self::Repeat(id)));
+        }
+        let Some((number, prepared)) = wallet.waiting.under(key) else { return Ok(None) };
+        prepared.is_for(order).then_some(()).ok_or(Error::KeyReused)?;
+        wallet.ready_to_sign(ledger)?;
+        // A repeat gives the same PSBTs at any fee rate, unless those are stale.
+        let series = wallet.waiting.get(number)?.check_again(&wallet.purse(), ledger, time);
+        Ok(series.ok().map(|series| Self::Waiting(number, series)))
+    }
+
+    fn planned(
+        wallet: &mut Wallet,
+        ledger: &'a dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> Result<Self, Error> {
+        let key = order.key.as_deref();
+        wallet.fee_rate(order.fee_rate)?;
+        match &order.action {
+            &Action::Cancel(id) if wallet.limit_orders.contains(id) => return Ok(Self::Stop(id)),
+            &Action::Cancel(id) if wallet.activities.get(id)?.txs.is_empty() => {
+                return Ok(Self::Withdrawal(id));
+            }
+            Action::Take(offer) if let Some(id) = wallet.reader().purchase_of(offer) => {
+                let figures = preview::of_item(wallet, ledger, id)?;
+                return order.agreed.allows(&figures, false).map(|()| Self::Taken(id)).map_err(
+                    |_| {
+                        Error::Changed(format!(
+                            "item {id} has already taken this offer, for more than was agreed"
+                        ))
+                    },
+                );
+            }
+            _ => {}
+        }
+        let permit = wallet.permit(ledger)?;
+        let fund = |wallet: &Wallet, wanted| order.plan(wallet, ledger, time, wanted);
+        let is_unbound = !order.action.is_amendment() && PreviewKey::binding_of(key).is_none();
+        let Funding { order: plan, coin, .. } = match is_unbound {
+            true if order.dry_run => wallet.fund_for_new_key(&order.action.tidied(), fund)?,
+            true => wallet.fund_anew(&order.action.tidied(), fund)?,
+            false => fund(wallet, None)?,
+        };
+        Ok(Self::New(Series::of(&wallet.purse(), ledger, plan, key)?, coin, permit))
+    }
+}
+
+impl Order {
+    /// The wallet's listings with the offer that it makes. None also for amounts that will be refused.
+    pub fn listed_offer(&self, wallet: &Wallet) -> Option<Relisting> {
+        let (tokens, price) = self.action.offer()?;
+        Some(wallet.listed_by_adding(Terms::new(Side::Sell, tokens, price).ok()?))
+    }
+}
+
+impl Signed<'_> {
+    /// Records it as all that `order` does, whoever has signed it. It gives the first item.
+    pub(crate) fn place(self, wallet: &mut Wallet, time: u64, order: &Order) -> u64 {
+        let first = self.first();
+        let (stops, is_new) = (first.stops.clone(), first.opens_item());
+        let ended = wallet.listings().orders_ended_by(&first.funded.psbt.unsigned_tx);
+        let ids = self.record(wallet, time);
+        order.describe(wallet, &ids, is_new);
+        wallet.leave_to_owner(&stops);
+        ended.into_iter().for_each(|order| wallet.end_order(order));
+        let stands_for = |it: &u64| wallet.postings.get(*it).is_some_and(|it| it.item == ids[0]);
+        let quote = wallet.postings.of_item(ids[0]).filter(stands_for);
+        if let (Action::Cancel(_), Some(quote)) = (&order.action, quote) {
+            // The swap was the quote's last fill, and its failure must not bring that back.
+            wallet.end_quote(quote);
+        }
+        order.conclude(wallet, ids[0])
+    }
+}
+
+impl SignedListing {
+    /// Gives the offer to its item.
+    pub fn record(self, wallet: &mut Wallet, id: u64) {
+        let Self { offer, ending } = self;
+        if let Some(ending) = ending {
+            wallet.issue_paid_keys(&ending.tx);
+            wallet.record(Record::Ending(ending.into()));
+        }
+        let payee = wallet.keys.owner(&offer.payout().script_pubkey);
+        payee.into_iter().for_each(|key| wallet.issue(key));
+        wallet.record(Record::Listed { id, outpoint: offer.outpoint, offer: Some(offer) });
+        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
+        wallet.announce_again(id);
+    }
+}
+
+impl Signed<'_> {
+    pub fn first(&self) -> &Plan {
+        &self.steps[0].plan
+    }
+
+    /// Records every step and queues it for after the save. It gives their items.
+    pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
+        let mut plans = self.steps.iter().map(|step| &step.plan);
+        let ordered = plans.find(|plan| plan.role == Role::Cancel).map(|plan| plan.funded.rate);
+        let mut ids = Vec::new();
+        for SignedStep { plan, checked, tx, listing } in self.steps {
+            let made = checked.made(plan.funded.fee, plan.funded.change);
+            let id = wallet.item_for(time, &plan.item);
+            wallet.enter(id, plan.role, tx, made, checked.moved);
+            listing.into_iter().for_each(|listing| listing.record(wallet, id));
+            plan.record_effects(wallet, id);
+            ids.push(id);
+        }
+        wallet.reconcile_with(self.permit, &ids, ordered);
+        ids
+    }
+}
+
+impl Plan {
+    /// Records what it means beyond its transaction, which item `id` has.
+    pub(crate) fn record_effects(&self, wallet: &mut Wallet, id: u64) {
+        if self.is_sweep {
+            wallet.record(Record::Swept { id });
+        }
+        self.stops.iter().for_each(|&id| wallet.record(Record::Abandoned { id }));
+    }
+
+    pub(crate) fn opens_item(&self) -> bool {
+        matches!(self.item, Item::New { .. })
+    }
+}
+
+impl Wallet {
+    /// Previews an order or carries it out, for a caller that has no book to compare it with and no
+    /// outside signer. `time` is in Unix seconds.
+    pub fn place(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> Result<Outcome, Error> {
+        if let Action::Quote(_) = order.action {
+            return Err(Error::BookUnknown);
+        }
+        let mut proposal = Proposal::new(self, ledger, time, order)?;
+        if order.dry_run {
+            return proposal.preview().map(Outcome::Preview);
+        }
+        if matches!(proposal.work, Work::New(..) | Work::Waiting(..)) {
+            proposal.wallet.vault()?;
+        }
+        match proposal.place(false)? {
+            Placement::Done(outcome) => Ok(*outcome),
+            Placement::Unsigned(_) => Err(Error::WatchOnly),
+            Placement::Quotes(_) => unreachable!("quotes were refused above"),
+        }
+    }
+}
