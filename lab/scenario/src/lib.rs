@@ -28,7 +28,7 @@ pub use action::{
     Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent, RpcCall, RpcFailure,
     RpcFault,
 };
-pub use check::{Checker, Truth};
+pub use check::{Checker, FLEET_WALLET, Truth};
 pub use file::ScenarioError;
 pub use homes::{Home, Homes, Router, Tcp, Wallets};
 pub use lie::{Lie, Lying};

@@ -12,11 +12,11 @@ use bitcoin::hashes::Hash as _;
 use kestrel_chain::{Bundle, Chain};
 use kestrel_reference::{Accounts, Validator};
 use kestrel_scenario::{
-    self as scenario, Action, Checker, Hash, Host, HostEvent, Millis, Observation, Reply, Report,
-    Seen, Timeline,
+    self as scenario, Action, Checker, FLEET_WALLET, Hash, Host, HostEvent, Millis, Observation,
+    Reply, Report, Seen, Timeline,
 };
-use kestrel_traffic::{Block, Origin};
-use kestrel_wallet::Offer;
+use kestrel_traffic::{Block, Origin, Payment};
+use kestrel_wallet::{Offer, Wallet};
 
 use crate::computer::{Computer, Event, Note};
 use crate::engine::{Engine, HostId, Nanos};
@@ -49,6 +49,8 @@ pub struct Director<'a> {
     stopwatch: Stopwatch,
     early_copies: f64,
     wallet_movements: usize,
+    /// The copy of the fleet's wallet that gives out addresses, once it has been paid.
+    payee: Option<Box<Wallet>>,
     market: market::Market,
     provider_loads: Vec<Load>,
     monitor_loads: Vec<Load>,
@@ -104,6 +106,7 @@ impl<'a> Director<'a> {
             stopwatch: Stopwatch::default(),
             early_copies: 0.0,
             wallet_movements: 0,
+            payee: None,
             market: Default::default(),
             provider_loads: Vec::new(),
             monitor_loads: Vec::new(),
@@ -183,6 +186,13 @@ impl<'a> Director<'a> {
                 self.publish(&blocks)?;
                 self.observe(at, Seen::Did { step: index });
             }
+            &Action::Host(Host::Node(node), HostEvent::Fund {})
+                if self.world.wallets.is_some() && node >= self.world.traders =>
+            {
+                self.run_until(at)?;
+                self.pay_fleet(index)?;
+                self.observe(at, Seen::Did { step: index });
+            }
             Action::Host(host, event) => {
                 let id = self.world.id(*host);
                 let moves = matches!(
@@ -211,6 +221,22 @@ impl<'a> Director<'a> {
                 self.engine.inject(id, at, strike);
             }
         }
+        Ok(())
+    }
+
+    /// Pays base coin to the wallet that the whole fleet has.
+    fn pay_fleet(&mut self, step: usize) -> Result<()> {
+        if let (None, Some(common)) = (&self.payee, &self.world.wallets) {
+            let wallet = self.payee.insert(Box::new(common.create(0, &self.world)));
+            self.accounts.enrol(FLEET_WALLET, &wallet.info().descriptors)?;
+        }
+        let payee = self.payee.as_mut().context("the fleet has no wallet")?;
+        let script = payee.receive(step.is_multiple_of(2)).coin_script;
+        self.miners.full_node.faucet(&[Payment {
+            script,
+            sats: 10_000 + step as u64,
+            tokens: 0,
+        }])?;
         Ok(())
     }
 

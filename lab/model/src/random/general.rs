@@ -68,7 +68,7 @@ fn introducers(storm: &mut Storm) {
     storm.heal();
 }
 
-fn homes(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
+pub fn homes(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
     use Router::{Mapping, NoUdp, Open, Punchable, RandomPorts};
     let tuning = swarm(timeline, rng);
     let lines = vec!["random".to_owned()];

@@ -7,7 +7,9 @@ use kestrel_scenario::Timeline;
 use rand_chacha::ChaCha8Rng;
 
 use super::storm::Storm;
-use super::{crowds, forgers, general, markets, providers, releases, runs, shares, wallets};
+use super::{
+    crowds, deposits, forgers, general, markets, providers, releases, runs, shares, wallets,
+};
 use crate::{Proofs, Stores};
 
 /// Which faults a seed is spent on.
@@ -66,6 +68,7 @@ impl Mix {
         wallets::OLD_FOLDERS,
         general::HOMES,
         general::INTRODUCERS,
+        deposits::DEPOSITS,
         markets::MARKET,
         runs::RUNS,
         runs::NAMES,

@@ -4,6 +4,7 @@
 //! snapshots, retargets and the log's cap, and still costs only milliseconds.
 
 mod crowds;
+mod deposits;
 mod forgers;
 mod general;
 mod markets;

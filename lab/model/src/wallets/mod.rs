@@ -2,7 +2,7 @@
 //! for base coin, which goes over the swarm.
 //!
 //! All nodes have a copy of one wallet, since deriving a ring takes 160 ms. It has handed out
-//! addresses and is never paid, so its balances are zero and it needs no store.
+//! addresses and is paid only base coin, so it needs no store.
 
 mod archive;
 mod open;
@@ -48,12 +48,16 @@ impl Common {
         Self { network, files: Mutex::default(), answers: Answers::default() }
     }
 
+    /// Another copy, which begins at this height.
+    pub fn create(&self, height: u32, world: &World) -> Wallet {
+        let secret = world.draw("common wallet", 0, 0);
+        trader::wallet_of(secret, "passphrase", self.network, Origin::New { height })
+    }
+
     /// Opens a node's wallet, which at its first start is as old as its ledger. It stays locked.
     fn open(&self, file: &mut WalletFile, tip: &Chain, world: &World) -> Wallet {
         let make = || {
-            let origin = Origin::New { height: tip.height() };
-            let secret = world.draw("common wallet", 0, 0);
-            let mut wallet = trader::wallet_of(secret, "passphrase", self.network, origin);
+            let mut wallet = self.create(tip.height(), world);
             wallet.receive(false);
             wallet.follow(&Headers { tip, is_synced: true, world });
             let mut file = WalletFile::default();

@@ -31,6 +31,9 @@ use crate::{
     WalletBalance, summary::raise,
 };
 
+/// The number of the one wallet of which all nodes of a modelled home world have a copy, apart from the traders.
+pub const FLEET_WALLET: u32 = u32::MAX - 1;
+
 /// Checks a stream of observations in memory that does not grow with the number of replies.
 pub struct Checker<'a> {
     judge: Judge<'a>,
@@ -60,7 +63,10 @@ impl<'a> Checker<'a> {
         let mut judge = Judge::new(timeline);
         judge.meter.summary.nodes = nodes.iter().flatten().count() as u64;
         judge.meter.awaits_wallets = timeline.awaits_wallets();
-        let (wallets, movements) = (timeline.wallets(), Movements::default());
+        let (mut wallets, movements) = (timeline.wallets(), Movements::default());
+        if timeline.mode == crate::Mode::Model && timeline.awaits_wallets() {
+            wallets.range_mut(timeline.world.traders..).for_each(|(_, it)| *it = FLEET_WALLET);
+        }
         let (first_lies, purchases) = (FirstLies::new(timeline), Purchases::default());
         Checker { judge, first_lies, wallets, movements, purchases, nodes }
     }
