@@ -75,4 +75,31 @@ Evidence that could be sent, with the root, the path and the block, was built an
 The first plan had a storage trait and a chain to check pieces against, as 0.6.0's segments had. Putting the parent's hash in each piece removed both, and rewinding too: the index walks down from any block's id. A merge is due as soon as its blocks are there, and
 counts some blocks later. Letting a root choose its own peaks would have needed no depths, but a liar could then sign tables that nobody else has, which can't be disputed.
 
-RESULTS
+## Results
+
+| For 2,500 keys and 20 coins, in KB | The spike | Built | Of that, from a provider |
+|---|---|---|---|
+| Stored for a block | 12.3 | 12.6 | |
+| A nap | 30 | 119 | 0.3 |
+| A night | 498 | 623 | 40 |
+| A weekend | 3,242 | 2,584 | 139 |
+| Three weeks | 1,799 | 2,646 | 1,779 |
+| Two years | 6,141 | 7,612 | 6,743 |
+
+The aims were 600 KB for a night and 8 MB for a restore, so the night misses by 4%. About 240 KB of it is the 21 newest blocks, which are in no merged table yet and come whole. With 1,000 keys an era's opening is 139 KB in place of 285, and a night is the same.
+
+**A night costs one provider 40 KB, where the aim was 600 bytes.** That aim had relays serve the openings, which would show a stranger 16 bits of each coin. It is about half of what 0.6.0's lookups cost all 14 together, and needs one connection in place of 14.
+But if 200,000 wallets wake from a night at once, each provider sends 570 MB, which its ration of 4 MB/s spreads over a calculated 143 s. Three quarters of it is for coins, which no sketch covers. A wallet with 300 coins takes 243 KB.
+
+The first full run gave 9.3 MB for two years. The benchmark had planted the busiest key of all in the wallet, by using one seed twice, and its root began at a multiple of 15,360, which leaves up to seven more peaks at the low end. Each of those costs
+a restore 400 KB, so a provider should begin at a multiple of 122,880.
+
+A merge takes about 230 ns an entry, against the spike's 90, which had no checksums, pages or inputs to decode. It was not tuned: the largest merge takes minutes and has 16 hours.
+
+## How it is tested
+
+The tests keep a naive list of every hit of a chain of 19,700 blocks, and a forger that builds tries with none of the pieces' code. It corrupts one range in one of eight ways, and the dispute is run as a relay would run it, against an honest index that has dropped all that it may.
+A false entry, cell or block must convict its author, a malformed object must leave it convicted or owing, and the honest side must never be either.
+
+That found one fault: a dispute could need a block that no object at hand named, so no relay would have fetched it. Fourteen faults were then planted in the crate, and five survived. Four showed missing tests, among them an entry beyond its range, which
+would have reached a panic. The fifth showed a guard that did nothing of use, which was removed.

@@ -206,6 +206,12 @@ fn every_promise_holds_under_random_faults_on_lossy_lines_behind_routers() {
 }
 
 #[test]
+fn one_honest_provider_shows_every_deposit_among_false_indexes() {
+    let outcomes = family("deposits", 0..20);
+    assert!(outcomes.iter().all(|outcome| outcome.wallet_movements >= 2));
+}
+
+#[test]
 fn a_minority_that_babbles_stops_nobody() {
     // In the last, a babbler keeps changing the tip of a node that no relay can give an old block.
     family("babble", (0..60).chain([41_008_057]));

@@ -42,7 +42,13 @@ fn plan(storm: &mut Storm) {
         }
     }
     (0..storm.rng.random_range(2..8)).for_each(|_| deposit(storm));
-    storm.rage(&[Storm::fork, take_back, leap, absence, outage]);
+    storm.rage(&[
+        Storm::fork,
+        |it, at| take_back(it, at),
+        |it, at| leap(it, at),
+        |it, at| it.absence(at, 4_000..90_000),
+        |it, at| outage(it, at),
+    ]);
     storm.start_the_rest();
     storm.heal();
 }
@@ -91,10 +97,6 @@ fn take_back(storm: &mut Storm, at: Millis) {
 fn leap(storm: &mut Storm, at: Millis) {
     let blocks = storm.pick(&[14, 20, 45]);
     storm.mine(at, blocks, BlockSize::Empty);
-}
-
-fn absence(storm: &mut Storm, at: Millis) {
-    storm.absence(at, 4_000..90_000);
 }
 
 fn outage(storm: &mut Storm, at: Millis) {
