@@ -162,7 +162,8 @@ impl Network {
             && self.revoked.is_empty()
             && self.roster.monitors.is_empty();
         let signs_index = self.signatures.iter().any(|it| it.index.is_some());
-        let version = match (self.roster.poll_window, signs_index || self.keys.is_some(), is_plain) {
+        let version = match (self.roster.poll_window, signs_index || self.keys.is_some(), is_plain)
+        {
             (0, false, true) => 1,
             (0, false, false) => 2,
             _ => VERSION,
