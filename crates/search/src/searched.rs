@@ -4,9 +4,12 @@
 //! returns or joins with the root that the others have signed costs no search. An entry passes from children
 //! to their parent, but never the other way: a false table may stand above true children.
 
+use std::collections::BTreeMap;
+
 use kestrel_index::{Hash, Link, Range};
 use serde::{Deserialize, Serialize};
 
+use crate::ProviderKey;
 use crate::limits::MAX_SEARCHED_LINKS;
 
 /// The blocks on each side of the genesis are searched apart, also where one table has both.
@@ -18,55 +21,67 @@ pub enum Side {
 
 type Entry = (Side, Range, Hash);
 
-/// In the order of their last blocks, so that a new block changes only the end.
-#[derive(Clone, Default)]
-pub(crate) struct Searched(Vec<Entry>);
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Searched {
+    /// In the order of their last blocks, so that a new block changes only the end.
+    entries: Vec<Entry>,
+    /// The providers that have passed blocks by a release's pinned root, each with that root's hash.
+    pub stand_ins: BTreeMap<ProviderKey, Hash>,
+}
 
 /// What the wallet's file adds to the entries that it has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchedChange {
     kept: usize,
     added: Vec<Entry>,
+    stand_ins: BTreeMap<ProviderKey, Hash>,
 }
 
 impl Searched {
     pub fn contains(&self, side: Side, link: Link) -> bool {
-        self.0.contains(&(side, link.range, link.hash))
+        self.entries.contains(&(side, link.range, link.hash))
     }
 
     /// The searched ranges that lie in `range` and are smaller.
     pub fn within(&self, side: Side, range: Range) -> impl Iterator<Item = Range> {
-        let own = self.0.iter().filter(move |entry| entry.0 == side).map(|entry| entry.1);
+        let own = self.entries.iter().filter(move |entry| entry.0 == side).map(|entry| entry.1);
         own.filter(move |&it| it != range && range.holds(it))
     }
 
     /// Notes a link, in place of those of its `children` that were noted.
     pub fn insert(&mut self, side: Side, link: Link, children: &[Link]) {
         // Liars can leave any number of entries behind, and to forget them only costs a search.
-        if self.0.len() >= MAX_SEARCHED_LINKS {
-            self.0.clear();
+        if self.entries.len() >= MAX_SEARCHED_LINKS {
+            self.entries.clear();
         }
         let entry = |link: &Link| (side, link.range, link.hash);
-        self.0.retain(|it| children.iter().chain([&link]).all(|link| entry(link) != *it));
-        let place = self.0.partition_point(|it| (it.0, it.1.last()) <= (side, link.range.last()));
-        self.0.insert(place, entry(&link));
+        self.entries.retain(|it| children.iter().chain([&link]).all(|link| entry(link) != *it));
+        let place =
+            self.entries.partition_point(|it| (it.0, it.1.last()) <= (side, link.range.last()));
+        self.entries.insert(place, entry(&link));
     }
 
     pub fn forget_within(&mut self, side: Side, range: Range) {
-        self.0.retain(|entry| entry.0 != side || entry.1 == range || !range.holds(entry.1));
+        self.entries.retain(|entry| entry.0 != side || entry.1 == range || !range.holds(entry.1));
     }
 
     pub fn forget_above(&mut self, side: Side, height: u32) {
-        self.0.retain(|entry| entry.0 != side || entry.1.last() <= height);
+        self.entries.retain(|entry| entry.0 != side || entry.1.last() <= height);
     }
 
     pub fn change_since(&self, earlier: &Self) -> Option<SearchedChange> {
-        let kept = self.0.iter().zip(&earlier.0).take_while(|(own, old)| own == old).count();
-        (self.0 != earlier.0).then(|| SearchedChange { kept, added: self.0[kept..].to_vec() })
+        let kept =
+            self.entries.iter().zip(&earlier.entries).take_while(|(own, old)| own == old).count();
+        (self != earlier).then(|| SearchedChange {
+            kept,
+            added: self.entries[kept..].to_vec(),
+            stand_ins: self.stand_ins.clone(),
+        })
     }
 
-    pub fn apply(&mut self, SearchedChange { kept, added }: SearchedChange) {
-        self.0.truncate(kept);
-        self.0.extend(added);
+    pub fn apply(&mut self, SearchedChange { kept, added, stand_ins }: SearchedChange) {
+        self.entries.truncate(kept);
+        self.entries.extend(added);
+        self.stand_ins = stand_ins;
     }
 }

@@ -21,6 +21,8 @@ pub struct Situation {
     /// The height that the ledger is catching up to.
     pub target: u32,
     pub providers: Vec<Provider>,
+    /// The root that the node's release pins.
+    pub pin: Option<Root>,
 }
 
 /// What the search reads of a row in the table of providers.

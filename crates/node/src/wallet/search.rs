@@ -57,7 +57,9 @@ async fn look(purse: &Purse) -> Option<Situation> {
     let look = purse.look(|outlook, reports| {
         let online_since = purse.0.handle.view().attendance.online_since;
         let is_metered = purse.0.handle.config().metered;
-        outlook.for_search(reports, purse.attended_at(), online_since, is_metered)
+        let pin = purse.0.handle.index_pin().map(|pin| pin.root);
+        let situation = outlook.for_search(reports, purse.attended_at(), online_since, is_metered);
+        Situation { pin, ..situation }
     });
     look.await
 }

@@ -156,12 +156,17 @@ impl Search {
         genesis: u32,
     ) -> Option<Vec<ProviderKey>> {
         providers.sort_unstable();
-        let start = self.start(genesis);
-        let is_new = |key: &&_| !self.enrolled.is_empty() && !self.enrolled.contains(key);
-        for key in providers.iter().filter(is_new) {
-            self.position.cursors.insert(*key, start.min(self.position.front));
+        for &key in &providers {
+            if !self.enrolled.is_empty() && !self.enrolled.contains(&key) {
+                self.start_again(key, genesis);
+            }
         }
         (providers != self.enrolled && !providers.is_empty()).then_some(providers)
+    }
+
+    /// Counts nothing as searched with `provider`.
+    pub(crate) fn start_again(&mut self, provider: ProviderKey, genesis: u32) {
+        self.position.cursors.insert(provider, self.start(genesis).min(self.position.front));
     }
 
     /// The first of the blocks that a file with no completeness may count as searched, though

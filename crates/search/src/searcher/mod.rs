@@ -14,6 +14,7 @@ mod later;
 mod objects;
 mod older;
 mod patience;
+mod pinned;
 mod pool;
 mod reading;
 mod short_gap;
@@ -47,6 +48,8 @@ pub struct Searcher {
     signers: BTreeMap<ProviderKey, Signer>,
     preferences: Preferences,
     short_gap: ShortGap,
+    /// A pinned root under which a hit has proved false.
+    false_pin: Option<Root>,
     /// A restore has been searching the blocks before the genesis.
     older_search: Since,
     /// A height that some provider has reached, and since when others have not.
@@ -125,11 +128,13 @@ impl Searcher {
                     .or_default()
                     .amend(provider, ledger.block().height);
             }
+            situation.pin.take_if(|pin| self.false_pin == Some(*pin));
             let mut turn = Turn::new(wallet, ledger, &situation);
             (turn.is_wanted, self.has_moved) = (is_wanted, false);
             self.alarms.clear();
             self.fetcher.objects.begin_round();
             let before = standing(&turn);
+            pinned::end_stand_ins(&mut turn);
             turn.is_ready &= !self.search_older(&mut turn);
             self.search_later(&mut turn);
             if !self.has_moved && standing(&turn) == before {
@@ -160,9 +165,10 @@ impl Searcher {
         for provider in providers {
             let rests_until = self.signers[&provider.key].rests_until();
             self.alarms.push(rests_until);
-            for job in
-                provider.roots.iter().filter_map(|&root| Some((root, first(provider, root)?)))
-            {
+            let job = |root| Some((root, first(provider, root)?));
+            let own = provider.roots.iter().copied().filter_map(job);
+            let pin = pinned::stand_in(provider, turn).filter(|_| own.clone().next().is_none());
+            for job in own.chain(pin.and_then(job)) {
                 jobs.entry(job).or_default().push(provider.key);
                 allowed.extend((rests_until <= turn.now).then_some(job));
             }
@@ -181,6 +187,7 @@ impl Searcher {
     ) -> BTreeMap<ProviderKey, Wait> {
         let mut waits = BTreeMap::new();
         for job in jobs {
+            pinned::note_stand_ins(&job, turn);
             let outcome = job.run(&mut self.fetcher, &mut self.preferences, turn);
             self.has_moved |= outcome.is_outdated;
             if outcome.next > *job.heights.end() && !outcome.is_outdated {
@@ -207,6 +214,13 @@ impl Searcher {
     ) -> Option<Wait> {
         let signer = self.signers.get_mut(key)?;
         let provider = turn.providers().find(|it| it.key == *key)?;
+        // Only what a provider has signed itself can convict it, or lengthen the wait for it.
+        if !provider.roots.contains(&job.root) {
+            if matches!(outcome.hindrance, Some(Hindrance::False)) {
+                (self.false_pin, self.has_moved) = (Some(job.root), true);
+            }
+            return None;
+        }
         if job.side == Side::Later && provider.roots.first() == Some(&job.root) {
             signer.parts_at = outcome.parts_at;
         }

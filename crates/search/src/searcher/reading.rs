@@ -121,7 +121,11 @@ impl<'a> Reader<'a> {
         };
         let reading = fetcher.readings.entry(table).or_insert_with(|| Reading::new(job.root));
         reading.is_needed = true;
-        reading.signers.extend(&job.signers);
+        match turn.situation.pin == Some(job.root) {
+            // Every provider that has indexed those blocks keeps the pinned tables.
+            true => reading.signers.extend(turn.providers().map(|it| it.key)),
+            false => reading.signers.extend(&job.signers),
+        }
         Ok(Self { fetcher, job, link, table })
     }
 

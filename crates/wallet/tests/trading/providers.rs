@@ -239,6 +239,8 @@ pub struct Line {
     pub relayed: Vec<Wanted>,
     /// They say so if the wallet doubts a provider whose root has been unproved for 45 s.
     pub has_monitors: bool,
+    /// Of the node's release.
+    pub pin: Option<Root>,
     /// It is added to each provider's key, which makes another roster.
     pub first_key: u8,
     pub now: Duration,
@@ -353,6 +355,7 @@ impl Line {
         Situation {
             now,
             attended_at: now,
+            pin: self.pin,
             online_since: self.online_since,
             is_metered: self.is_metered,
             target: world.shown().block().height,

@@ -187,6 +187,7 @@ fn restore(
         };
         let providers = (0..14).map(provider).collect();
         let situation = Situation {
+            pin: None,
             now,
             attended_at: now,
             online_since: Duration::ZERO,

@@ -14,6 +14,7 @@ pub struct Outlook<'a> {
 }
 
 impl Outlook<'_> {
+    /// It has no pin, of which the machine knows nothing.
     pub fn for_search(
         &self,
         reports: &[ProviderReport],
@@ -47,6 +48,7 @@ impl Outlook<'_> {
             is_metered,
             target: self.frontier.target.height(),
             providers: providers.map(provider).collect(),
+            pin: None,
         }
     }
 

@@ -5,6 +5,7 @@ mod audits;
 mod corrections;
 mod fetching;
 mod forgery;
+mod index_pin;
 #[expect(dead_code, reason = "the tests of `kestrel snapshot` use the rest")]
 mod seals;
 mod signatures;

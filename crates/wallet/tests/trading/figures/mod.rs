@@ -6,6 +6,7 @@ mod laggards;
 mod liars;
 mod older;
 mod oversized;
+mod pin;
 mod pruned;
 mod random;
 mod rebuilding;
