@@ -35,6 +35,13 @@ A relay that holds a call and merges it with its own fetch can wait for a peer t
 
 The first test of this, on random swarms, passed with either guard removed, because its relays were too near to the members. Two tests now build each circle by hand.
 
+A relay first merged all its callers into one fetch, on the strictest of their routes. A stranger could then ask for the same object by way of the header, and so bar the way to the signer. Each route now has its own fetch, and they share the requests that will do for both.
+That doubled the polling for a root that nobody opens, to 740 requests among 12 relays, so the pauses now double.
+That showed another flaw: a fetch could fail without ever going back to the one honest relay, which had meanwhile fetched the object. A relay that replies at once is now always asked a second time.
+
+Those requests also showed a demand going round the swarm three times after its caller had left, since a relay that was asked sideways fetched and asked sideways too. Now only a relay's own wallet starts a fetch at a neighbour,
+and all other demand flows up the trees, so it must end.
+
 ## Budgets
 
 One budget for all fetching would let a stranger who asks for old blocks deny everybody the new ones. One for each caller would let a liar with many addresses feed a relay ever new roots.
@@ -45,3 +52,32 @@ A fixed limit on waiting calls let 16 addresses shut out everybody else, so the 
 ## When to turn to providers
 
 A node that wakes has its roots one round trip after its datagrams, and its relays two or three later. "At once if it has no relay" would have sent every waking wallet to a provider. So a node that is dialling relays gives them 3 s.
+
+## Measured
+
+These are development builds, on three cores of a busy machine.
+
+### A provider's bytes
+
+One provider, one relay that had its only place, and three wallets ran as real nodes in one process. Blocks had 140 transfers shaped like wallets' and 2,000 other transactions. The figures are the bodies of wallets' calls, without the transport.
+
+| A leaf that starts after | Calls to its relay | Bytes from it | Calls to the provider | Bytes to and from it |
+|---|---|---|---|---|
+| 10 blocks | 1 | 101,000 | 0 | 0 |
+| 514 blocks, with 1 coin | 9 | 140,000 | 10 | 920 and 2,500 |
+| 514 blocks, with 20 coins | 9 | 140,000 | 10 | 1,240 and 32,000 to 33,400 |
+
+The provider sent the relay those objects once, for the first of the three wallets. So a nap costs a provider only its [datagrams](datagrams.md#a-nap), of 460 bytes.
+A night also costs one provider of the 14 a handshake of about 5,500 bytes, and the buckets. By arithmetic that is 1,100 to 3,300 bytes for each provider, against 11,000 to 15,000 in 0.6.0.
+
+**The aim of 600 bytes for a night is missed.** It assumed that relays serve the buckets, which would tell them which coins a wallet holds.
+
+### A new block
+
+`kestrel lab run` played 70 homes and 2 providers through 12 blocks, alternately with the last commit before the tables. These are the seconds until both totals were at the new block, for three seeds.
+The runner called every run void, since threads queued for a core, so they show only that nothing is far slower.
+
+| | Median | 99th percentile |
+|---|---|---|
+| Filters | 0.42, 0.42, 0.42 | 0.78, 0.70, 0.78 |
+| Tables | 0.43, 0.45, 0.38 | 0.77, 0.79, 0.73 |

@@ -27,6 +27,8 @@ pub struct Wanted {
 pub enum Route {
     /// It replies at once with what it holds.
     Held,
+    /// It does the same, and then fetches the rest, since the caller will ask again.
+    Later,
     /// The peer that first brought it the best header.
     Header,
     /// That one, or the peer that first brought it the root.

@@ -1,9 +1,10 @@
 //! What a provider's statement tells wallets. The cross-check never reads it.
 
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Chain};
 use kestrel_index::Root;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_ROOT_LEAD;
 use crate::{Claim, NetworkId};
 
 /// Begins the signed bytes of a claim that has an annex.
@@ -73,5 +74,11 @@ impl Annex {
 impl Claim {
     pub fn root(&self) -> Option<Root> {
         self.annex?.root(self.block)
+    }
+
+    /// The same, unless it is far beyond any chain. A root has more peaks the higher it is.
+    pub(crate) fn root_near(&self, target: &Chain) -> Option<Root> {
+        self.root()
+            .filter(|root| root.block.height.saturating_sub(target.height()) <= MAX_ROOT_LEAD)
     }
 }

@@ -256,6 +256,8 @@ pub(crate) const REPLAY_TAKES: Duration = secs(2);
 pub const ANNEX_TAKES: Duration = ms(150);
 /// The roots of each provider that a node keeps. A relay fetches only what lies under one of those.
 pub const KEPT_ROOTS: usize = 8;
+/// A node ignores a root that is more blocks than this above its best header.
+pub const MAX_ROOT_LEAD: u32 = 10_000_000;
 /// The least and the most time between two questions to the monitors, while a wallet waits for a root.
 pub(crate) const INQUIRY_PAUSES: (Duration, Duration) = (secs(12), secs(120));
 /// A node that relies on their word against a root asks again after the first time, and forgets it after the second.

@@ -48,10 +48,16 @@ impl Cache {
         }
     }
 
-    pub fn shrink_to(&mut self, bytes: usize) {
+    pub fn next_use(&self) -> u64 {
+        self.last_use + 1
+    }
+
+    /// It keeps all objects from the use `kept_from` on.
+    pub fn shrink_to(&mut self, bytes: usize, kept_from: u64) {
         while self.bytes > bytes
-            && let Some((_, name)) = self.uses.pop_first()
+            && let Some(oldest) = self.uses.first_entry().filter(|it| *it.key() < kept_from)
         {
+            let name = oldest.remove();
             self.bytes -= self.held.remove(&name).map_or(0, |(object, _)| weight(&object));
         }
     }

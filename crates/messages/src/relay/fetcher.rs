@@ -19,20 +19,34 @@ use crate::limits::{
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
 
-/// Why the node wants an object now.
+/// For whom the node wants an object. Each has a fetch of its own, so that no caller can bar another's way, or
+/// pass its failure on. They share the requests that will do for both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claimant {
+    /// Callers that it may keep waiting only for the peer that brought the header.
+    FollowsHeader,
+    OtherPeers,
+    /// The node itself, which tries every peer.
+    Own,
+}
+
+impl Claimant {
+    fn route(self) -> Route {
+        if self == Self::FollowsHeader { Route::Header } else { Route::Signer }
+    }
+}
+
+pub(super) type Key = (Name, Root, Claimant);
+
 #[derive(Clone, Debug)]
 pub(super) struct Demand {
-    /// The strictest of its callers'.
-    pub route: Route,
-    /// The node wants it for itself, and so tries every peer.
-    pub is_own: bool,
     /// Who pays for the bytes.
     pub payers: Vec<Account>,
     /// For peaks: the tables that should come with them.
     pub tables_from: Option<u32>,
 }
 
-pub(super) type Demands = BTreeMap<(Name, Root), Demand>;
+pub(super) type Demands = BTreeMap<Key, Demand>;
 
 /// A request that has yet to end.
 pub(super) struct Open {
@@ -42,13 +56,21 @@ pub(super) struct Open {
     sent_at: Duration,
 }
 
+struct Asked {
+    to: Recipient,
+    route: Route,
+    request: u64,
+    /// A relay that replies at once may have begun to fetch what it lacked, and is asked again at this time.
+    again_at: Option<Duration>,
+    /// How often it had been asked before.
+    repeats: u32,
+}
+
 #[derive(Default)]
 struct Fetch {
-    /// Those that it has asked in this round, with the requests.
-    asked: Vec<(Recipient, u64)>,
+    /// The last request to each peer.
+    asked: Vec<Asked>,
     began_at: Duration,
-    /// When the next round begins, if everybody has been asked.
-    round_at: Duration,
     /// Everybody has failed, and until this time nobody is asked.
     failed_until: Option<Duration>,
     /// How long the last such pause was.
@@ -57,10 +79,12 @@ struct Fetch {
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    fetches: BTreeMap<(Name, Root), Fetch>,
+    fetches: BTreeMap<Key, Fetch>,
     open: BTreeMap<u64, Open>,
     /// Relays that have sent something false. They come back only on a new connection.
     forgers: BTreeSet<u64>,
+    /// It had no lasting peer at the last poll.
+    is_alone: bool,
     last_request: u64,
     deadline: Option<Duration>,
     /// Keeps nodes from all choosing the same signer, or the same instant.
@@ -84,17 +108,26 @@ impl Fetcher {
         self.deadline
     }
 
-    pub fn has_failed(&self, name: Name, root: Root, now: Duration) -> bool {
-        self.fetches.get(&(name, root)).is_some_and(|it| it.failed_until > Some(now))
+    pub fn has_failed(&self, key: Key, now: Duration) -> bool {
+        self.fetches.get(&key).is_some_and(|it| it.failed_until > Some(now))
     }
 
-    pub fn end(&mut self, request: u64) -> Option<Open> {
-        self.open.remove(&request)
+    pub fn end(&mut self, request: u64, now: Duration) -> Option<Open> {
+        let open = self.open.remove(&request)?;
+        if matches!(open.to, Recipient::Relay(_)) && now < open.sent_at + RELAY_ROUND {
+            for fetch in self.fetches.values_mut() {
+                let asked = fetch.asked.iter_mut().filter(|it| it.request == request);
+                asked.for_each(|it| {
+                    it.again_at = Some(now + RELAY_ROUND * (1 << it.repeats.min(3)))
+                });
+            }
+        }
+        Some(open)
     }
 
     /// The reply was full, so its sender may be asked for the rest.
     pub fn ask_again(&mut self, request: u64) {
-        self.fetches.values_mut().for_each(|it| it.asked.retain(|(_, id)| *id != request));
+        self.fetches.values_mut().for_each(|it| it.asked.retain(|it| it.request != request));
     }
 
     pub fn on_forgery(&mut self, from: Recipient) {
@@ -106,25 +139,31 @@ impl Fetcher {
     pub fn poll(&mut self, demands: &Demands, situation: &Situation) -> Vec<Request> {
         let now = situation.now;
         self.forgers.retain(|it| situation.sources.contains(&Recipient::Relay(*it)));
+        // A node with no peers may have had no line either.
+        let is_back =
+            std::mem::replace(&mut self.is_alone, situation.sources.is_empty()) && !self.is_alone;
         let open = &self.open;
         self.fetches.retain(|key, fetch| match fetch.failed_until {
-            Some(until) => now < until + FAILED_FETCH_PAUSES.1,
+            Some(until) => !is_back && now < until + FAILED_FETCH_PAUSES.1,
             None => {
-                demands.contains_key(key) || fetch.asked.iter().any(|it| open.contains_key(&it.1))
+                demands.contains_key(key)
+                    || fetch.asked.iter().any(|it| open.contains_key(&it.request))
             }
         });
         let mut lacking = BTreeMap::<Root, usize>::new();
-        for ((name, root), demand) in demands {
-            *lacking.entry(*root).or_default() += demand.bytes(name, *root);
+        let distinct =
+            demands.iter().map(|((name, root, _), it)| ((name, *root), it.bytes(name, *root)));
+        for ((_, root), bytes) in BTreeMap::from_iter(distinct) {
+            *lacking.entry(root).or_default() += bytes;
         }
         self.deadline = None;
         let mut batches = Vec::<(u64, usize)>::new();
-        for (&(name, root), demand) in demands {
+        for (&key @ (name, root, claimant), demand) in demands {
             let first_new = batches.first().map_or(u64::MAX, |it| it.0);
             let turn = Turn {
                 name,
                 root,
-                demand,
+                claimant,
                 situation,
                 lacking: lacking[&root],
                 is_monitor: self.is_monitor,
@@ -158,7 +197,11 @@ impl Fetcher {
             });
             wanted.names.push(name);
             wanted.tables_from = wanted.tables_from.or(demand.tables_from);
-            self.fetches.entry((name, root)).and_modify(|fetch| fetch.asked.push((to, id)));
+            self.fetches.entry(key).and_modify(|fetch| {
+                let earlier = fetch.asked.extract_if(.., |it| it.to == to).last();
+                let repeats = earlier.map_or(0, |it| it.repeats + 1);
+                fetch.asked.push(Asked { to, route, request: id, again_at: None, repeats });
+            });
             self.wake_at(now + turn.patience(to));
         }
         let request = |(id, _)| {
@@ -179,9 +222,8 @@ impl Fetcher {
 
     /// Whom to ask for this object now, if anybody.
     fn next(&mut self, turn: &Turn, stripe: usize, first_new: u64) -> Option<(Recipient, Route)> {
-        let (key, now) = ((turn.name, turn.root), turn.situation.now);
-        let begun =
-            |pause| Fetch { began_at: now, round_at: now + RELAY_ROUND, pause, ..Fetch::default() };
+        let (key, now) = ((turn.name, turn.root, turn.claimant), turn.situation.now);
+        let begun = |pause| Fetch { began_at: now, pause, ..Fetch::default() };
         let fetch = self.fetches.entry(key).or_insert_with(|| begun(Duration::ZERO));
         match fetch.failed_until {
             Some(until) if now < until => {
@@ -197,16 +239,17 @@ impl Fetcher {
             self.wake_at(due);
             return None;
         }
-        let is_unasked = |to: &Recipient| fetch.asked.iter().all(|(other, _)| other != to);
+        let is_unasked = |to: &Recipient| fetch.asked.iter().all(|it| it.to != *to);
         let peers = turn.peers(stripe).into_iter();
-        let mut peers =
-            peers.filter(|(to, _)| is_unasked(to) && self.may_ask(*to, turn, first_new));
+        let mut peers = peers.filter(|&(to, route)| {
+            is_unasked(&to) && !self.has_asked(to, route, turn) && self.may_ask(to, turn, first_new)
+        });
         let mut signers = turn.signers(self.random(turn.root)).into_iter().filter(is_unasked);
         let (peer, signer) = (peers.next(), signers.next());
         let has_tried_enough = turn.is_monitor || fetch.asked.len() >= RELAY_TRIES;
-        let is_provider = |(to, _): &(Recipient, u64)| matches!(to, Recipient::Provider(_));
+        let is_provider = |it: &Asked| matches!(it.to, Recipient::Provider(_));
         let due_signer = signer.filter(|_| now >= signers_at).map(|it| (it, Route::Held));
-        let next = match (has_tried_enough, turn.demand.is_own) {
+        let next = match (has_tried_enough, turn.claimant == Claimant::Own) {
             (true, false) => due_signer,
             (true, true) if !fetch.asked.iter().any(is_provider) => due_signer.or(peer),
             _ => peer.or(due_signer),
@@ -214,27 +257,30 @@ impl Fetcher {
         if next.is_some() {
             return next;
         }
-        let (open, fetch) = (&self.open, self.fetches.get_mut(&key)?);
-        let is_open = |(_, id): &(Recipient, u64)| open.contains_key(id);
+        let is_open = |it: &Asked| self.open.contains_key(&it.request);
         let has_hope =
             signer.is_some() || fetch.asked.iter().any(|it| is_open(it) && is_provider(it));
-        let wake_at = match has_hope {
-            false if fetch.asked.iter().any(is_open) => return None,
-            false => {
+        let repeats = fetch.asked.iter().filter(|it| {
+            (has_hope || it.route == Route::Later && it.repeats == 0)
+                && self.may_ask(it.to, turn, first_new)
+        });
+        let repeat =
+            repeats.filter_map(|it| Some((it.again_at?, it.to, it.route))).min_by_key(|it| it.0);
+        if let Some((_, to, route)) = repeat.filter(|(at, ..)| *at <= now) {
+            return Some((to, route));
+        }
+        let due = repeat.map(|it| it.0).into_iter().chain(signer.map(|_| signers_at)).min();
+        match due {
+            Some(due) => self.wake_at(due),
+            None if fetch.asked.iter().any(is_open) => {}
+            None => {
+                let fetch = self.fetches.get_mut(&key)?;
                 fetch.pause = (2 * fetch.pause).clamp(FAILED_FETCH_PAUSES.0, FAILED_FETCH_PAUSES.1);
                 fetch.failed_until = Some(now + fetch.pause);
-                now
+                // Its callers are refused at the next poll.
+                self.wake_at(now);
             }
-            // Relays that lacked it have begun to fetch it, and may have it by now.
-            true if now >= fetch.round_at => {
-                fetch.asked.retain(|it| is_open(it) || is_provider(it));
-                fetch.round_at = now + RELAY_ROUND;
-                now
-            }
-            true if now < signers_at => fetch.round_at.min(signers_at),
-            true => fetch.round_at,
-        };
-        self.wake_at(wake_at);
+        }
         None
     }
 
@@ -244,9 +290,18 @@ impl Fetcher {
         let will_do = |open: &&Open| {
             open.wanted.names.contains(&turn.name)
                 && (matches!(open.to, Recipient::Provider(_))
-                    || open.wanted.root == turn.root && open.wanted.route <= turn.demand.route)
+                    || open.wanted.root == turn.root && open.wanted.route <= turn.claimant.route())
         };
         self.open.values().filter(will_do).map(|it| it.sent_at + turn.patience(it.to)).max()
+    }
+
+    /// Whether this relay has just been asked for another claimant, and was free to fetch as far.
+    fn has_asked(&self, to: Recipient, route: Route, turn: &Turn) -> bool {
+        let key = |claimant| (turn.name, turn.root, claimant);
+        let fetches = self.fetches.range(key(Claimant::FollowsHeader)..=key(Claimant::Own));
+        let mut asked =
+            fetches.filter(|(_, it)| it.failed_until.is_none()).flat_map(|(_, it)| &it.asked);
+        matches!(to, Recipient::Relay(_)) && asked.any(|it| it.to == to && it.route >= route)
     }
 
     /// Roots that nobody opens must not take all the calls that a relay lets this node have open.
@@ -265,7 +320,7 @@ impl Fetcher {
 struct Turn<'a> {
     name: Name,
     root: Root,
-    demand: &'a Demand,
+    claimant: Claimant,
     situation: &'a Situation,
     /// About the bytes that the node lacks under this root, which share its line.
     lacking: usize,
@@ -309,12 +364,14 @@ impl Turn<'_> {
         let mut sources = situation.sources.clone();
         let mut peers =
             Vec::from_iter(sources.extract_if(.., |it| is_signer(it)).map(|it| (it, Route::Held)));
-        let via = situation.via(root).filter(|_| self.demand.route == Route::Signer);
+        let via = situation.via(root).filter(|_| self.claimant.route() == Route::Signer);
         if situation.is_relay {
             let upstream = situation.sources.first().filter(|_| situation.is_first_upstream);
             peers.extend(via.map(|it| (it, Route::Signer)));
             peers.extend(upstream.map(|it| (*it, Route::Header)));
-            peers.extend(sources.into_iter().map(|it| (it, Route::Held)));
+            // A demand that spread sideways at every relay could keep itself alive for ever.
+            let sideways = if self.claimant == Claimant::Own { Route::Later } else { Route::Held };
+            peers.extend(sources.into_iter().map(|it| (it, sideways)));
         } else {
             // Nobody waits for a leaf, so it spreads its requests over all its relays.
             let turn = stripe % sources.len().max(1);

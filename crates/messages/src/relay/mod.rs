@@ -20,7 +20,7 @@ use self::accounts::{Account, Accounts};
 use self::cache::Cache;
 use self::disputes::Disputes;
 pub use self::disputes::Findings;
-use self::fetcher::{Demand, Demands, Fetcher, Open};
+use self::fetcher::{Claimant, Demand, Demands, Fetcher, Open};
 pub use self::situation::{Signed, Signer, Situation};
 use crate::ProviderKey;
 use crate::limits::{
@@ -98,7 +98,7 @@ impl Relaying {
 
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, id: u64, answer: Option<Answer>, now: Duration) {
-        let Some(Open { to, wanted, payers, .. }) = self.fetcher.end(id) else { return };
+        let Some(Open { to, wanted, payers, .. }) = self.fetcher.end(id, now) else { return };
         self.deadline = Some(Duration::ZERO);
         let given = match answer {
             Some(Answer::Objects(given)) => given,
@@ -134,12 +134,20 @@ impl Relaying {
     pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
         let (mut demands, mut deadlines) = (Demands::new(), Vec::new());
         self.accounts.forget_paid(situation.now);
-        for mut call in std::mem::take(&mut self.calls) {
+        let mut calls = std::mem::take(&mut self.calls);
+        calls.sort_by_key(|call| call.caller == Caller::Own);
+        // What the node is working with itself must stay, or it would fetch the same objects for ever.
+        let mut own_from = None;
+        for mut call in calls {
+            if call.caller == Caller::Own {
+                own_from.get_or_insert(self.cache.next_use());
+            }
             if let Some(until) = self.serve(&mut call, situation, &mut demands) {
                 deadlines.push(until);
                 self.calls.push(call);
             }
         }
+        let own_from = own_from.unwrap_or(self.cache.next_use());
         self.shed_calls();
         let mut actions = std::mem::take(&mut self.replies);
         let cache = RefCell::new(&mut self.cache);
@@ -147,16 +155,15 @@ impl Relaying {
             .disputes
             .review(situation, &|name: &Name| Some(cache.borrow_mut().get(name)?.bytes));
         for (root, name) in review.needs {
-            demand(&mut demands, (name, root), Route::Signer, None, None);
+            let demand = Demand { payers: Vec::new(), tables_from: None };
+            demands.entry((name, root, Claimant::Own)).or_insert(demand);
         }
         actions.extend(review.findings.map(Action::Found));
         actions.extend(self.fetcher.poll(&demands, situation).into_iter().map(Action::Ask));
         self.deadline =
             deadlines.into_iter().chain(self.fetcher.deadline()).chain(review.deadline).min();
-        // What calls still wait for was used just now, and so goes last.
         let room = if situation.is_relay { RELAY_CACHE_BYTES } else { LEAF_CACHE_BYTES };
-        let own_calls = self.calls.iter().filter(|it| it.caller == Caller::Own).count();
-        self.cache.shrink_to(room + own_calls * 2 * REPLY_BYTES);
+        self.cache.shrink_to(room, own_from);
         actions
     }
 
@@ -200,10 +207,16 @@ impl Relaying {
                 Caller::Peer(_) if is_signed => RELAYED_CALL_TIME,
                 Caller::Peer(_) => UNSIGNED_CALL_TIME,
             };
+        let claimant = match (caller, wanted.route) {
+            (Caller::Own, _) => Claimant::Own,
+            (_, Route::Header) => Claimant::FollowsHeader,
+            // A caller that does not wait can be in no circle.
+            (_, Route::Held | Route::Later | Route::Signer) => Claimant::OtherPeers,
+        };
         let mut waits = false;
-        for name in missing.into_iter().filter(|_| now < until) {
+        for name in missing.into_iter().filter(|_| now < until && wanted.route != Route::Held) {
             let (name, payers) = match caller {
-                Caller::Own => (name, None),
+                Caller::Own => (name, Vec::new()),
                 // The caller may have had the statement first.
                 Caller::Peer(_) if !is_signed => {
                     waits = true;
@@ -214,16 +227,18 @@ impl Relaying {
                     let Some(payers) = self.payers(&name, root, origin, situation) else {
                         continue;
                     };
-                    (name, Some(payers))
+                    (name, payers)
                 }
             };
-            if !self.fetcher.has_failed(name, root, now) {
+            if !self.fetcher.has_failed((name, root, claimant), now) {
                 let tables_from = self.tables_to_prefetch(&name, wanted);
-                demand(demands, (name, root), wanted.route, payers, tables_from);
+                let demand =
+                    demands.entry((name, root, claimant)).or_insert(Demand { payers, tables_from });
+                demand.tables_from = demand.tables_from.into_iter().chain(tables_from).min();
                 waits = true;
             }
         }
-        if let Some(id) = call.id.take_if(|_| !waits || call.wanted.route == Route::Held) {
+        if let Some(id) = call.id.take_if(|_| !waits || call.wanted.route == Route::Later) {
             let bytes = found.iter().map(|(name, it)| size_of_val(name) + it.len()).sum();
             upload.into_iter().for_each(|account| self.accounts.charge(account, bytes, now));
             let answer = (!found.is_empty()).then_some(Answer::Objects(found));
@@ -269,25 +284,5 @@ impl Relaying {
         let held = self.cache.names().filter_map(table_height);
         let held = Vec::from_iter(held.filter(|height| *height >= from));
         (from..=tip).find(|height| !held.contains(height))
-    }
-}
-
-/// `payers` is None for the node's own needs.
-fn demand(
-    demands: &mut Demands,
-    key: (Name, Root),
-    route: Route,
-    payers: Option<Vec<Account>>,
-    tables_from: Option<u32>,
-) {
-    // A caller that does not wait can be in no circle.
-    let route = if route == Route::Held { Route::Signer } else { route };
-    let is_own = payers.is_none();
-    let new = Demand { route, is_own, payers: payers.unwrap_or_default(), tables_from };
-    let held = demands.entry(key).or_insert_with(|| new.clone());
-    held.route = held.route.min(route);
-    held.tables_from = held.tables_from.into_iter().chain(tables_from).min();
-    if is_own {
-        (held.is_own, held.payers) = (true, Vec::new());
     }
 }

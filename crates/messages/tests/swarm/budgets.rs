@@ -92,7 +92,7 @@ fn roots_that_nobody_opens_leave_half_of_a_relays_calls_to_the_common_one() {
         net.index(liar, liar as u32, hidden);
         net.providers[liar].withholds = Some(|_| true);
         let root = net.sign(liar, 4);
-        net.begin(relay, Peer(1), Wanted { route: Route::Held, ..Wanted::peaks(root) });
+        net.begin(relay, Peer(1), Wanted { route: Route::Later, ..Wanted::peaks(root) });
     }
     net.wait(SECOND / 10);
     assert_eq!(net.recipients(relay), [to_relay(member); 8]);
@@ -137,4 +137,22 @@ fn a_provider_that_refuses_to_open_its_root_is_asked_ever_less_often() {
     net.doubt(leaf, &[1]);
     net.wait(100 * SECOND);
     assert_eq!(net.providers[1].calls, 10);
+}
+
+#[test]
+fn a_leaf_keeps_more_than_its_cache_holds_while_its_own_calls_wait_for_the_rest() {
+    let mut net = large_blocks(20);
+    net.providers[0].withholds = Some(|name| matches!(name, Name::Peaks(_)));
+    let (leaf, root) = (net.add_leaf([]), net.root(0));
+    net.begin(leaf, Own, Wanted::peaks(root));
+    net.wait(SECOND / 10);
+    for height in 0..20 {
+        net.begin(
+            leaf,
+            Own,
+            Wanted::new(root, vec![Name::Peaks(root), Name::Block(net.block(height))]),
+        );
+    }
+    net.wait(10 * SECOND);
+    assert_eq!(net.providers[0].calls, 20);
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_messages::Wanted;
 use kestrel_messages::limits::BULK_WAIT;
-use kestrel_messages::relay::Caller::Own;
+use kestrel_messages::relay::Caller::{Own, Peer};
+use kestrel_messages::{Route, Wanted};
 use proptest::prelude::*;
 
 use crate::net::{Conduct, HOP, Net, SECOND, blocks, to_provider, to_relay};
@@ -194,6 +194,32 @@ fn two_relays_whose_first_peer_refuses_do_not_wait_for_each_other() {
     assert_eq!(calls.map(|call| net.finish(call).1 - began), [6 * HOP; 2]);
 }
 
+#[test]
+fn a_stranger_that_asks_for_the_same_object_cannot_bar_the_way_to_its_signer() {
+    let mut net = Net::new(blocks(5, 20), 2);
+    net.lie(1, 4);
+    let caller = net.add_relay([to_provider(1)]);
+    net.providers[0].only_caller = Some(caller);
+    let liars = [(); 3].map(|()| net.add_relay([to_provider(1)]));
+    liars.iter().for_each(|&it| net.nodes[it].conduct = Conduct::Refuses);
+    let honest = net.add_relay(liars.into_iter().chain([caller]).map(to_relay));
+    net.nodes[honest].via = Some(caller);
+    net.begin(honest, Peer(1), Wanted { route: Route::Header, ..new_block(&net, 0) });
+    assert_eq!(net.ask(honest, Peer(2), new_block(&net, 0)).0, 2);
+}
+
+#[test]
+fn a_failure_while_the_line_was_down_does_not_outlast_it() {
+    let mut net = Net::new(blocks(5, 20), 1);
+    let relay = net.add_relay([to_provider(0)]);
+    let leaf = net.add_leaf([]);
+    net.providers[0].only_caller = Some(relay);
+    assert_eq!(net.ask(leaf, Own, new_block(&net, 0)).0, 0);
+    net.nodes[leaf].sources.push(to_relay(relay));
+    net.wait(HOP);
+    assert_eq!(net.ask(leaf, Own, new_block(&net, 0)), (2, 4 * HOP));
+}
+
 /// Ten members, and relays that each know an earlier one and seven of any age.
 fn swarm(net: &mut Net, relays: usize, random: &[usize]) {
     let mut random = random.iter().copied().cycle();
@@ -225,6 +251,31 @@ proptest! {
         // Members also fetch the peaks and nodes that lead to the tables.
         prop_assert!(sent(&net) - copy < 10 * (copy + 6_000), "{} for {copy}", sent(&net) - copy);
         prop_assert!(net.nodes.iter().all(|node| node.bytes_taken < 3 * copy / 2));
+    }
+
+    /// Half of the relays lie, and one provider of the three has a root of its own that it never opens.
+    #[test]
+    fn every_honest_node_gets_its_tables_among_liars_and_the_swarm_then_falls_silent(random in prop::collection::vec(0..9_999usize, 499)) {
+        let mut net = Net::new(blocks(100, 10), 3);
+        let unopened = net.lie(2, 99);
+        net.providers[2].withholds = Some(|_| true);
+        swarm(&mut net, 30, &random);
+        let conducts = [Conduct::Silent, Conduct::Refuses, Conduct::Forges];
+        for (node, random) in net.nodes.iter_mut().zip(&random) {
+            node.conduct = conducts.get(random % 6).copied().unwrap_or_default();
+        }
+        let honest = (0..30).filter(|&it| net.nodes[it].conduct == Conduct::Honest);
+        let night = Wanted::new(net.root(0), net.tables(0, 0));
+        let calls = Vec::from_iter(Vec::from_iter(honest).into_iter().map(|node| {
+            net.begin(node, Own, Wanted::peaks(unopened));
+            net.begin(node, Own, night.clone())
+        }));
+        calls.into_iter().for_each(|call| assert_eq!(net.finish(call).0.len(), night.names.len()));
+        let requests = |net: &Net| net.nodes.iter().map(|it| it.requests.len()).sum::<usize>();
+        net.wait(150 * SECOND);
+        let before = requests(&net);
+        net.wait(100 * SECOND);
+        prop_assert_eq!(requests(&net), before);
     }
 
     /// The roots have spread in the opposite order to the headers, and some relays have had them by datagram.

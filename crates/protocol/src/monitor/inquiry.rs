@@ -135,7 +135,7 @@ impl Machine {
     pub(super) fn on_supplied(&mut self, monitor: MonitorId, statements: &[Arc<Statement>]) {
         for statement in statements {
             let provider = statement.claim.provider;
-            if let Some(root) = statement.claim.root()
+            if let Some(root) = statement.claim.root_near(&self.target)
                 && self.inquiry.awaited().contains(provider)
                 && self.verifier.is_signed(&self.rules, statement)
             {

@@ -63,9 +63,9 @@ impl Annexes {
     }
 
     /// Takes a checked claim, and returns whether it tells wallets anything new.
-    pub fn offer(&mut self, claim: &Claim, via: Option<PeerId>) -> bool {
+    pub fn offer(&mut self, claim: &Claim, via: Option<PeerId>, target: &Chain) -> bool {
         let Some(Annex { fee_rate, is_pruned, .. }) = claim.annex else { return false };
-        let (provider, root) = (usize::from(claim.provider), claim.root());
+        let (provider, root) = (usize::from(claim.provider), claim.root_near(target));
         let is_this = |held: &HeldRoot| Some(held.root) == root;
         let is_newest = root.is_none() || self.0[provider].roots.first().is_some_and(is_this);
         if !is_newest && let Some(root) = root {
@@ -143,7 +143,7 @@ impl OwnAnnex {
 impl Machine {
     /// Takes the annex of a checked statement, which the peer `via` has passed on.
     pub(super) fn take_annex(&mut self, statement: &Statement, via: Option<PeerId>) {
-        if self.annexes.offer(&statement.claim, via) {
+        if self.annexes.offer(&statement.claim, via, &self.target) {
             self.out.event(Event::ProvidersChanged);
         }
     }

@@ -57,6 +57,8 @@ fn a_node_keeps_each_providers_last_few_roots_newest_first() {
     let mut bench = Bench::synced(3);
     [1, 2, 2, 3, 1].into_iter().for_each(|hash| bench.sign_root(0, hash, None));
     bench.change(0..1, |script| script.annex = Some(Annex::new(None, None, false)));
+    let far = root(BlockId { height: 1_000_000_000, ..bench.block("a1").id() }, 4);
+    bench.change(0..1, |script| script.annex = Some(Annex::new(None, Some(far), false)));
     assert_eq!([bench.held_roots(0), bench.held_roots(1)], [vec![1, 3, 2], vec![]]);
     (10..100).for_each(|hash| bench.sign_root(0, hash, None));
     assert_eq!(bench.held_roots(0), Vec::from_iter((0..100).rev().take(KEPT_ROOTS)));
