@@ -1,4 +1,4 @@
-//! The index's objects, requests and openings.
+//! The index's objects, requests and openings, and a relay that serves it.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -8,6 +8,9 @@ use bytes::Bytes;
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_index::{BlockTable, Comparison, Fingerprint, Index, Link, Lookup, Name, Node, Piece};
 use kestrel_index::{Request, Root, Sketch, Table, compare};
+use kestrel_messages::Wanted;
+use kestrel_messages::query::{self, Answer, Query};
+use kestrel_messages::relay::{Action, Caller, Relaying, Signed, Signer, Situation};
 
 use crate::Target;
 
@@ -170,5 +173,56 @@ pub const INDEX_LOOKUP: Target = Target {
         let names = names.map(|name| postcard::to_stdvec(&name).unwrap());
         let request = postcard::to_stdvec(&lookup().request().unwrap()).unwrap();
         [&names[..], &objects.map(Vec::from), &[request]].concat()
+    },
+};
+
+/// A stranger's question to a cold relay, and then what its provider replies to each request.
+pub const RELAYING: Target = Target {
+    name: "relaying",
+    run: |data| {
+        let Ok((query, answers)) = postcard::from_bytes::<(Query, Vec<Answer>)>(data) else {
+            return;
+        };
+        let signed = Signed { root: HONEST.root, is_on_chain: true, via: None };
+        let mut situation = Situation {
+            target: BLOCKS - 1,
+            is_relay: true,
+            providers: vec![Signer { roots: vec![signed], ..Signer::default() }],
+            ..Situation::default()
+        };
+        let (mut relaying, mut answers, mut replies) =
+            (Relaying::default(), answers.into_iter(), 0);
+        relaying.asked(0, Caller::Peer(0), query, situation.now);
+        while let Some(due) = relaying.deadline() {
+            situation.now = situation.now.max(due);
+            for action in relaying.poll(&situation) {
+                match action {
+                    Action::Ask(query::Request { id, query: Query::Objects(wanted), .. }) => {
+                        let is_signed = |it| matches!(it, &Name::Block(_)) || honest(it).is_some();
+                        assert!(wanted.names.iter().all(is_signed));
+                        relaying.answer(id, answers.next(), situation.now)
+                    }
+                    Action::Reply { answer, .. } => {
+                        if let Some(Answer::Objects(all)) = answer {
+                            assert!(all.into_iter().all(|(name, it)| honest(&name) == Some(it)));
+                        }
+                        replies += 1;
+                    }
+                    other => panic!("{other:?}"),
+                }
+            }
+        }
+        assert_eq!(replies, 1);
+    },
+    seeds: || {
+        let asking = |name| Wanted::new(HONEST.root, vec![name]);
+        let nap = Wanted::peaks(HONEST.root).with_tables_from(BLOCKS - 3);
+        let path = [Name::Peaks(HONEST.root), HONEST.peaks[0].name(), top_step()].map(asking);
+        let seed = |wanted: &[Wanted]| {
+            let answers = Vec::from_iter(wanted.iter().filter_map(|it| it.answer(honest)));
+            let query = Query::Objects(wanted[wanted.len() - 1].clone());
+            postcard::to_stdvec(&(query, answers)).unwrap()
+        };
+        vec![seed(&[nap]), seed(&path)]
     },
 };

@@ -66,6 +66,7 @@ pub const TARGETS: &[Target] = &[
     trading::ENDING,
     index::INDEX_OBJECT,
     index::INDEX_LOOKUP,
+    index::RELAYING,
 ];
 
 /// # Panics

@@ -234,7 +234,7 @@ fn swarm(net: &mut Net, relays: usize, random: &[usize]) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 12, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 12, ..ProptestConfig::default() })]
 
     #[test]
     fn a_cold_swarm_costs_providers_one_copy_for_each_member(random in prop::collection::vec(0..9_999usize, 499)) {
