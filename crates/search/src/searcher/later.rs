@@ -213,6 +213,7 @@ impl Searcher {
     /// Names the providers that are heard, and have held the figures back for some time.
     fn doubt(&mut self, witnesses: &Witnesses, turn: &Turn) {
         let lead = turn.providers().map(|it| turn.cursor(&it.key)).max().unwrap_or(0);
+        let has_older = turn.wallet.older().is_some_and(|(_, found)| !found.searched.is_empty());
         self.doubted.clear();
         for provider @ Provider { key, .. } in turn.providers().filter(|it| it.heard_at.is_some()) {
             let signer = self.signers.entry(*key).or_default();
@@ -220,8 +221,9 @@ impl Searcher {
             let later = signer.behind_since(provider, turn);
             let allowed = witnesses.get(key).map(|&say| turn.progress().allowed_by(key, say));
             let later = later.filter(|_| trails && allowed.is_some_and(|it| it < turn.tip()));
+            let is_awaited = turn.is_ready && turn.progress().awaited_for_older.contains(key);
             let older =
-                signer.older.wait.filter(|_| turn.progress().awaited_for_older.contains(key));
+                signer.older.wait.filter(|wait| is_awaited && (wait.has_failed || has_older));
             let since = later.into_iter().chain(older.map(|wait| wait.since)).min();
             let due = since.map(|since| since + SEARCH_GRACE);
             self.alarms.extend(due);
