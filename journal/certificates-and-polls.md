@@ -66,16 +66,36 @@ These ran while the rule was being mended, so only some of them saw its last for
 - `broad` 9800037, which 0.6.0 passes: one of two providers replays an old statement for good, and the nodes stay on an old block beside the other. The trace shows [a stated limit](bugs/dead-providers-no-holds-node.md), and no bug. That provider announced block 28, signed block 27 about 5 ms later, and never gave a fresh word again. Its note is one no against one backer, and the run ends 43 blocks later, where the note lasts for 102. The family leaves such a liar in place, since it can't know that the liar has been heard without a block.
 - `long-lead` 9600026, which 0.6.0 passes: after damage and two power cuts, a node reopens an older snapshot of an invalid branch, and not its newer one of the valid chain. That was [a fault in the store](bugs/rebuilt-table-revives-old-branch.md), and is fixed.
 
+## The first block after a sudden loss
+
+At first a poll's 10 s began after the 3 s wait for a certificate. In `providers-gone`, with 40 modelled nodes, the first block then took 13.9 s at the 99th percentile, against the scenario's 12 s.
+
+| Option | p99 | Result |
+|---|---|---|
+| Wait 1 s for the certificate | 12.0 s | A test of splits showed an invalid block in 126 cases, since its backers were still in reach after 1 s |
+| Wait 0.7 s, or 3 s if the block has a note | 11.7 s | Every refusal held. But a real block can take that long to reach most full nodes, so nodes would poll on ordinary days, and by 14 dials each behind a proxy. Four modelled scenarios made no poll at 1 s, which says little of real full nodes |
+| **Count the 3 s towards the 10 s** | 11.0 s | Chosen. Every refusal held, and it adds no load. Release 0.6.0 timed its rounds in the same way |
+
+Any word that a relay brings in those 3 s leaves a note. The cost falls on a provider that was heard until the block came, whose heartbeats no relay brings, and whose answer takes 7 to 10 s. It now misses that poll, as it did in 0.6.0.
+Once half of the roster are silent there is no wait for a certificate, and the missing have the whole 10 s from the first sending.
+
 ## A provider that begins to dissent
 
 In `storm-reorg` such a provider holds its first block until the next one comes. With 100 modelled nodes and seed 1, the p99 of that wait was 64.6 s in 0.6.0, and is 64.6 s under the new rule. The reorganisation took 1.9 s and 1.5 s.
-The block is certified within a second, so only the brake holds it. No safe way to shorten that was found:
+
+One node's trace shows where the time goes. The liar's rejection of block 108 comes 5 ms after the header, and most of the roster sign that block within a second. Only the brake holds it from then on, and nothing else changes for 63 s.
+When 109 comes, the liar builds on 108 and rejects 109, so the node shows 108 within 0.3 s. When 110 comes it does the same, which is its second false rejection, and the node shows 109 and 110 within 0.4 s.
+So two blocks each wait for one interval. With its three false lacks, a liar can delay 5 blocks in 1,000.
+
+Until the next block, the node has the very bytes that it would have if 13 providers ran outdated full nodes and one rightly rejected the block. Any shorter wait shows that block too:
 
 | Option | Why it lost |
 |---|---|
 | No brake on a certified block | A majority on outdated full nodes would get a single invalid block shown, against a provider that rejects it |
 | The brake ends after some seconds | The same, a little later |
 | The brake needs two dissenters | One honest provider would no longer be enough |
+| Monitors vouch for the block | They would have a vote, and run the same full node as the majority |
+| The dissenter must prove the fault | [A full node gives no proof](bugs/K11.md#why-evidence-does-not-close-the-first-case), and a withheld block has none |
 | Discount after one false rejection | It spares the second block and not the first, and an operator's one slip would cost it the brake |
 
 The node stays synced meanwhile, one block back, so a trader can still swap.
@@ -88,5 +108,5 @@ The node stays synced meanwhile, one block back, so a trader can still swap.
 | A dissenter that has proved no tip expires after 102 new blocks, although its side may be alive | At first it never did, and half of those in reach could [stop a node for good](unproven-tips.md) |
 | The twentieth is counted from the fork, and not in windows of 100 blocks | A side that has died since is outworked sooner, and nothing but its work is saved |
 | A stranger's heavier fork of 3 blocks or more unsyncs a node at any lead | There is one definition of near. It costs the stranger more work than the whole chain's over that span |
-| The first block after a sudden loss waits 13 s and the window, where it waited 10 s | The missing get their whole 10 s after the first sending |
+| A block waits for the poll window too, while half of the roster are gone | One survivor must answer the whole fleet |
 | One false dissent no longer costs a provider its say | Overruling is gone. Two false rejections or three false lacks still cost it the brake |

@@ -126,7 +126,4 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 
 None of these has a test yet.
 
-- `lab faults --family broad --seed 9800037` stalled on an early build of the new vote, and passes on 0.6.0. It looks like [dead providers' noes](bugs/dead-providers-no-holds-node.md), and is not traced.
-- A liar that is heard, and names a new made-up tip every second and never a known one, may never be taken to withhold headers, and so never be barred.
-- A table of another branch that can't be read while a snapshot is written could still win a later start.
 - A maker that trades without a break dials for its questions, and so drains the gate that a poll's fallback and its visits for headers need. By the code, those can then wait 14 s after a failed dial, which is longer than a round. The test has 3 providers, whose dials cost less than those of 14.

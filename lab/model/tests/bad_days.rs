@@ -66,9 +66,7 @@ fn a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long() {
 #[should_panic(expected = "open bug absent-majority-delays-every-block")]
 fn only_the_first_block_waits_for_providers_that_have_gone() {
     let report = outcome_of(include_str!("../../../scenarios/providers-gone.toml")).report;
-    assert!(report.missed.iter().all(|miss| miss.contains(": p99_s")), "{report}");
-    // The first block also waits 3 s for its certificate.
-    assert!(report.waits["main"].p99_s <= 15.0, "{report}");
+    assert!(report.missed.iter().all(|miss| miss.starts_with("after: p99_s")), "{report}");
     assert!(report.waits["after"].p99_s <= 12.0, "{report}");
     assert!(report.missed.is_empty(), "open bug absent-majority-delays-every-block: {report}");
 }

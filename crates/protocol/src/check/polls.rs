@@ -14,7 +14,7 @@ use super::unproven;
 use super::verdict::{Ballots, Verdict};
 use super::watch::Watch;
 use crate::ProviderId;
-use crate::limits::{ANSWER_TAKES, HEADERS_TIMEOUT, HEARTBEAT, MAX_LAG, SLOW_DIAL};
+use crate::limits::{ANSWER_TAKES, HEADERS_TIMEOUT, HEARTBEAT, LATE_AFTER, MAX_LAG, SLOW_DIAL};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
 
@@ -321,7 +321,9 @@ impl Polls {
         let due = self.schedule.due(now, (block, backers), won, awaits_relays);
         // A node that waits for more blocks than this is unsynced anyway, so it spares the providers.
         if self.open.len() <= MAX_LAG as usize && alarm.reached(now, due) {
-            let round = Round::listening(now, roster.ids().collect());
+            // Any word that relays brought meanwhile has left a note, so their time counts towards the deadline.
+            let began = if awaits_relays { now.saturating_sub(LATE_AFTER) } else { now };
+            let round = Round::listening(began, roster.ids().collect());
             self.open.push(Poll::new(Some((block.clone(), backers)), now, round));
             self.schedule.on_opened();
         }

@@ -270,3 +270,22 @@ fn a_no_that_release_0_6_0_saved_covers_the_blocks_above_it_unless_it_was_spent(
         assert_eq!(bench.shows().ok(), shown);
     }
 }
+
+#[test]
+fn a_provider_that_was_heard_lately_has_ten_seconds_from_the_block_to_be_a_no() {
+    for is_relayed in [false, true] {
+        let mut bench = Bench::synced(3);
+        bench.change(2..3, |script| script.mute = true);
+        let slow = &mut bench.providers[1];
+        (slow.is_unrelayed, slow.mute) = (true, is_relayed);
+        slow.answer_takes = Duration::from_millis(6_900);
+        bench.reach(0..1, "a4");
+        bench.wait_tenths(99);
+        assert_ne!(bench.shows(), Ok("a4"));
+        if is_relayed {
+            let word = bench.sign(1, None).into();
+            bench.relay(0, Message::Statements(vec![word]));
+        }
+        assert_never_shows(&mut bench, "a4", 70);
+    }
+}

@@ -407,6 +407,6 @@ fn backers_that_are_far_away_still_outvote_one_liar() {
     bench.wait(200);
     assert_eq!(bench.shows(), Ok("a5"));
     bench.reach(0..2, "a6");
-    bench.wait(13);
+    bench.wait(10);
     assert_eq!(bench.shows(), Ok("a6"));
 }
