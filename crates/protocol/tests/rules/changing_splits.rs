@@ -69,11 +69,65 @@ fn play(seed: u64) -> Result<(), &'static str> {
     if bench.shows() == Ok("a12") { Ok(()) } else { Err("it does not follow the valid chain") }
 }
 
-#[test]
-fn no_splits_sleeps_or_restarts_carry_a_branch() {
+fn assert_all_pass(play: fn(u64) -> Result<(), &'static str>) {
     let seeds = std::env::var("SPLIT_SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").expect("FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let failed = Vec::from_iter(seeds.filter_map(|seed| Some((seed, play(seed).err()?))));
     assert!(failed.is_empty(), "{} runs: {failed:?}", failed.len());
+}
+
+#[test]
+fn no_splits_sleeps_or_restarts_carry_a_branch() {
+    assert_all_pass(play);
+}
+
+/// The honest providers outnumber the backers, answer each wake with a new tip, and are lost at any moment after.
+/// The backers name that tip or their own, and give or withhold its headers.
+fn play_with_unproven_tips(seed: u64) -> Result<(), &'static str> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let bench = &mut Bench::synced(7);
+    bench.fork("x", "a1", 40);
+    bench.fork("v", "a1", 20);
+    bench.retransmits = rng.random();
+    bench.providers.iter_mut().for_each(|script| script.full = true);
+    bench.refer_to_relay();
+    // A rival within 2 blocks of the valid tip may be shown in a split even if the node has that tip.
+    let (all, mut valid) = ([BACKERS.as_slice(), &HONEST].concat(), 3);
+    for _ in 0..4 {
+        valid += rng.random_range(1..5);
+        split(bench, &all, false);
+        for script in &mut bench.providers {
+            (script.tip, script.is_unrelayed) = (format!("v{valid}"), true);
+            script.teases = rng.random_bool(0.3);
+        }
+        [Bench::resume, Bench::restart, |it: &mut Bench| it.sleep(60)].choose(rng).unwrap()(bench);
+        watch(bench, rng.random_range(1..25))?;
+        split(bench, &BACKERS, rng.random());
+        for _ in 0..3 {
+            let tip = format!("x{}", rng.random_range(2..valid));
+            for backer in BACKERS {
+                let teases = rng.random_bool(0.2);
+                bench.change(backer..backer + 1, |it| {
+                    (it.tip, it.is_unrelayed, it.teases) = (tip.clone(), false, teases)
+                });
+            }
+            let longest = *[10, 150, 400].choose(rng).unwrap();
+            watch(bench, rng.random_range(1..longest))?;
+            match rng.random_range(0..8) {
+                0 => bench.sleep(*[4, 90].choose(rng).unwrap()),
+                1 => bench.resume(),
+                _ => {}
+            }
+        }
+    }
+    split(bench, &all, false);
+    bench.change(0..7, |it| (it.tip, it.is_unrelayed, it.teases) = ("v21".into(), false, false));
+    watch(bench, 600)?;
+    if bench.shows() == Ok("v21") { Ok(()) } else { Err("it does not follow the valid chain") }
+}
+
+#[test]
+fn no_split_after_a_wake_carries_a_lighter_branch() {
+    assert_all_pass(play_with_unproven_tips);
 }
