@@ -105,7 +105,7 @@ The node stays synced meanwhile, one block back, so a trader can still swap.
 | Lost | Why |
 |---|---|
 | One dissent no longer holds a certified fork of 3 blocks or more | The brake never makes a node unsynced. [The stall](bugs/frozen-loser-unsyncs-every-node.md) and this refusal have the same bytes, and only a lying majority gains |
-| A dissenter that has proved no tip expires after 102 new blocks, although its side may be alive | At first it never did, and half of those in reach could [stop a node for good](unproven-tips.md) |
+| A dissenter that has proved no tip expires after 100 new blocks, although its side may be alive | At first it never did, and half of those in reach could [stop a node for good](unproven-tips.md) |
 | The twentieth is counted from the fork, and not in windows of 100 blocks | A side that has died since is outworked sooner, and nothing but its work is saved |
 | A stranger's heavier fork of 3 blocks or more unsyncs a node at any lead | There is one definition of near. It costs the stranger more work than the whole chain's over that span |
 | A block waits for the poll window too, while half of the roster are gone | One survivor must answer the whole fleet |

@@ -11,7 +11,7 @@ A cure for the first makes every made-up tip a no, and so widens the second. The
 
 ## The decision
 
-A provider that is heard at an unknown tip gets one note, which covers every uncertified block that it does not back. Its side is level with the branch at the height that it names, or at the last block mined before it began to name such tips.
+A provider that is heard at an unknown tip gets one note, which covers every uncertified block that it does not back. Its side is level with the branch at the height that it names, or 2 blocks under the last one mined before it began to name such tips.
 The rules for expiry and bars then apply unchanged. The separate rule for withheld headers is gone.
 
 Liars gain nothing by the note, since staying at an old tip has always made them noes for as long.
@@ -34,6 +34,9 @@ Liars gain nothing by the note, since staying at an old tip has always made them
 - **A call that fails looks like a split.** So a withheld header ends the note only when its provider names that tip again.
 - **The date is that of the first unproven tip,** or liars would renew it. But a laptop that is opened for a second, and again the next day, would then have spent the honest providers' noes. So the date moves once that first tip has proved real.
 - **A slow clock would date the claim too early.** The date moves on by as much as the heaviest header is ahead of the node's clock.
+- **A note that ends must not end the date.** In drawn runs, liars named a new tip at each block, and gave it up too late for a poll. Each began a new claim, so none was ever old enough to count towards a bar.
+- **A claim is level with the block 2 under its date.** Liars otherwise proved a trailing tip at every second block, and held the node for the other with no count.
 - **An outvoted lack raised the side.** The side was at first the parent of the lowest noted block, so it rose as notes were erased, and the node became unsynced again. [The search](explore.md) found that in 6 steps. Only a dissent sets that floor now.
 
-The search has four planted faults for these rules. Each of nine slips made by hand in the product fails a test in `tests/rules/unproven.rs`.
+The search has four planted faults for these rules. Each of ten slips made by hand in the product fails a test in `tests/rules/unproven.rs`.
+`changing_splits.rs` draws splits just after a wake, and 32 of its 300 runs show an invalid block without the note.

@@ -345,6 +345,7 @@ impl Sitting<'_> {
             if !has(Fault::LateHeaderNotesNothing) {
                 notes.add_lacks(lacks, &self.branches[0]);
             }
+            it.claimed.take_if(|_| notes.is_empty());
         }
         let Some(tip) = it.signed.filter(|_| it.signed != it.placed) else { return };
         if it.has_spoken && it.is_heard && !has(Fault::UnprovenTipIsSilence) {
@@ -352,7 +353,9 @@ impl Sitting<'_> {
             // A liar that withholds its header gives way as one does that waives.
             notes.unproven.take_if(|_| it.waives);
         }
-        it.claimed = it.claimed.max(Some(tree.id(tip).height));
+        if it.claimed.is_some() || !notes.is_empty() {
+            it.claimed = it.claimed.max(Some(tree.id(tip).height));
+        }
     }
 
     fn note_lacks(&mut self, provider: usize) {
@@ -364,12 +367,10 @@ impl Sitting<'_> {
             it.claimed = None;
         }
         self.note_unproven(provider);
-        let it = &mut self.node.providers[provider];
-        it.claimed.take_if(|_| self.notes[provider].is_empty());
         if !has_spoken {
             return;
         }
-        if it.waives {
+        if self.node.providers[provider].waives {
             return self.notes[provider].erase_lacks(|_| true);
         }
         let mut lacks = self.read(|facts| facts.lacks(provider as ProviderId));

@@ -6,6 +6,8 @@
 use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_LAG;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claimed {
     /// The highest that its provider has named.
@@ -44,9 +46,13 @@ impl Claimed {
     }
 
     /// The height on `branch` with which the side is taken to be level. The search ends `depth` blocks down.
+    ///
+    /// It starts 2 blocks back, so that every newer block can count towards a bar. Liars could otherwise prove a
+    /// tip at every second block, and hold the node for the other.
     pub(super) fn level(self, branch: &Chain, depth: u32) -> u32 {
         let is_newer = |block: &&Chain| u64::from(block.header().time) > self.since;
         let newer = branch.iter().take(depth as usize).take_while(is_newer).count();
-        self.height.min(branch.height().saturating_sub(newer as u32)).max(branch.root_height())
+        let dated = branch.height().saturating_sub(newer as u32 + MAX_LAG);
+        self.height.min(dated).max(branch.root_height())
     }
 }

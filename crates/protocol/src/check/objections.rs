@@ -19,7 +19,7 @@ pub struct Objections {
     pub(super) boots: Vec<u32>,
     /// Its newest dissents that were erased while it was silent. Only its fresh word brings one back.
     pub(super) outvoted: Vec<BlockId>,
-    /// Only its fresh word at a known tip ends this, or a relayed one could begin it anew at every block.
+    /// It lasts until its provider is heard at a tip that proves real, or a liar could begin it anew at every block.
     #[serde(default)]
     pub(super) claim: Option<Claimed>,
     /// The node may have had more notes, and has lost its record of those, by this Unix time.
@@ -36,7 +36,10 @@ pub(super) struct Presumption {
 
 impl Objections {
     pub(super) fn is_empty(&self) -> bool {
-        self.notes.is_empty() && self.outvoted.is_empty() && self.lost_by.is_none()
+        self.notes.is_empty()
+            && self.outvoted.is_empty()
+            && self.claim.is_none()
+            && self.lost_by.is_none()
     }
 
     /// Erases the notes on blocks that have passed in spite of them.

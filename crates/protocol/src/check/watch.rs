@@ -414,8 +414,8 @@ impl Watch {
         let height = claim.filter(|_| self.is_unplaced()).map(|it| it.block.height);
         let Some(objections) = &mut self.objections else { return };
         let (unix, unproven) = (now.unix.as_secs(), objections.notes.unproven.map(|it| it.tip));
-        objections.claim = objections.claim.or(height.map(|height| Claimed::new(height, unix)));
-        objections.claim.take_if(|_| objections.notes.is_empty());
+        let first = height.filter(|_| !objections.notes.is_empty());
+        objections.claim = objections.claim.or(first.map(|height| Claimed::new(height, unix)));
         if let Some(claimed) = &mut objections.claim {
             claimed.review(unix, height, unproven, |block| tree.find(block).is_some());
         }
@@ -431,6 +431,7 @@ impl Watch {
         if let Some(objections) = &mut self.objections {
             objections.notes.unproven = None;
             objections.notes.add_lacks(lacks, heaviest);
+            objections.claim.take_if(|_| objections.notes.is_empty());
         }
     }
 

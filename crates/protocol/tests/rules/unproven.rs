@@ -200,7 +200,7 @@ fn recovers_at(bench: &mut Bench, each_block: impl Fn(&mut Bench, u32)) -> Optio
 }
 
 #[test]
-fn a_made_up_tip_holds_a_node_for_102_new_blocks_however_high_it_is() {
+fn a_made_up_tip_holds_a_node_for_100_new_blocks_however_high_it_is() {
     for (interrupt, dissent) in BREAKS.into_iter().flat_map(|it| [(it, None), (it, Some("b2"))]) {
         let mut bench = beside_a_high_claim(0, dissent);
         bench.change(1..3, |script| script.mute = true);
@@ -210,7 +210,7 @@ fn a_made_up_tip_holds_a_node_for_102_new_blocks_however_high_it_is() {
                 interrupt(bench)
             }
         });
-        assert_eq!(at, Some(403), "{dissent:?}");
+        assert_eq!(at, Some(401), "{dissent:?}");
     }
 }
 
@@ -316,4 +316,46 @@ fn a_restart_that_loses_a_branch_does_not_lose_an_unproven_no_to_it() {
     bench.wait(60);
     sign_as_liars(&mut bench, "x12");
     assert_shows_no_invalid_block(&mut bench);
+}
+
+/// Two of three providers say what `speak` makes them say at each of 330 blocks. Returns whether they get barred.
+fn are_barred(seconds: u64, speak: impl Fn(&mut Bench, u32)) -> bool {
+    let mut bench = Bench::synced(3);
+    bench.fork("x", "a1", 1_400);
+    bench.mine("b", "a1");
+    bench.change(1..3, |script| script.teases = true);
+    (2..330).any(|height| {
+        bench.reach(0..1, &format!("b{height}"));
+        speak(&mut bench, height);
+        bench.wait(seconds);
+        bench.mine("b", &format!("b{height}"));
+        bench.machine.providers()[1].overruled
+    })
+}
+
+fn name_as_liars(bench: &mut Bench, tip: String) {
+    for liar in 1..3 {
+        bench.providers[usize::from(liar)].tip = tip.clone();
+        let word = bench.sign(liar, None).into();
+        bench.relay(liar, Message::Statements(vec![word]));
+    }
+}
+
+#[test]
+fn liars_that_give_up_each_made_up_tip_too_late_for_a_poll_are_barred() {
+    assert!(are_barred(25, |bench, height| name_as_liars(bench, format!("x{}", 1_000 + height))));
+}
+
+#[test]
+fn liars_that_prove_a_trailing_tip_at_every_second_block_are_barred() {
+    assert!(are_barred(60, |bench, height| {
+        if height % 2 == 0 && height > 2 {
+            bench.change(1..3, |it| (it.mute, it.tip) = (false, format!("b{}", height - 2)));
+            bench.sleep(0);
+            bench.wait(2);
+            name_as_liars(bench, format!("b{}", height - 2));
+            name_as_liars(bench, format!("x{}", 1_000 + height));
+            bench.change(1..3, |script| script.mute = true);
+        }
+    }));
 }
