@@ -1,7 +1,7 @@
 # book-checks-hold-up-searches: beside slow full nodes, a busy market stops base-coin totals
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/filters.rs::a_backlog_of_checks_for_books_holds_up_no_search`
+- **Test:** `crates/provider/tests/together/tables.rs::a_backlog_of_checks_for_books_holds_up_no_search`
 - **Found by:** a model that played `home-fleet-outage` with 80 real nodes on a saturated machine
 
 Base-coin totals stood still for up to 298 s, and the slowest moved again only a minute after the trading had ended. Most purchases of offers failed because no provider said whether their coins were unspent. No answer was wrong.

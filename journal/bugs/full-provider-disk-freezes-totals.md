@@ -10,3 +10,5 @@ The provider's index added no block once a merge could not be written. Its ledge
 
 The index now goes on adding blocks, and keeps the newest 512 in memory while merges fail. If that leaves a gap, then after 45 failures in a row it tells wallets that it is pruned below those,
 as for [an unreadable block](unreadable-block-stalls-restore.md). It reads the gap again when a merge succeeds. The cost is the memory for 512 blocks, at 8 bytes for each input and taproot output.
+
+With [tables](../provider-index.md), it keeps 200 MB of them in memory.

@@ -9,3 +9,5 @@ After about 20 heavier blocks had replaced 75, every listing ended 30 blocks bel
 **Cause.** The index kept each segment that ended above the tip, for a ledger that is being rebuilt. One that spanned the new tip could not be served, and its heights were never read again.
 
 **Fix.** Once the ledger is at its full node's tip, the index drops the segment that spans that tip.
+
+With [tables](../provider-index.md), the index follows any tip down by its parents, and drops nothing for a fork.
