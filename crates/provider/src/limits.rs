@@ -50,7 +50,7 @@ pub const NAMED_BLOCKS: usize = 16;
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
 
-/// Calls of one lane that are worked on at once. Each may wait for the disk.
+/// Calls that are worked on at once in one lane, and in all lanes for openings and for objects. Each may wait for the disk.
 pub const PARALLEL_LOOKUPS: usize = 2;
 
 /// The newest blocks that are indexed ahead of all other work, which covers an ordinary reorganisation.

@@ -23,7 +23,7 @@ use crate::endings::Endings;
 use crate::index::{Pieces, is_on};
 use crate::limits::{
     ANCESTORS_BUDGET, CACHED_BLOCKS, NAMED_BLOCKS, PARALLEL_BLOCK_READS, PARALLEL_BOOK_CHECKS,
-    PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
+    PARALLEL_LOOKUPS, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
 use crate::ration::Ration;
 use crate::{BaseNode, RpcError};
@@ -39,6 +39,8 @@ pub fn attach(setup: &mut Setup, base: BaseNode, pieces: Arc<Pieces>, endings: E
         blocks: Cache::new(CACHED_BLOCKS),
         stale_tips: Cache::new(1),
         reading: Turns::new(PARALLEL_BLOCK_READS),
+        opening: Turns::new(PARALLEL_LOOKUPS),
+        gathering: Turns::new(PARALLEL_LOOKUPS),
         checking: Turns::new(PARALLEL_BOOK_CHECKS),
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
         handle,
@@ -87,6 +89,8 @@ struct Desk {
     stale_tips: Cache<Vec<BlockId>>,
     relayed: Mutex<RelayedTags>,
     reading: Turns,
+    opening: Turns,
+    gathering: Turns,
     checking: Turns,
     submitting: Turns,
 }
@@ -167,8 +171,8 @@ impl Caller {
             Query::Outspends(query) => self.outspends(query).await,
             Query::Objects(wanted) => self.objects(wanted).await,
             Query::Opening(request) => {
-                let pieces = self.desk.pieces.clone();
-                blocking(move || pieces.read(|it| it.opening(&request))?).await.map(Answer::Opening)
+                let open = move |desk: &Desk| desk.pieces.read(|it| it.opening(&request))?;
+                self.in_turn(&self.desk.opening, open).await.map(Answer::Opening)
             }
             Query::Proofs { height, hash, fingerprints, from } => {
                 self.proofs(height, hash, fingerprints, from).await
@@ -219,10 +223,12 @@ impl Caller {
                 blocks.insert(name, block.stripped().into());
             }
         }
-        let pieces = self.desk.pieces.clone();
-        let object =
-            move |name: &Name| blocks.remove(name).or_else(|| pieces.read(|it| it.object(name))?);
-        blocking(move || wanted.answer(object)).await
+        let gather = move |desk: &Desk| {
+            wanted.answer(|name| {
+                blocks.remove(name).or_else(|| desk.pieces.read(|it| it.object(name))?)
+            })
+        };
+        self.in_turn(&self.desk.gathering, gather).await
     }
 
     async fn proofs(

@@ -28,12 +28,19 @@ pub struct Foreign {
     pub beside: BlockId,
 }
 
-/// A block whose header the node has checked, and which its own chain lacks.
-#[derive(Clone, PartialEq, Eq)]
-struct Lacking {
+/// The tip of most of the other providers that are heard. The node has checked its header.
+struct Majority {
     foreign: Foreign,
     fork_height: u32,
     signers: Vec<ProviderId>,
+}
+
+impl Majority {
+    /// Whether the provider's own chain lacks it, and is no longer.
+    fn is_rival(&self) -> bool {
+        let Foreign { block, beside } = self.foreign;
+        self.fork_height < block.height && beside.height <= block.height
+    }
 }
 
 pub fn attach(
@@ -46,27 +53,33 @@ pub fn attach(
         let mut changes = handle.provider_changes();
         loop {
             let _ = timeout(RETRY_PAUSE, changes.changed()).await;
-            let is_new = |it: &Lacking| match *news.borrow() {
+            let is_new = |it: &Majority| match *news.borrow() {
                 Some(done) if it.fork_height == it.foreign.beside.height => done != it.foreign,
                 done => done.is_none_or(|done| done.block != it.foreign.block),
             };
-            let Some(seen) = lacking(&handle).await.filter(is_new) else { continue };
+            let Some(seen) = majority(&handle).await else { continue };
+            if !seen.is_rival() {
+                news.send_if_modified(|done| done.take().is_some());
+            }
+            if !(seen.is_rival() && is_new(&seen)) {
+                continue;
+            }
             // Most often the full node is about to have the block.
             sleep(FOREIGN_PATIENCE).await;
-            let still =
-                lacking(&handle).await.filter(|it| it.foreign.beside == seen.foreign.beside);
-            if let Some(lacking) = still
-                && index(&handle, &pieces, &base, &lacking).await.is_some()
+            let still = majority(&handle)
+                .await
+                .filter(|it| it.is_rival() && it.foreign.beside == seen.foreign.beside);
+            if let Some(theirs) = still
+                && index(&handle, &pieces, &base, &theirs).await.is_some()
             {
-                news.send_replace(Some(lacking.foreign));
+                news.send_replace(Some(theirs.foreign));
             }
         }
     });
     foreign
 }
 
-/// The tip of most of the other providers that are heard, unless the provider's own chain has it or is longer.
-async fn lacking(handle: &Handle) -> Option<Lacking> {
+async fn majority(handle: &Handle) -> Option<Majority> {
     let report = handle.report().await?;
     let own = handle.config().provider_key.as_ref().map(Into::into);
     let is_other = |id| report.roster.get(id).is_some_and(|it| Some(it.key) != own);
@@ -76,10 +89,9 @@ async fn lacking(handle: &Handle) -> Option<Lacking> {
     let tips = checked.filter_map(|it| it.tip.zip(it.fork_height));
     let (count, (block, fork_height)) = tips.sorted().dedup_with_count().max()?;
     let foreign = Foreign { block, beside: report.frontier.target.id() };
-    let is_rival = fork_height < block.height && foreign.beside.height <= block.height;
-    (is_rival && 2 * count > others.clone().count()).then_some(())?;
+    (2 * count > others.clone().count()).then_some(())?;
     let signers = others.filter(|it| it.tip == Some(block)).map(|it| it.provider).collect();
-    Some(Lacking { foreign, fork_height, signers })
+    Some(Majority { foreign, fork_height, signers })
 }
 
 /// Adds the pieces of the others' branch. A long one takes several calls.
@@ -87,26 +99,26 @@ async fn index(
     handle: &Handle,
     pieces: &Arc<Pieces>,
     base: &BaseNode,
-    lacking: &Lacking,
+    theirs: &Majority,
 ) -> Option<()> {
     let floor = handle.network().index_floor();
     for _ in 0..FOREIGN_BLOCKS {
-        match pieces.read(|index| index.work(floor, lacking.foreign.block))?.into_iter().next() {
-            Some(Work::Block(block)) if block.height > lacking.fork_height => {
+        match pieces.read(|index| index.work(floor, theirs.foreign.block))?.into_iter().next() {
+            Some(Work::Block(block)) if block.height > theirs.fork_height => {
                 let base = base.clone();
                 pieces.insert(match blocking(move || base.piece(block)).await {
                     Ok(piece) => piece,
-                    Err(_) => fetch(handle, block, &lacking.signers).await?,
+                    Err(_) => fetch(handle, block, &theirs.signers).await?,
                 });
             }
-            Some(Work::Merge(children)) if is_due(&children, lacking) => {
+            Some(Work::Merge(children)) if is_due(&children, theirs) => {
                 let pieces = pieces.clone();
                 blocking(move || pieces.merge_in_memory(&children)).await;
             }
             // Only a branch that joins the provider's own pieces is sure to have true heights.
             _ => {
-                let root = pieces.index().root(floor, lacking.foreign.block)?;
-                return (root.first <= lacking.fork_height).then_some(());
+                let root = pieces.index().root(floor, theirs.foreign.block)?;
+                return (root.first <= theirs.fork_height).then_some(());
             }
         }
     }
@@ -114,9 +126,9 @@ async fn index(
 }
 
 /// No larger merge can come due before the provider has lapsed.
-fn is_due(children: &[Piece], lacking: &Lacking) -> bool {
+fn is_due(children: &[Piece], theirs: &Majority) -> bool {
     let range = Piece::merged_id(children).range;
-    range.last() > lacking.fork_height && range.level() <= 2
+    range.last() > theirs.fork_height && range.level() <= 2
 }
 
 /// Asks one signer after another, and still hears those that are slow.

@@ -74,12 +74,12 @@ impl Pieces {
 
     fn condemn(&self, damaged: Damaged) {
         tracing::warn!("{damaged}, and is made again");
-        self.remove(|_, _| vec![damaged.0]);
+        self.remove(|_| vec![damaged.0]);
     }
 
-    fn remove(&self, choose: impl FnOnce(&Index, &mut State) -> Vec<PieceId>) {
+    fn remove(&self, choose: impl FnOnce(&State) -> Vec<PieceId>) {
         let mut state = self.state();
-        let mut ids = choose(&self.index(), &mut state);
+        let mut ids = choose(&state);
         if !ids.is_empty() {
             self.index
                 .send_modify(|it| ids.iter().for_each(|&id| _ = Arc::make_mut(it).remove(id)));
@@ -149,7 +149,7 @@ impl Pieces {
         };
         let shed = Vec::from_iter(unsaved.iter().filter(is_over).map(Piece::id));
         let highest = shed.first()?.range.last();
-        self.remove(|_, _| shed);
+        self.remove(|_| shed);
         Some(highest)
     }
 
@@ -180,23 +180,25 @@ impl Pieces {
     /// While there is work left, a piece may be waiting for its merge although no root offers it. It then
     /// goes only once that merge is done.
     pub fn sweep(&self, current: Root, pinned: Option<Root>, has_work: bool, now: Instant) {
-        self.remove(|index, state| {
-            let is_recent = |since: Instant| now < since + ROOT_LIFETIME;
-            state.replaced.retain(|&(_, since)| is_recent(since));
-            state.inherited.take_if(|(_, since)| !is_recent(*since));
-            let replaced = state.replaced.iter().map(|&(root, _)| root);
-            let roots = Vec::from_iter(replaced.chain(state.newest).chain(pinned));
-            let held = BTreeSet::from_iter(index.pieces().map(|piece| piece.id().range));
-            let is_merged = |range: Range| {
-                Range::around(range.first(), range.level() + 1).is_some_and(|it| held.contains(&it))
-            };
-            // The piece of its 30 blocks stands in for a block's own, under any root.
-            let is_inherited = |id: &PieceId| {
-                !id.range.is_block() && state.inherited.as_ref().is_some_and(|it| it.0.contains(id))
-            };
-            let mut unneeded = index.unneeded(current, &roots);
-            unneeded.retain(|id| !is_inherited(id) && (!has_work || is_merged(id.range)));
-            unneeded
-        });
+        let is_recent = |since: Instant| now < since + ROOT_LIFETIME;
+        let mut state = self.state();
+        state.replaced.retain(|&(_, since)| is_recent(since));
+        state.inherited.take_if(|(_, since)| !is_recent(*since));
+        let (index, newest, inherited) = (self.index(), state.newest, state.inherited.clone());
+        let replaced = state.replaced.iter().map(|&(root, _)| root);
+        let roots = Vec::from_iter(replaced.chain(newest).chain(pinned));
+        drop(state);
+
+        let held = BTreeSet::from_iter(index.pieces().map(|piece| piece.id().range));
+        let is_merged = |range: Range| {
+            Range::around(range.first(), range.level() + 1).is_some_and(|it| held.contains(&it))
+        };
+        // The piece of its 30 blocks stands in for a block's own, under any root.
+        let is_inherited =
+            |id: &PieceId| !id.range.is_block() && inherited.iter().any(|it| it.0.contains(id));
+        let mut unneeded = index.unneeded(current, &roots);
+        unneeded.retain(|id| !is_inherited(id) && (!has_work || is_merged(id.range)));
+        // A root that has been chosen meanwhile may need them.
+        self.remove(|state| if state.newest == newest { unneeded } else { Vec::new() });
     }
 }

@@ -534,3 +534,51 @@ fn a_stop_ends_a_large_merge_and_leaves_no_draft() {
     assert!(names(&disk).iter().all(|it| it.ends_with(".piece")));
     built(&disk, &node);
 }
+
+/// Forks, crashes, damage, a full disk and a failing full node, in any order and at any step.
+#[test]
+fn no_mix_of_faults_gets_a_false_root_signed_or_keeps_the_index_from_becoming_whole() {
+    let seeds = std::env::var("INDEX_SEEDS").map_or(6, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        let (disk, node) = (MemoryDisk::new(), FullNode::at(400));
+        let pinned = (seed % 2 == 0).then(|| node.true_root(FLOOR, node.block(250)));
+        let room = [ROOM, LITTLE_ROOM][seed as usize / 2 % 2];
+        let start = || Provider { pinned, ..Provider::with(room, &disk, &node) };
+        let mut provider = start();
+        for round in 0..40 {
+            let draw = |what: u8| XxHash3_64::oneshot_with_seed(seed, &[round, what]) as u32;
+            let (tip, files) = (node.tip().height, names(&disk));
+            match draw(0) % 9 {
+                0 | 1 => node.fork((draw(1) % 80).min(tip - 260), 1 + draw(2) % 150),
+                2 => {
+                    provider.expect_only_true_roots();
+                    disk.lose_power(draw(1).into());
+                    provider = start();
+                }
+                3 if !files.is_empty() => {
+                    let flip = |bytes: &mut Vec<u8>| {
+                        let at = draw(2) as usize % bytes.len();
+                        bytes[at] ^= 1 << (draw(3) % 8);
+                    };
+                    disk.damage(&files[draw(1) as usize % files.len()], flip).unwrap();
+                }
+                4 => disk.set_capacity((draw(1) % 2 == 0).then(|| disk.used_bytes())),
+                5 => node.chains().unreadable = (draw(1) % 2 == 0).then_some(draw(2) % tip),
+                6 => provider.now += ROOT_LIFETIME,
+                7 => _ = provider.signed.root.map(|root| provider.opens(root)),
+                _ => read_newest(&provider.pieces, &node, node.tip()),
+            }
+            (0..draw(4) % 300).for_each(|_| _ = provider.step());
+        }
+        disk.set_capacity(None);
+        node.chains().unreadable = None;
+        // Each try to open a root finds one damaged piece at most.
+        let is_mended = (0..40).any(|_| {
+            provider.run()
+                && provider.signed.root.into_iter().chain(pinned).all(|it| provider.opens(it))
+        });
+        assert!(is_mended, "seed {seed}");
+        provider.expect(FLOOR, false);
+        provider.expect_only_true_roots();
+    }
+}
