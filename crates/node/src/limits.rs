@@ -226,8 +226,8 @@ pub const API_CONNECTIONS: usize = 512;
 
 /// What a block costs to fetch, for choosing between replay and the release snapshot.
 pub const MEAN_BUNDLE_BYTES: u64 = 100_000;
-/// No more of an answer is checked for a release's signatures. Those of the largest roster take 26 KB.
-pub const SIGNATURES_BYTES: usize = 32 << 10;
+/// No more of an answer is checked for a release's signatures. Those of the largest roster take 39 KB.
+pub const SIGNATURES_BYTES: usize = 48 << 10;
 /// Pieces of the release snapshot asked of one node at once.
 pub const SNAPSHOT_CALLS_PER_SOURCE: usize = 4;
 /// After this long without progress, a fetch asks someone else, and replay gives way to a fetch.
