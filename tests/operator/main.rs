@@ -147,6 +147,11 @@ fn a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly() {
         &mut site.command(&format!("{sign} maintainer.key --out maintainer.key")),
         "not a signed roster",
     );
+    let mut mistyped = edited.clone();
+    mistyped.roster.providers[0].addresses = vec![free_address().to_string().parse().unwrap()];
+    mistyped.write(&site.path("mistyped.toml")).unwrap();
+    site.json("roster sign --network mistyped.toml --key maintainer.key --out roster");
+    refuses(&mut site.command("roster publish roster --data-dir t"), "no provider of that roster");
     site.json(&format!("{sign} maintainer.key --out roster"));
     assert_eq!(site.json("roster publish roster --data-dir t")["roster"], 2);
 

@@ -16,7 +16,7 @@ use super::tls::Keys;
 use super::udp::Udp;
 use crate::limits::DIAL_TIMEOUT;
 use crate::platform::random;
-use crate::{Batch, Datagrams, Tcp};
+use crate::{Batch, Datagrams, Tcp, Transport};
 
 fn route(network: &Network, provider: &Provider) -> Route {
     Route {
@@ -62,8 +62,15 @@ pub async fn ask_by_datagram(network: &Network, provider: &Provider) -> io::Resu
 
 /// Dials a provider over TCP, checks its key, and asks for a fresh statement.
 pub async fn visit(network: &Network, provider: &Provider) -> io::Result<Welcome> {
-    let mut stream =
-        Dialler::new(Arc::new(Tcp), None).dial(&route(network, provider)).await?.channel;
+    visit_over(Arc::new(Tcp), network, provider).await
+}
+
+pub(crate) async fn visit_over(
+    transport: Arc<dyn Transport>,
+    network: &Network,
+    provider: &Provider,
+) -> io::Result<Welcome> {
+    let mut stream = Dialler::new(transport, None).dial(&route(network, provider)).await?.channel;
 
     let nonce = random().map_err(io::Error::other)?;
     let hello =

@@ -16,7 +16,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     blame::attach(setup);
     clock_offset::attach(setup);
     known_relays::attach(setup);
-    roster::attach(setup)?;
+    roster::attach(setup, transport.clone())?;
     let releases = release::attach(setup, transport)?;
     let purse = crate::wallet::attach(setup, releases)?;
     setup.market = Some(crate::market::attach(setup, purse)?);

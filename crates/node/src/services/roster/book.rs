@@ -165,7 +165,7 @@ impl Book {
 
     /// The offered roster and delegation, as far as they are news. Any roster under a later delegation
     /// replaces the one that is held, whatever a stolen key has signed.
-    fn newer_roster(
+    pub fn newer_roster(
         &self,
         roster: Option<Signed<Roster>>,
         delegation: Option<SignedDelegation>,

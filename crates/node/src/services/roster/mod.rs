@@ -29,7 +29,7 @@ use crate::limits::{
 };
 use crate::platform::random;
 use crate::services::release::with_noted_signatures;
-use crate::{Error, Handle, Mail, Mailbox, Setup, blocking};
+use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
 use book::{Book, Forged, Notices};
 
 const FILE: &str = "roster.notices";
@@ -119,7 +119,7 @@ fn show_update(handle: &Handle, book: &Book) {
     handle.0.update.store(update);
 }
 
-pub fn attach(setup: &mut Setup) -> Result<(), Error> {
+pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let (handle, disk) = (setup.handle(), setup.disk());
     let book = load(&*disk, handle.config().network.clone())?;
     handle.0.roster.send_replace(Arc::new(book.roster()));
@@ -129,6 +129,7 @@ pub fn attach(setup: &mut Setup) -> Result<(), Error> {
     let keeper = Arc::new(Keeper {
         handle,
         disk,
+        transport,
         state: Mutex::new(State::of(book)),
         offered: Notify::new(),
         upgraded: Mutex::default(),
@@ -149,6 +150,7 @@ pub fn attach(setup: &mut Setup) -> Result<(), Error> {
 struct Keeper {
     handle: Handle,
     disk: Arc<dyn Disk>,
+    transport: Arc<dyn Transport>,
     /// Held while the file is written, so that an older book never replaces a newer.
     state: Mutex<State>,
     /// Rung when the book has been offered notices.

@@ -6,13 +6,17 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_network::{Announcement, RosterFile, Signed};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use kestrel_network::{Announcement, Network, Provider, Roster, RosterFile, Signed};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Forged, Keeper, Notices};
 use crate::api::{ApiError, ErrorBody, NewestNotice, PublishedNotice, PublishedRoster, Routes};
+use crate::net::visit::visit_over;
 use crate::wallet::Body;
+use crate::{Transport, blocking};
 
 pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
     OpenApiRouter::new()
@@ -28,7 +32,7 @@ pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
         (status = 200, description = "The node holds this roster", body = PublishedRoster),
         (status = 400, description = "`bad_request` or `bad_signature`", body = ErrorBody),
         (status = 401, description = "`bad_token`", body = ErrorBody),
-        (status = 409, description = "`old_roster`", body = ErrorBody),
+        (status = 409, description = "`old_roster` or `unreachable_roster`", body = ErrorBody),
         (status = 413, description = "`too_large`", body = ErrorBody),
         (status = 507, description = "`not_saved`", body = ErrorBody),
     )
@@ -45,8 +49,16 @@ async fn publish_roster(
             format!("the node has roster {number} already; give the new one a higher number");
         ApiError::new(StatusCode::CONFLICT, "old_roster", message)
     };
-    if keeper.state.lock().await.book.is_past(&signed.notice) {
-        return Err(refusal());
+    let changes_providers = {
+        let book = &keeper.state.lock().await.book;
+        if book.is_past(&signed.notice) {
+            return Err(refusal());
+        }
+        let news = book.newer_roster(Some(signed.clone()), delegation.clone()).map_err(forged)?;
+        news.roster.is_some() && book.listed().providers != signed.notice.providers
+    };
+    if changes_providers {
+        reach_any(&keeper, &signed.notice).await?;
     }
     let saved = keeper
         .learn(Notices { roster: Some(signed.clone()), delegation, ..Notices::default() })
@@ -62,6 +74,38 @@ async fn publish_roster(
     }
     saved.map_err(not_saved)?;
     Ok(Json(PublishedRoster { roster: number, peers: keeper.handle.peers().borrow().len() }))
+}
+
+/// A node that restarts on a roster with no provider in reach would never hear of the correction.
+async fn reach_any(keeper: &Keeper, roster: &Roster) -> Result<(), ApiError> {
+    let (transport, network) = (keeper.transport.clone(), keeper.handle.network().clone());
+    let (providers, runtime) = (roster.providers.clone(), tokio::runtime::Handle::current());
+    // A dial stays on the thread that began it.
+    let causes =
+        blocking(move || runtime.block_on(failed_visits(&transport, &network, &providers)));
+    let Some(causes) = causes.await else { return Ok(()) };
+    let message = format!(
+        "no provider of that roster answers, so nodes that took it could be cut off for good; check the keys and addresses, and start a provider first ({})",
+        causes.join("; ")
+    );
+    Err(ApiError::new(StatusCode::CONFLICT, "unreachable_roster", message))
+}
+
+/// Why each provider can't be reached. None as soon as one is.
+async fn failed_visits(
+    transport: &Arc<dyn Transport>,
+    network: &Network,
+    providers: &[Provider],
+) -> Option<Vec<String>> {
+    let mut visits = FuturesUnordered::from_iter(providers.iter().map(async |provider| {
+        let visited = visit_over(transport.clone(), network, provider).await;
+        visited.err().map(|cause| format!("{}: {cause}", provider.name))
+    }));
+    let mut causes = Vec::new();
+    while let Some(cause) = visits.next().await {
+        causes.push(cause?);
+    }
+    Some(causes)
 }
 
 /// Takes the maintainer's notice of a release, and passes it to every peer.
