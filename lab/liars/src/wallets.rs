@@ -81,12 +81,12 @@ impl Annexes {
         }
     }
 
-    /// The annex that a provider signs in place of the `honest` claim's, in a claim about `claimed`. A dissenter
-    /// keeps its newest root, since an honest one indexes the others' block.
+    /// The annex that a provider signs in place of the `honest` claim's, in a claim about `claimed`. A late or
+    /// dissenting provider indexes the others' block, so only one that also ignores wallets keeps its root behind.
     pub fn falsify(&self, plot: &Plot, honest: &Claim, claimed: BlockId) -> Option<Annex> {
         let annex = honest.annex.filter(|_| !plot.tells(Lie::NoAnnex))?;
         let (mut root, mut fee_rate) = (honest.root(), annex.fee_rate);
-        if claimed != honest.block && !plot.lies().any(Lie::is_dissent) {
+        if claimed != honest.block && plot.tells(Lie::IgnoreWallets) {
             root = self.roots.get(&claimed).copied();
         }
         if plot.tells(Lie::Truncate) {
