@@ -96,6 +96,18 @@ a restore 400 KB, so a provider should begin at a multiple of 122,880.
 
 A merge takes about 230 ns an entry, against the spike's 90, which had no checksums, pages or inputs to decode. It was not tuned: the largest merge takes minutes and has 16 hours.
 
+In the model at 200 or 300 nodes and the small size, the waits in seconds were these, from one seed each. The later build also has other changes, to the vote and to orders.
+
+| Scenario and event | Before, p50 and p99 | With tables |
+|---|---|---|
+| `home-wake` | 1.76 and 10.35 | 1.70 and 10.54 |
+| `home-block`, a full block | 0.65 and 1.22 | 0.69 and 1.27 |
+| `home-reorg` | 1.09 and 1.64 | 0.92 and 1.78 |
+| `day-mix`, the first block | 36.98 and 36.98 | 1.66 and 2.83 |
+| `day-flap`, a block | 6.21 and 16.32 | 1.38 and 6.18 |
+| `day-slow6`, a block | 6.11 and 6.74 | 1.44 and 4.93 |
+| `day-ignoring`, a nap | 1.90 and 3.10 | 0.72 and 5.13 |
+
 ## How it is tested
 
 The tests keep a naive list of every hit of a chain of 19,700 blocks, and a forger that builds tries with none of the pieces' code. It corrupts one range in one of eight ways, and the dispute is run as a relay would run it, against an honest index that has dropped all that it may.
@@ -103,3 +115,5 @@ A false entry, cell or block must convict its author, a malformed object must le
 
 That found one fault: a dispute could need a block that no object at hand named, so no relay would have fetched it. Fourteen faults were then planted in the crate, and five survived. Four showed missing tests, among them an entry beyond its range, which
 would have reached a panic. The fifth showed a guard that did nothing of use, which was removed.
+
+The model's family `deposits` runs the wallet's real search, the relays and the monitors against liars that sign and open an index of empty blocks. Its first 270 seeds passed. With a planted fault, in which one table of a range stands for any other, 6 of the first 20 fail.
