@@ -42,7 +42,7 @@ impl Claimed {
     /// A slow clock would make blocks of the past seem newer than the claim.
     pub(super) fn redated(self, now_unix: u64, heaviest: &Chain) -> Self {
         let slow_by = u64::from(heaviest.header().time).saturating_sub(now_unix);
-        Self { since: self.since + slow_by, ..self }
+        Self { since: self.since.saturating_add(slow_by), ..self }
     }
 
     /// The height on `branch` with which the side is taken to be level. The search ends `depth` blocks down.
