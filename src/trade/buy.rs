@@ -2,7 +2,7 @@
 
 use kestrel_wallet::Side;
 
-use super::market::{Deal, Live, PriceFlag};
+use super::market::{Deal, Live, PriceFlag, Rows};
 use super::order::Consent;
 use crate::cli::Context;
 
@@ -22,6 +22,9 @@ pub struct Args {
     /// If others get the previewed rows first, go on with any row within --for. --yes does so too
     #[arg(long, requires = "price", conflicts_with_all = ["row", "live"])]
     any_row: bool,
+    /// By how many percent prices may worsen between the preview and the order [default: 0.5]
+    #[arg(long, value_name = "PERCENT", conflicts_with_all = ["any_row", "live", "rest"])]
+    tolerance: Option<f64>,
     #[command(flatten)]
     _slip: PriceFlag,
     #[command(flatten)]
@@ -35,8 +38,9 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     if args.live.rest {
         return super::limit::run(deal, args.live, None, &args.consent, context);
     }
+    let rows = Rows { row: args.row, any_row: args.any_row, tolerance: args.tolerance };
     match args.live.live {
         true => deal.quote(args.live, &args.consent, context),
-        false => deal.trade(args.row, args.any_row, &args.consent, context),
+        false => deal.trade(rows, &args.consent, context),
     }
 }

@@ -36,6 +36,13 @@ impl Live {
     }
 }
 
+/// Which rows a trade at once may use.
+pub struct Rows {
+    pub row: Option<String>,
+    pub any_row: bool,
+    pub tolerance: Option<f64>,
+}
+
 /// Refuses `--price` with its reason. Told only that the flag is unknown, a trader would give the
 /// price of one token to `--for`.
 #[derive(clap::Args)]
@@ -177,11 +184,10 @@ impl Deal {
         Ok(Self { side, tokens: Units::parse(tokens, Asset::TOKEN)?, price })
     }
 
-    /// Without a price, the trader agrees to the one in the preview, and the order keeps to that.
+    /// Without a price, the trader agrees to the one in the preview, and the order keeps to its bound.
     pub fn trade(
         self,
-        row: Option<String>,
-        any_row: bool,
+        Rows { row, any_row, tolerance }: Rows,
         consent: &Consent,
         context: &Context,
     ) -> anyhow::Result<()> {
@@ -194,12 +200,18 @@ impl Deal {
             tokens: self.tokens,
             limit: self.price,
             row,
+            tolerance,
             fee_rate: consent.fee_rate,
             dry_run: true,
             ..Order::default()
         };
         let preview = consent.preview::<Traded>(&client, &path, &order);
-        let describe = |preview: &Traded| self.describe(preview, "Preview");
+        // With --yes nobody reads the preview, and what is agreed is the limit.
+        let keeps_to_preview = !consent.yes && !any_row;
+        let describe = |preview: &Traded| {
+            let bound = preview.bound.filter(|_| keeps_to_preview);
+            self.describe(&Traded { bound, ..preview.clone() }, "Preview")
+        };
         if consent.dry_run {
             return consent.show(context, &preview?, |preview| (describe(preview), preview.key));
         }
@@ -208,8 +220,7 @@ impl Deal {
             key = preview.key;
             (order.limit, order.max_fee) = (Some(preview.limit), preview.max_fee);
             order.fee_rate = Some(preview.fee_rate);
-            // With --yes nobody has read the preview, and what was agreed is the limit.
-            order.agreed = if consent.yes || any_row { Vec::new() } else { preview.agreed };
+            order.agreed = if keeps_to_preview { preview.agreed } else { Vec::new() };
         }
         order.dry_run = false;
         let traded: Traded = unlocked(&client, || consent.order(&client, &path, key, &order))?;
@@ -281,6 +292,11 @@ impl Deal {
         let totals = [
             (self.verb(), Some(tokens(traded.tokens) + &short.unwrap_or_default())),
             ("for", Some(coin(traded.price))),
+            (
+                if self.side == Side::Buy { "at most" } else { "at least" },
+                (traded.bound.filter(|bound| Some(*bound) != traded.price))
+                    .map(|bound| format!("{}, if prices move meanwhile", coin(Some(bound)))),
+            ),
             ("price", unit_price(&traded.advice)),
             ("fees", Some(fees)),
             (

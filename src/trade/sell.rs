@@ -3,7 +3,7 @@
 use kestrel_wallet::Side;
 use kestrel_wallet::api::{Options, Sell};
 
-use super::market::{Deal, Live, PriceFlag};
+use super::market::{Deal, Live, PriceFlag, Rows};
 use super::order::Consent;
 use crate::cli::Context;
 
@@ -24,6 +24,9 @@ pub struct Args {
     /// If others get the previewed rows first, go on with any row within --for. --yes does so too
     #[arg(long, requires_all = ["price", "now"], conflicts_with_all = ["row", "live"])]
     any_row: bool,
+    /// By how many percent prices may worsen between the preview and the order [default: 0.5]
+    #[arg(long, value_name = "PERCENT", requires = "now", conflicts_with = "any_row")]
+    tolerance: Option<f64>,
     /// How many standing lots all of a limit order would make, up to 8 [default: 4, or fewer for a small order]
     #[arg(long, value_name = "COUNT", requires = "rest", conflicts_with_all = ["live", "now"])]
     lots: Option<u32>,
@@ -40,8 +43,9 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     if args.live.rest {
         return super::limit::run(deal, args.live, args.lots, &args.consent, context);
     }
+    let rows = Rows { row: args.row, any_row: args.any_row, tolerance: args.tolerance };
     match deal.price.filter(|_| !args.now) {
-        None => deal.trade(args.row, args.any_row, &args.consent, context),
+        None => deal.trade(rows, &args.consent, context),
         Some(_) if args.live.live => deal.quote(args.live, &args.consent, context),
         Some(price) => args.consent.trade(
             context,

@@ -3,9 +3,46 @@
 //! A limit can't do that, since it must allow the preview's worst rate and so allows it for all tokens.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::{Side, Terms};
+use kestrel_wallet::api::Units;
+use kestrel_wallet::{Error, Side, Terms};
 
+use crate::api::{Order, Traded, Tranche};
+use crate::limits::{LIVE_VBYTES, MAX_TOLERANCE, USUAL_TOLERANCE};
 use crate::row::better;
+
+/// How much worse than its preview an order may do, in millionths. Makers change their prices while a
+/// trader reads, so an order that allowed nothing would mostly be refused.
+#[derive(Clone, Copy)]
+pub(crate) struct Tolerance(i128);
+
+impl Tolerance {
+    pub fn of(order: &Order) -> Result<Self, Error> {
+        let percent = order.tolerance.unwrap_or(USUAL_TOLERANCE);
+        match (0.0..=MAX_TOLERANCE).contains(&percent) {
+            true => Ok(Self((percent * 1e4).round() as i128)),
+            false => Err(Error::BadAmount(format!("a tolerance is from 0 to {MAX_TOLERANCE}%"))),
+        }
+    }
+
+    /// Widens what the `preview` of an order gives its trader to agree to, but never past its own limit.
+    pub fn widen(self, preview: &mut Traded, side: Side, order: &Order) {
+        let sign = if side == Side::Buy { 1 } else { -1 };
+        let worse = |Units(price)| price + sign * (price * self.0 / 1_000_000);
+        for Tranche { tokens, price } in &mut preview.agreed {
+            let widest = worse(*price);
+            // A sale's share of the limit rounds up, and a purchase's down.
+            let share =
+                |limit: Units| sign * (sign * limit.0 * tokens.0).div_euclid(order.tokens.0);
+            let allowed = order.limit.map_or(widest, share);
+            price.0 = allowed.clamp(price.0.min(widest), price.0.max(widest));
+        }
+        preview.limit = order.limit.unwrap_or(Units(worse(preview.limit)));
+        preview.bound = Some(Units(preview.agreed.iter().map(|it| it.price.0).sum()));
+        // Other rows may take one more swap for the same amount.
+        let spare = (preview.fee_rate * LIVE_VBYTES as f64).ceil() as i128;
+        preview.max_fee.iter_mut().filter(|_| self.0 > 0).for_each(|most| most.0 += spare);
+    }
+}
 
 /// All terms are as the makers see them.
 #[derive(Clone, Debug)]

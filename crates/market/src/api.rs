@@ -151,6 +151,10 @@ pub struct Order {
     pub fee_rate: Option<f64>,
     /// The most to pay in fees for all of the swaps. The order stops before one that would pass it.
     pub max_fee: Option<Units>,
+    /// The percentage by which prices may worsen between a dry run and its order, from 0 to 10. The default
+    /// is 0.5. The dry run allows for it in its `agreed`, in a `limit` that it suggests, and in `max_fee`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tolerance: Option<f64>,
     /// A dry run's `agreed`. The order then trades no more than those swaps, and at no worse a price.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub agreed: Vec<Tranche>,
@@ -195,7 +199,7 @@ pub struct Resting {
     pub ends: Option<u64>,
 }
 
-/// One swap of a preview.
+/// One swap of a preview, at the worst price that the order may give it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Tranche {
@@ -230,8 +234,12 @@ pub struct Traded {
     pub max_fee: Option<Units>,
     /// Base units for a virtual byte.
     pub fee_rate: f64,
-    /// The order's limit. If it named none, the tightest that allows these fills.
+    /// The order's limit. If it named none, the tightest that allows these fills with the `tolerance`.
     pub limit: Units,
+    /// In a dry run of a market order, the most that an order with its `agreed` pays for `tokens`, or the
+    /// least that it gets for them.
+    #[serde(default)]
+    pub bound: Option<Units>,
     pub fills: Vec<Fill>,
     /// Pass a dry run's with the order, to hold it to those amounts and prices.
     #[serde(default)]
@@ -349,6 +357,7 @@ impl Traded {
             max_fee: fee,
             fee_rate,
             limit,
+            bound: None,
             fills,
             agreed,
             key: None,

@@ -27,6 +27,7 @@ mod maker;
 pub mod message;
 mod price;
 mod row;
+mod sizes;
 mod spends;
 mod trade;
 mod trading;

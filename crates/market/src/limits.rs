@@ -244,6 +244,11 @@ pub const BOND_CHECK_AFTER: Duration = ms(1_000);
 /// A maker answers this many requests at once, and then one in each interval.
 pub(crate) const REQUEST_BURST: u32 = 200;
 pub(crate) const REQUEST_INTERVAL: Duration = ms(8);
+/// The percentage by which an order's prices may be worse than its preview's, unless told and at most.
+pub(crate) const USUAL_TOLERANCE: f64 = 0.5;
+pub(crate) const MAX_TOLERANCE: f64 = 10.0;
+/// The sizes of row that an order tries to plan the rest of its swaps after.
+pub(crate) const PLANNED_SIZES: usize = 128;
 /// Swaps that a market order may make.
 pub const MAX_FILLS: usize = 8;
 /// Swaps that a limit order makes before it replies. They form one chain, which must then wait for a block.

@@ -13,6 +13,7 @@ use crate::api::{Order, Tranche};
 use crate::draw::Reach;
 use crate::limits::{DRAWN_ROWS, LIVE_VBYTES, MAX_CHANGES, MAX_FILLS, STANDING_VBYTES};
 use crate::row::better;
+use crate::sizes::{Outlook, Sizes};
 use crate::{Book, Coverage, Row, RowId, Source, Stall};
 
 /// An order to trade up to an amount at once, and how far it has come.
@@ -33,6 +34,10 @@ pub struct Wish {
     left: Tokens,
     fills: usize,
     most_fills: usize,
+    /// Whether what it has left after those lapses, as it does unless it is a limit order.
+    lapses: bool,
+    /// Whether the rows of the last choice could not finish it in the swaps that it has left.
+    is_cramped: bool,
     /// The worst rate of those, as its maker sees it.
     worst: Option<Terms>,
     tried: BTreeSet<RowId>,
@@ -96,6 +101,8 @@ impl Wish {
             left,
             fills: 0,
             most_fills: MAX_FILLS,
+            lapses: true,
+            is_cramped: false,
             worst: None,
             tried: BTreeSet::new(),
             passed: BTreeSet::new(),
@@ -127,7 +134,23 @@ impl Wish {
         let has_worse = fits.len() < rows.len();
         let (cheap, dear): (Vec<_>, Vec<_>) =
             fits.into_iter().partition(|(row, _)| self.fee_rate_for(row) <= Some(self.fee_rate));
-        let best = cheap.iter().min_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
+        let mut best = cheap.iter().min_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
+        let (mut plan, is_whole) = (None, |fit: &(Row, (Terms, u64))| fit.1.0.tokens == self.left);
+        if self.lapses && best.is_some_and(|best| !is_whole(best)) {
+            let usable = rows.iter().filter(|row| {
+                self.fee_rate_for(row) <= Some(self.fee_rate)
+                    && self.agreed.as_ref().is_none_or(|it| it.room_at(row.rate) >= row.least)
+            });
+            let sizes = Sizes::new(usable, self.left, self.most_fills - self.fills);
+            let mut ranked = Vec::from_iter(&cheap);
+            ranked.sort_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
+            let fills =
+                Vec::from_iter(ranked.iter().map(|(row, (terms, _))| (row.id, terms.tokens)));
+            if let Some((place, outlook)) = sizes.choose(&fills) {
+                (best, plan) = (Some(ranked[place]), Some((sizes, outlook)));
+            }
+        }
+        self.is_cramped = plan.as_ref().is_some_and(|(_, outlook)| outlook.is_cramped);
         let missed =
             dear.iter().filter(|it| best.is_none_or(|best| better(it.1.0, best.1.0).is_lt()));
         let wanted = missed.filter_map(|(row, _)| self.fee_rate_for(row));
@@ -139,7 +162,13 @@ impl Wish {
             // if the best would leave a rest too.
             let suits =
                 terms.tokens == best.1.0.tokens || reach.is_wide() && best.1.0.tokens < self.left;
-            suits && row.id.quote.or(best.0.id.quote).is_none() && place(row).is_some()
+            let gets_as_far = |(sizes, outlook): &(Sizes, Outlook)| {
+                sizes.after(row.id, terms.tokens).tokens >= outlook.tokens
+            };
+            suits
+                && row.id.quote.or(best.0.id.quote).is_none()
+                && place(row).is_some()
+                && plan.as_ref().is_none_or(gets_as_far)
         }));
         offers.sort_by(|a, b| better(a.0.rate, b.0.rate));
         let near = offers.into_iter().enumerate().filter(|(rank, (row, fit))| {
@@ -167,8 +196,15 @@ impl Wish {
         self.tried.insert(chosen.row);
     }
 
-    pub(crate) fn with_most_fills(self, most_fills: usize) -> Self {
-        Self { most_fills, ..self }
+    /// For a limit order, which goes on after so many swaps and so takes the best rows whatever their size.
+    pub(crate) fn resting(self, most_fills: usize) -> Self {
+        Self { most_fills, lapses: false, ..self }
+    }
+
+    /// Whether a row that the node has yet to hear of could finish it, where those of the last choice can't.
+    pub(crate) fn may_be_finished_beyond(&self, known: Coverage) -> bool {
+        self.is_cramped
+            && matches!(known, Coverage::UpTo(rate) if self.allows(rate.part(self.left)))
     }
 
     pub(crate) fn most_fills(&self) -> usize {
@@ -181,7 +217,7 @@ impl Wish {
 
     /// The fills that the untried rows would give if swaps and time were unlimited, with their likely fees.
     pub(crate) fn further(&self, book: &Book, now: Duration) -> Vec<(Fill, u64)> {
-        let mut wish = self.clone().with_most_fills(usize::MAX);
+        let mut wish = self.clone().resting(usize::MAX);
         let mut rows = book.sorted_rows(self.side.opposite(), now);
         rows.retain(|row| self.is_new(row.id) && self.fee_rate_for(row) <= Some(self.fee_rate));
         let take = |row: &Row<'_>| {

@@ -104,8 +104,12 @@ function withdrawal(quote, subject) {
   };
 }
 
+/** @param {Side} side */
+const boundLabel = (side) =>
+  `If prices move, ${side === "buy" ? "you pay at most" : "you get at least"}`;
+
 /**
- * A trade with the book. The node holds it to the preview's swaps and fee. If the chosen row has gone by
+ * A trade with the book. The node holds it to the preview's bound and fee. If the chosen row has gone by
  * then, the new preview is of the best that the book has.
  * @param {Side} side
  * @param {{ tokens: Units, limit?: Units, fee_rate?: number }} wish
@@ -139,6 +143,7 @@ export function marketOrder(side, wish, choice) {
       key,
       terms: [
         ...sideLegs(side, plan),
+        [boundLabel(side), plan.bound !== null && plan.bound !== plan.price && amount(plan.bound, "coin")],
         ["Swaps", plan.fills.length > 1 && String(plan.fills.length)],
         ["Network fee", `${plan.max_fee === plan.fee ? "" : "about "}${amount(plan.fee, "coin")}`],
         ["Fee at most", plan.max_fee !== plan.fee && amount(plan.max_fee, "coin")],
@@ -169,7 +174,7 @@ export function anyRowOrder(side, wish) {
     const body = { .../** @type {{ limit: Units }} */ (plan.body), agreed: [] };
     const label = `If others are quicker, ${side === "buy" ? "you pay at most" : "you get at least"}`;
     /** @type {[string, Child][]} */
-    const terms = [...plan.terms, [label, h("strong", {}, amount(body.limit, "coin"))]];
+    const terms = [...plan.terms.filter(([name]) => name !== boundLabel(side)), [label, h("strong", {}, amount(body.limit, "coin"))]];
     return { ...plan, body, terms };
   };
 }

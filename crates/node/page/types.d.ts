@@ -322,6 +322,7 @@ interface Traded extends Advice {
   max_fee: Units;
   fee_rate: number;
   limit: Units;
+  bound: Units | null;
   fills: { tokens: Units; price: Units | null; item: Activity | null }[];
   agreed: object[];
   key: string;

@@ -22,6 +22,12 @@ pub enum Move {
     Sell,
     /// Cancels one of its open offers, quotes or swaps.
     Cancel,
+    /// Posts a live quote for most of its tokens, at the usual price.
+    Ask,
+    /// Raises the price of its oldest open quote by 0.01%.
+    Reprice,
+    /// Buys a little as a new user would: it reads a preview with no limit for 3 s, and agrees to that.
+    Shop,
 }
 
 /// One way for a trader to break its word.

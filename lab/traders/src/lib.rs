@@ -7,6 +7,6 @@ mod receipts;
 mod stock;
 
 pub use books::{CLOSING_BLOCKS, Statement, delivery};
-pub use moves::{Intent, Lot, Mover, SPARE_COINS, terms};
+pub use moves::{Intent, Lot, Mover, READING, SPARE_COINS, agree, is_filled, reprice, terms};
 pub use receipts::{all_receipts, cancel_receipts, item_receipt, keys_receipt};
 pub use stock::{Stock, pay_out, purchased};

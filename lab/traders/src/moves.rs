@@ -1,14 +1,19 @@
 //! The amounts, prices and rows of a `trade` step, drawn from the run's seed.
 
-use kestrel_market::api::{Book, Order, Quote, RowKind, Side};
+use std::time::Duration;
+
+use kestrel_market::api::{Book, Order, Quote, RowKind, Side, Traded};
 use kestrel_scenario::{Holdings, Move};
-use kestrel_wallet::api::{Activity, State, Units};
+use kestrel_wallet::api::{Activity, Requote, State, Units};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 /// Further coins of each kind for a trader in the market, who has several orders open at once.
 pub const SPARE_COINS: usize = 3;
+
+/// How long a new user takes over a preview.
+pub const READING: Duration = Duration::from_secs(3);
 
 /// Prices lie within this many percent of the usual one.
 const SPREAD_PERCENT: u64 = 10;
@@ -32,6 +37,10 @@ pub enum Intent {
     Pick(Side, RowKind),
     /// Read the open items, and then call [`Mover::to_cancel`].
     Cancel,
+    /// Read the open items, and then call [`reprice`].
+    Reprice,
+    /// Preview this purchase, wait for [`READING`], and then order what [`agree`] gives.
+    Shop(Order),
 }
 
 /// The draws of one step.
@@ -62,6 +71,15 @@ impl Mover {
             Move::Take => Intent::Pick(Side::Buy, RowKind::Standing),
             Move::Hit => Intent::Pick(side, RowKind::Live),
             Move::Cancel => Intent::Cancel,
+            Move::Ask => {
+                let [tokens, price] = [lot.tokens, lot.price].map(|it| it * SPARE_COINS as u64);
+                Intent::Quote(Quote::new(Side::Sell, tokens.into(), price.into()))
+            }
+            Move::Reprice => Intent::Reprice,
+            Move::Shop => {
+                let tokens = self.0.random_range(lot.tokens / 50..=lot.tokens / 25).into();
+                Intent::Shop(Order { tokens, dry_run: true, ..Order::default() })
+            }
         }
     }
 
@@ -81,6 +99,27 @@ impl Mover {
         open.retain(|item| item.state != State::Confirmed);
         open.choose(&mut self.0).map(|item| item.id)
     }
+}
+
+/// The change to the oldest quote among a trader's `open` items.
+pub fn reprice(open: &[Activity]) -> Option<(u64, Requote)> {
+    let quote =
+        open.iter().filter(|item| item.state == State::Negotiating).min_by_key(|it| it.id)?;
+    let (per, price) = (quote.tokens?.0.abs(), quote.coin?.0.abs());
+    let price = Units(price + (price + 9_999) / 10_000);
+    Some((quote.id, Requote { price, per: Some(Units(per)), ..Requote::default() }))
+}
+
+/// The order that the command and the page place after this preview of it.
+pub fn agree(order: Order, preview: Traded) -> Order {
+    let Traded { limit, fee_rate, max_fee, agreed, .. } = preview;
+    Order { limit: Some(limit), fee_rate: Some(fee_rate), max_fee, agreed, dry_run: false, ..order }
+}
+
+/// Whether swaps in these items are on their way for all of an order.
+pub fn is_filled(order: &Order, items: &[Activity]) -> bool {
+    let sent = items.iter().filter(|item| matches!(item.state, State::Pending | State::Confirmed));
+    sent.filter_map(|item| item.tokens).map(|it| it.0.abs()).sum::<i128>() == order.tokens.0
 }
 
 /// What all of an order would do to its trader's holdings.

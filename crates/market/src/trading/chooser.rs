@@ -76,7 +76,8 @@ impl Chooser {
         }
         let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, Shortlists::coverage);
         let known = turn.gossip.coverage(self.side).or_further(listed);
-        let is_certain = !wish.may_be_beaten(fills.first(), known);
+        let is_certain =
+            !wish.may_be_beaten(fills.first(), known) && !next.may_be_finished_beyond(known);
         let restaked_by = self.restaked_by(turn, wish, fills.first());
         if !is_certain && !turn.has_reached(self.patience)
             || restaked_by.is_some_and(|at| !turn.has_reached(at))

@@ -15,7 +15,7 @@ use super::remainders::Remainders;
 use super::roll_call::RollCall;
 use super::swap::{Milestone, Swap};
 use super::unspent::{UnspentCheck, Verdict};
-use crate::limits::{MAX_FILLS, MAX_LIMIT_FILLS, MAX_SKIPPED, SEARCH_POLL, VERDICT_TIME};
+use crate::limits::{MAX_LIMIT_FILLS, MAX_SKIPPED, SEARCH_POLL, VERDICT_TIME};
 use crate::message::Refusal;
 use crate::{BestRows, Fill, RowId, Source, Wish, api};
 
@@ -151,7 +151,7 @@ impl Filling {
     ) -> Result<Self, Error> {
         let wish = Wish::new(turn.wallet, turn.ledger, ticket.side, &ticket.order)?;
         Ok(Self {
-            wish: wish.with_most_fills(ticket.mandate.map_or(MAX_FILLS, |_| MAX_LIMIT_FILLS)),
+            wish: if ticket.mandate.is_some() { wish.resting(MAX_LIMIT_FILLS) } else { wish },
             remainders: Remainders::default(),
             done,
             planned: Vec::new(),

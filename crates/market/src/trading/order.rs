@@ -14,6 +14,7 @@ use super::filling::Filling;
 use super::resumer::Resumer;
 use super::waits::{Needs, SearchWait, Waits, best_rows};
 use super::{Effect, Turn, limit};
+use crate::agreement::Tolerance;
 use crate::api::{self, Traded};
 use crate::limits::MAX_FILLS;
 
@@ -329,6 +330,7 @@ impl Entry {
                 let max_fee = ticket.order.max_fee.map(|most| u64::try_from(most.0)).transpose();
                 let max_fee =
                     max_fee.map_err(|_| Error::BadAmount("`max_fee` is out of range".into()))?;
+                Tolerance::of(&ticket.order)?;
                 let run = turn.situation.run;
                 ticket
                     .key
@@ -352,7 +354,11 @@ impl Entry {
             None => self.stopped.insert(ready!(filling.poll(turn, ticket))).clone(),
         };
         let Some(mandate) = &ticket.mandate else {
-            return Poll::Ready(filling.summary(turn).end(stopped));
+            let mut traded = filling.summary(turn).end(stopped)?;
+            if ticket.order.dry_run {
+                Tolerance::of(&ticket.order)?.widen(&mut traded, ticket.side, &ticket.order);
+            }
+            return Poll::Ready(Ok(traded));
         };
         // A limit order is good for an hour. It must not be refused for crossing the very rows that its
         // own pause has made it miss.

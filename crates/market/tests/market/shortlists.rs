@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Transaction, TxIn};
 use kestrel_market::api::Order;
 use kestrel_market::limits::SHORTLIST_ROWS;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
-use kestrel_market::{Book, Effect, Gossip, Listing, Situation, Trading};
+use kestrel_market::{Book, Effect, Gossip, Listing, OwnSwaps, Situation, Trading};
 use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends};
 use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
 use kestrel_protocol::{Callee, Now, Service};
@@ -39,6 +39,15 @@ struct Scene {
     /// Whether their full nodes answer in time for a shortlist, and how often buyers have asked apart.
     vouches: bool,
     checks: usize,
+    /// Whether the buyer previews its order first, and whether liars sit on each call for listings.
+    previews: bool,
+    stalls: bool,
+    /// The calls for shortlists, the bytes of the longest answer, and the listings that were sent whole.
+    polls: usize,
+    longest: usize,
+    fetched: usize,
+    /// When the last order ended.
+    took: Duration,
 }
 
 impl Scene {
@@ -80,6 +89,12 @@ impl Scene {
             unsure_until: Duration::ZERO,
             vouches: false,
             checks: 0,
+            previews: false,
+            stalls: false,
+            polls: 0,
+            longest: 0,
+            fetched: 0,
+            took: Duration::ZERO,
         }
     }
 
@@ -108,11 +123,12 @@ impl Scene {
             limit: Some(200_000_u64.into()),
             ..Order::default()
         };
-        trading.order(Side::Buy, order, None);
+        let mut is_preview = self.previews;
+        trading.order(Side::Buy, Order { dry_run: is_preview, ..order.clone() }, None);
         loop {
             match self.buyer.items().into_iter().find(|item| item.kind == Kind::Buy) {
                 Some(swap) => self.buyer.wallet.submitted(swap.txid.unwrap(), None),
-                None if situation.now.elapsed < self.unsure_until => {
+                None if situation.now.elapsed < self.unsure_until || self.stalls => {
                     situation.now.elapsed = situation.now.elapsed.max(trading.deadline().unwrap())
                 }
                 None => {
@@ -122,7 +138,15 @@ impl Scene {
             trading.turn(&mut self.buyer.wallet, &shown, &mut gossip, &situation);
             for effect in trading.commit(Ok(())) {
                 let (call, body) = match effect {
-                    Effect::Traded { result, .. } => return result.unwrap().price.unwrap().0,
+                    Effect::Traded { .. } if std::mem::take(&mut is_preview) => {
+                        trading.order(Side::Buy, order.clone(), None);
+                        continue;
+                    }
+                    Effect::Traded { result, .. } => {
+                        self.took = situation.now.elapsed;
+                        return result.unwrap().price.unwrap().0;
+                    }
+                    Effect::ReadSwaps(call) => (call, encode(&OwnSwaps::default())),
                     Effect::Ask { call, service: Service::Wallet, body, .. } => {
                         let Some(Query::Outspends(asked)) = query::decode(&body) else { panic!() };
                         assert!(
@@ -136,9 +160,13 @@ impl Scene {
                     Effect::Ask { call, .. } if situation.now.elapsed < self.unsure_until => {
                         (call, Vec::new())
                     }
-                    Effect::Ask { call, body, .. }
+                    Effect::Ask { call, body, to: Callee::Provider(id), .. }
                         if let Some(Call::Listings(ids)) = decode(&body) =>
                     {
+                        if self.stalls && id < liars {
+                            continue;
+                        }
+                        self.fetched += ids.len();
                         let named = self.listings.iter().filter(|it| ids.contains(&it.id()));
                         (call, encode(&Vec::from_iter(named)))
                     }
@@ -151,7 +179,10 @@ impl Scene {
                             self.provider.shortlist((tokens, draw), &shown, now.elapsed).unwrap();
                         let found =
                             draft.query().filter(|_| self.vouches).map(|asked| all_unspent(&asked));
-                        (call, encode(&draft.finish(found)))
+                        let answer = encode(&draft.finish(found));
+                        (self.polls, self.longest) =
+                            (self.polls + 1, self.longest.max(answer.len()));
+                        (call, answer)
                     }
                     _ => continue,
                 };
@@ -263,4 +294,35 @@ fn a_lying_majority_steers_no_purchase_to_a_worse_row() {
     let mut scene = Scene::new(0);
     let lie = naming(&scene.listings[5..6]);
     assert_eq!(scene.prices(PROVIDERS - 1, &lie), [90_000], "open bug N24");
+}
+
+#[test]
+fn a_preview_and_its_order_ask_providers_once_and_get_each_listing_once_at_most() {
+    let lots = Vec::from_iter((0..40).map(|nth| (10, 99_000 + 30 * nth)));
+    for (taken, has_book) in [(0, false), (0, true), (3, false)] {
+        let mut scene = Scene::with(taken, &lots, &[]);
+        (scene.wanted, scene.has_book, scene.vouches, scene.previews) = (10, has_book, true, true);
+        scene.price(1, 0, &naming(&[]));
+        assert_eq!((scene.polls, scene.checks), (PROVIDERS.into(), 0));
+        assert_eq!(scene.fetched, if has_book { 0 } else { SHORTLIST_ROWS });
+        assert!(scene.longest < 512, "{} bytes", scene.longest);
+    }
+}
+
+#[test]
+fn providers_that_name_the_best_offers_and_sit_on_them_hide_none() {
+    let mut scene = Scene { stalls: true, ..Scene::new(0) };
+    let lie = naming(&scene.listings);
+    assert_eq!(scene.prices(2, &lie), [90_000]);
+    assert!(scene.took < Duration::from_millis(500), "{:?}", scene.took);
+    assert_eq!(scene.prices(PROVIDERS - 1, &lie), [90_000]);
+}
+
+#[test]
+fn small_lots_at_the_top_of_the_book_leave_an_order_the_swaps_to_finish() {
+    let small = [(5, 500); 10];
+    // Seven small lots would leave a rest that the large one does not fit.
+    let mut scene =
+        Scene { has_book: true, ..Scene::with(0, &[&small[..], &[(90, 9_900)]].concat(), &[]) };
+    assert_eq!(scene.prices(0, &naming(&[])), [2 * 500 + 9_900]);
 }

@@ -10,6 +10,7 @@ mod losers;
 mod proceeds;
 mod restarts;
 mod stock;
+mod tolerance;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

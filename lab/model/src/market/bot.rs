@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use kestrel_market::api::{Book, RowKind};
 use kestrel_market::{Clearance, find_own};
-use kestrel_scenario::{Cheat, Move, Placed, Receipt, Seen};
-use kestrel_traders::{Intent, Lot, Mover, all_receipts, cancel_receipts, item_receipt, terms};
+use kestrel_scenario::{Cheat, Delivery, Move, Placed, Receipt, Seen};
+use kestrel_traders::{
+    Intent, Lot, Mover, READING, agree, all_receipts, cancel_receipts, is_filled, item_receipt,
+    reprice, terms,
+};
 use kestrel_wallet::api::{Activity, Kind, Outcome, Placement, State};
 use kestrel_wallet::{Action, Error, Order, Quoting, Side};
 
@@ -47,6 +50,7 @@ pub struct Bot {
 
 struct Call {
     step: usize,
+    how: Move,
     mover: Mover,
     intent: Intent,
     /// The item that a cancellation has chosen.
@@ -77,6 +81,7 @@ impl Bot {
         self.node = node;
         self.calls.push(Call {
             step,
+            how,
             mover,
             intent,
             target: None,
@@ -163,6 +168,13 @@ impl Client for Bot {
             if let Some(call) =
                 calls.find(|it| matches!(it.stage, Stage::Trading(its) if its == order))
             {
+                if let (Intent::Shop(order), Ok(preview)) = (&call.intent, &result) {
+                    let read = now + READING.as_nanos() as Nanos;
+                    call.intent =
+                        Intent::Trade(Side::Buy, agree(order.clone(), (**preview).clone()));
+                    (call.stage, call.began) = (Stage::Due(read), Some(read));
+                    continue;
+                }
                 let items =
                     result.map(|it| it.fills.into_iter().filter_map(|fill| fill.item).collect());
                 call.stage = Stage::Answered(items.ok());
@@ -191,6 +203,14 @@ impl Call {
             Intent::Pick(side, kind) => return self.pick(side, kind, desk, context),
             Intent::Trade(side, order) => {
                 return Stage::Trading(desk.trading.order(side, order, Some(key)));
+            }
+            Intent::Shop(order) => {
+                return Stage::Trading(desk.trading.order(Side::Buy, order, None));
+            }
+            Intent::Reprice => {
+                let open = desk.wallet.history(None, usize::MAX, true).items;
+                let Some((id, change)) = reprice(&open) else { return Stage::Answered(None) };
+                (Action::Quote(Quoting::Change(id, change).into()), false)
             }
             Intent::List { tokens, price } => {
                 (Action::Sell { tokens, price, seconds: None }, false)
@@ -237,12 +257,22 @@ impl Call {
             Intent::Trade(side, it) => {
                 (terms(*side, it.tokens, it.limit.unwrap_or_default()), false)
             }
+            Intent::Shop(_) => {
+                note(Seen::Delivered { step: self.step, delivery: Delivery::Never });
+                return true;
+            }
+            Intent::Reprice => return true,
             Intent::Pick(..) | Intent::Cancel => {
                 let receipts = reply.iter().flatten().flat_map(cancel_receipts).collect();
                 note(Seen::Acknowledged { node, receipts });
                 return true;
             }
         };
+        let falls_short = matches!(&self.intent, Intent::Trade(_, order) if self.how == Move::Shop
+            && !is_filled(order, reply.as_deref().unwrap_or_default()));
+        if falls_short && self.first.is_none() {
+            note(Seen::Delivered { step: self.step, delivery: Delivery::Never });
+        }
         match (self.first.take(), reply.take()) {
             (None, None) => note(Seen::Swap { node, sent: 0, txid: None }),
             (None, Some(items)) => {
@@ -253,7 +283,7 @@ impl Call {
                 let is_sent =
                     |item: &&Activity| matches!(item.state, State::Pending | State::Confirmed);
                 if let (Intent::Trade(..), Some(item)) =
-                    (&self.intent, items.first().filter(is_sent))
+                    (&self.intent, items.first().filter(is_sent).filter(|_| !falls_short))
                 {
                     let (step, called) = (self.step, self.began.map(|began| (began, self.made)));
                     context.note(Note::Sent(Box::new(Sent { step, called, item: item.clone() })));

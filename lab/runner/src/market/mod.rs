@@ -13,12 +13,16 @@ use anyhow::Result;
 use bitcoin::hashes::Hash as _;
 use kestrel_market::api::{Order, Side, Traded};
 use kestrel_node::api::ErrorBody;
-use kestrel_scenario::{Hash, Holdings, Millis, Move, Placed, Seen};
-use kestrel_traders::{Intent, Lot, Mover, cancel_receipts, delivery, item_receipt, terms};
+use kestrel_scenario::{Delivery, Hash, Holdings, Millis, Move, Placed, Seen};
+use kestrel_traders::{
+    Intent, Lot, Mover, READING, agree, cancel_receipts, delivery, is_filled, item_receipt,
+    reprice, terms,
+};
 use kestrel_wallet::api::{Activity, History, Options, Sell, State};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use crate::chain::BaseChain;
 use crate::desk::{Answer, Desk};
@@ -112,8 +116,45 @@ impl Turn<'_> {
                 }
             }
             Intent::Cancel => self.cancel().await?,
+            Intent::Reprice => self.reprice().await?,
+            Intent::Shop(order) => return self.shop(order).await,
         }
         Ok(None)
+    }
+
+    async fn reprice(&self) -> Result<()> {
+        let open = self.desk.get::<History>("/v1/wallet/history?open=true").await?.items;
+        let Some((id, change)) = reprice(&open) else {
+            self.count("no quote is open");
+            return Ok(());
+        };
+        let path = format!("/v1/market/quotes/{id}/change");
+        self.count(
+            &self
+                .send::<Activity>(&path, &change)
+                .await?
+                .reply
+                .map_or_else(|it| it.code, |it| it.state.to_string()),
+        );
+        Ok(())
+    }
+
+    async fn shop(&self, order: Order) -> Result<Option<Sent>> {
+        match self.send("/v1/market/buy", &order).await?.reply {
+            Ok(preview) => {
+                sleep(READING).await;
+                self.trade(Side::Buy, agree(order, preview)).await
+            }
+            Err(refusal) => {
+                self.count(&format!("preview: {}", refusal.code));
+                Ok(self.fail())
+            }
+        }
+    }
+
+    fn fail(&self) -> Option<Sent> {
+        self.desk.stage.observe(Seen::Delivered { step: self.step, delivery: Delivery::Never });
+        None
     }
 
     async fn cancel(&mut self) -> Result<()> {
@@ -145,6 +186,9 @@ impl Turn<'_> {
             |traded: Traded| traded.fills.into_iter().filter_map(|fill| fill.item).collect();
         let (called, items) =
             self.order(path, &order, terms(side, tokens, limit), false, items).await?;
+        if self.how == Move::Shop && !is_filled(&order, &items) {
+            return Ok(self.fail());
+        }
         let (step, node) = (self.step, self.desk.node);
         let item = items
             .into_iter()

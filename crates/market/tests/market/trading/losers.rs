@@ -112,7 +112,7 @@ fn a_lost_swap_that_is_mined_after_all_shuts_out_all_that_the_order_signed_since
 fn a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost() {
     for bound in 0..3 {
         let (mut floor, offers) = floor_with(&[(100, 8_000)]);
-        let (preview, _) = floor.preview(&hundred_for(10_000));
+        let (preview, _) = floor.preview(&Order { tolerance: Some(0.0), ..hundred_for(10_000) });
         let order = match bound {
             0 => hundred_for(9_999),
             1 => Order { max_fee: preview.max_fee, ..hundred_for(10_000) },
@@ -267,7 +267,9 @@ fn a_second_order_waits_for_the_change_of_a_loser_that_has_the_only_large_coin()
 fn every_kind_of_replacement_spends_the_losers_coin_within_the_agreed_fee() {
     for (second, is_capped) in [(9_500, false), (20_000, false), (9_500, true)] {
         let (mut floor, offers) = floor_with(&[(100, 8_000), (100, second)]);
-        let max_fee = floor.preview(&hundred_for(10_000)).0.max_fee.filter(|_| is_capped);
+        // The usual tolerance leaves room for a replacement's higher fee.
+        let wish = Order { tolerance: is_capped.then_some(0.0), ..hundred_for(10_000) };
+        let max_fee = floor.preview(&wish).0.max_fee;
         floor.outrun(Order { max_fee, ..hundred_for(10_000) }, None, &offers[0]);
         let coin = floor.unsent_swap().input[1].previous_output;
         floor.deliver();

@@ -11,8 +11,8 @@ fn an_order_that_is_held_to_its_preview_never_does_worse() {
         let mut floor = Floor::with(2, Posting::new(ASK, Tokens(10), 600));
         let (_, lot) = floor.nodes[MAKER].trader.list(&mut floor.world, 190, 1_900);
         floor.mine();
-        let preview =
-            floor.order(Order { limit: None, dry_run: true, ..purchase(200, 0) }).unwrap();
+        let exact = Order { limit: None, tolerance: Some(0.0), dry_run: true, ..purchase(200, 0) };
+        let preview = floor.order(exact).unwrap();
         assert_eq!((preview.price.unwrap(), preview.limit), (Units(2_900), Units(20_000)));
         if is_taken {
             floor.nodes[TAKER + 1].trader.place(&mut floor.world, Action::Take(lot));
