@@ -40,10 +40,10 @@ impl Book {
     /// The rows of each side whose places are in `page`. The `cursor` is a hash of all rows, so it
     /// changes when, and only when, a trader would see something else.
     pub fn read(gossip: &Gossip, ledger: &dyn Ledger, page: Range<usize>, now: Duration) -> Self {
-        let mut hasher = blake3::Hasher::new();
+        let (mut hasher, is_hidden) = (blake3::Hasher::new(), gossip.hidden());
         let [(ask_count, asks), (bid_count, bids)] = [Side::Sell, Side::Buy].map(|side| {
             let mut rows = gossip.known_rows(side, now);
-            rows.retain(|row| !gossip.vetting.hides(row));
+            rows.retain(|row| !is_hidden(row));
             for row @ crate::Row { id, rate, least, most, is_own, .. } in &rows {
                 let fee_rate = row.least_fee_rate();
                 hasher.update(&encode(&(

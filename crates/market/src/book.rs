@@ -101,6 +101,8 @@ impl Held {
 
 pub struct Book {
     network: Network,
+    /// The providers' keys.
+    roster: Vec<[u8; 32]>,
     /// Boxed, because a tree's nodes are half empty.
     held: BTreeMap<OutPoint, Box<Held>>,
     /// The listings that are not dormant.
@@ -125,6 +127,7 @@ impl Book {
             Default::default();
         Self {
             network,
+            roster: Vec::new(),
             held,
             live,
             dormant_sheets,
@@ -142,10 +145,20 @@ impl Book {
         &self.network
     }
 
+    /// Names the providers, whose notes of taken offers it keeps.
+    pub fn set_roster(&mut self, keys: Vec<[u8; 32]>) {
+        self.version += u64::from(self.roster != keys);
+        self.roster = keys;
+    }
+
+    pub(crate) fn roster(&self) -> &[[u8; 32]] {
+        &self.roster
+    }
+
     /// Whether a listing is in the book, or has the stake for a place in it.
     pub(crate) fn has_room_for(&self, listing: &Listing, ledger: &dyn Ledger) -> bool {
         let (tokens, slots) =
-            (listing.entry(ledger).map(|it| it.amount), slots(listing.measure().1));
+            (listing.backing(ledger, &self.roster).map(|it| it.tokens), slots(listing.measure().1));
         tokens.zip(slots).is_none_or(|(tokens, slots)| {
             self.room_for(listing.outpoint(), (tokens.0 / slots as u64).max(1), slots).is_some()
         })
@@ -156,9 +169,9 @@ impl Book {
         self.room_for(outpoint, stake, slots.into()).is_some()
     }
 
-    /// The listings that stand at the last block checked.
+    /// The traders' listings that stand at the last block checked.
     pub fn listings(&self) -> usize {
-        self.live.len()
+        self.live.len() - self.taken_notes().notes.len()
     }
 
     /// Whether it holds nothing at all, dormant listings included.
@@ -261,10 +274,12 @@ impl Book {
         if listing.has_expired(ledger.block().height) {
             return Err(Flaw::Stale);
         }
-        let Some(entry) = listing.entry(ledger) else { return self.withdraw_dormant(listing, id) };
-        let stake = (entry.amount.0 / slots as u64).max(1);
+        let Some(entry) = listing.backing(ledger, &self.roster) else {
+            return self.withdraw_dormant(listing, id);
+        };
+        let stake = (entry.tokens.0 / slots as u64).max(1);
         let Some(evicted) = self.room_for(outpoint, stake, slots) else { return Ok(false) };
-        listing.verify(&entry.owner, &self.network)?;
+        listing.verify(entry.owner.as_ref(), &self.network)?;
 
         let old = self.remove(&outpoint);
         evicted.iter().for_each(|outpoint| drop(self.remove(outpoint)));
@@ -274,7 +289,7 @@ impl Book {
         let misses = old.as_ref().map(|old| old.misses).unwrap_or_default();
         let is_forgiven = matches!(listing, Listing::Sheet(_)) && failures <= FORGIVEN_FAILURES;
         self.insert(Box::new(Held {
-            signer: matches!(listing, Listing::Sheet(_)).then(|| entry.owner.into()),
+            signer: entry.owner.filter(|_| matches!(listing, Listing::Sheet(_))).map(Box::new),
             maker: listing.maker().or(old.as_ref().and_then(|old| old.maker)),
             stake,
             slots: slots as u8,
@@ -302,7 +317,7 @@ impl Book {
         });
         let signer = held.and_then(|held| held.signer.as_ref()).ok_or(Flaw::Stale)?;
         // On the sender's chain the entry may have another owner.
-        withdrawal.verify(signer, &self.network).map_err(|_| Flaw::Stale)?;
+        withdrawal.verify(Some(signer), &self.network).map_err(|_| Flaw::Stale)?;
         let old = self.remove(&outpoint).expect("it was just found");
         self.insert(Box::new(Held { listing: withdrawal, amended: None, id, ..*old }));
         Ok(true)
@@ -363,7 +378,8 @@ impl Book {
         let changes: Vec<_> = (self.held.iter())
             .filter_map(|(outpoint, held)| {
                 let has_expired = held.listing.has_expired(self.height);
-                let entry = (!has_expired).then(|| held.listing.entry(ledger)).flatten();
+                let entry =
+                    (!has_expired).then(|| held.listing.backing(ledger, &self.roster)).flatten();
                 let given_up = |(since, _)| entry.is_none() && since + DORMANT_BLOCKS < self.height;
                 let keep = !has_expired && !held.dormant_since.is_some_and(given_up);
                 (!keep || entry.is_some() == held.dormant_since.is_some())
@@ -372,8 +388,9 @@ impl Book {
             .collect();
         for (outpoint, entry, keep) in changes {
             if let Some(mut held) = self.remove(&outpoint).filter(|_| keep) {
-                held.stake =
-                    entry.map_or(0, |entry| (entry.amount.0 / u64::from(held.slots)).max(1));
+                held.stake = entry
+                    .as_ref()
+                    .map_or(0, |entry| (entry.tokens.0 / u64::from(held.slots)).max(1));
                 held.dormant_since = entry.is_none().then_some((highest, now));
                 self.insert(held);
             }

@@ -115,14 +115,14 @@ impl BestRows {
         now: Duration,
         correct: impl Fn(Row<'a>) -> Option<Row<'a>>,
     ) -> Self {
-        let restaking = gossip.restaking(now);
+        let (restaking, is_hidden) = (gossip.restaking(now), gossip.hidden());
         let side = |side| {
             let standing = gossip.book().public_rows(side, now).map(|row| (row, None));
             let returning = restaking
                 .iter()
                 .flat_map(|&(held, until)| held.rows(side, now).map(move |row| (row, Some(until))));
             let open = standing.chain(returning);
-            let open = open.filter(|(row, _)| !row.is_own && !gossip.vetting.hides(row));
+            let open = open.filter(|(row, _)| !row.is_own && !is_hidden(row));
             let mut rows =
                 Vec::from_iter(open.filter_map(|(row, until)| Some((correct(row)?, until))));
             rows.sort_unstable_by(|a, b| best_first(&a.0, &b.0));
@@ -137,9 +137,8 @@ impl BestRows {
         let levels = side(Side::Sell).chain(side(Side::Buy)).collect();
         let asks = gossip.book().public_rows(Side::Sell, now);
         let own = asks.filter(|row| row.is_own && row.id.quote.is_none());
-        let own_offers = own
-            .map(|row| (row.rate, gossip.vetting.hides(&row).then_some(row.id.outpoint)))
-            .collect();
+        let own_offers =
+            own.map(|row| (row.rate, is_hidden(&row).then_some(row.id.outpoint))).collect();
         let (is_known, is_heard) = (gossip.knows_best(1, now), gossip.has_heard_book());
         Self { levels, own_offers, is_known, is_heard }
     }

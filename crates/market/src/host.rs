@@ -44,11 +44,6 @@ pub enum Switched {
         caller: u64,
         offer: Offer,
     },
-    /// A provider replies with [`Gossip::taken_offers`](crate::Gossip::taken_offers), and any other node refuses.
-    Taken {
-        caller: u64,
-        salt: u64,
-    },
     /// A provider replies with [`Gossip::providers_best`](crate::Gossip::providers_best), and any other node refuses.
     Best {
         caller: u64,
@@ -112,9 +107,6 @@ impl Switchboard {
             }
             (Some(Call::Expect(offer)), _) => {
                 self.outputs.push_back(Switched::Expect { caller, offer })
-            }
-            (Some(Call::Taken(salt)), _) => {
-                self.outputs.push_back(Switched::Taken { caller, salt })
             }
             (Some(Call::Best), _) => self.outputs.push_back(Switched::Best { caller }),
             (Some(Call::Swaps(below)), _) => {

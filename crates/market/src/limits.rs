@@ -53,12 +53,18 @@ pub const VETTING_TIMEOUT: Duration = ms(3_000);
 /// How long a look at the book or a new bid waits for that, and the asks about which a bid asks.
 pub const VETTING_WAIT: Duration = ms(250);
 pub(crate) const VETTED_ROWS: usize = 50;
-/// The least time between two of a node's questions about taken offers.
-pub const TAKEN_GAP: Duration = ms(3_000);
-/// A provider spends 4 Mbit/s on those at most. Each counts with the connection that it comes on.
-pub(crate) const TAKEN_BYTE_INTERVAL: Duration = Duration::from_micros(2);
-pub(crate) const TAKEN_BURST_BYTES: u32 = 500_000;
-pub(crate) const TAKEN_CALL_BYTES: u32 = 2_500;
+/// The least time between two of a provider's notes of taken offers. A long note is followed by so much for
+/// each offer, which keeps a provider's notes to 1 KB a second.
+pub const TAKEN_GAP: Duration = ms(2_000);
+pub(crate) const TAKEN_OFFER_TIME: Duration = ms(4);
+/// A note names the best so many, which fit in a listing.
+pub(crate) const TAKEN_NOTE_OFFERS: usize = 2_500;
+/// Notes go with the best rows if they name no more than this together.
+pub(crate) const BEST_TAKEN_OFFERS: usize = 2_048;
+/// A provider spends at most 4 Mbit/s on its best rows. Each answer counts with the connection that it comes on.
+pub(crate) const BEST_BYTE_INTERVAL: Duration = Duration::from_micros(2);
+pub(crate) const BEST_BURST_BYTES: u32 = 500_000;
+pub(crate) const BEST_CALL_BYTES: u32 = 2_500;
 /// Failures are forgotten this long after that.
 pub(crate) const CLEAN_BLOCKS: u32 = 30;
 /// A maker's new sheet is tried at once after up to this many failures. A stalled swap counts as more.

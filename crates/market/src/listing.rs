@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
-use kestrel_ledger::{Entry, Owner, SpendProof};
+use kestrel_ledger::{Owner, SpendProof, Tokens};
 use kestrel_wallet::limits::MAX_QUOTES;
 use kestrel_wallet::{Ledger, Network, Offer, Quote, Voucher, Wallet};
 use serde::{Deserialize, Serialize};
 
+use crate::TakenNote;
 use crate::limits::{
-    MAX_LISTING_BYTES, MAX_ROUTES, OFFER_BLOCKS, RENEWAL_BLOCKS, SHEET_BLOCKS, SLACK_BLOCKS,
-    SLOT_BYTES,
+    MAX_LISTING_BYTES, MAX_ROUTES, OFFER_BLOCKS, RENEWAL_BLOCKS, SHEET_BLOCKS, SHUN_BLOCKS,
+    SLACK_BLOCKS, SLOT_BYTES,
 };
 use crate::message::{Slot, encode};
 
@@ -45,6 +46,8 @@ pub enum Listing {
         outpoint: OutPoint,
         proof: Box<SpendProof>,
     },
+    /// It stands on its provider's place in the roster, and not on an entry.
+    Taken(Box<TakenNote>),
 }
 
 /// One maker's live quotes, signed by the owner of an output.
@@ -88,6 +91,13 @@ impl Host {
     pub fn provider(key: &[u8; 32]) -> Self {
         Self::Provider(*key.first_chunk().expect("32 bytes"))
     }
+}
+
+/// What makes a listing scarce.
+pub(crate) struct Backing {
+    pub tokens: Tokens,
+    /// Whose ledger entry that is, if it is one.
+    pub owner: Option<Owner>,
 }
 
 /// Why a listing is refused.
@@ -160,6 +170,7 @@ impl Listing {
             Self::Offer { offer, .. } => offer.outpoint,
             Self::Sheet(sheet) => sheet.voucher.outpoint,
             Self::Spent { outpoint, .. } => *outpoint,
+            Self::Taken(note) => TakenNote::place_of(&note.provider),
         }
     }
 
@@ -186,6 +197,7 @@ impl Listing {
             Self::Sheet(sheet) => (0, Reverse(0), sheet.serial),
             Self::Offer { offer, until } => (1, Reverse(offer.price), u64::from(*until)),
             Self::Spent { .. } => (2, Reverse(0), 0),
+            Self::Taken(note) => (3, Reverse(0), note.serial),
         }
     }
 
@@ -193,38 +205,44 @@ impl Listing {
         let (until, longest) = match self {
             Self::Offer { until, .. } => (*until, OFFER_BLOCKS + RENEWAL_BLOCKS),
             Self::Sheet(sheet) => (sheet.until, SHEET_BLOCKS),
+            Self::Taken(note) => (note.until, SHUN_BLOCKS),
             // Anyone can list the offer again, so its proof lasts as long as the entry does.
             Self::Spent { .. } => return false,
         };
         !(height..=height + longest + SLACK_BLOCKS).contains(&until)
     }
 
-    /// The entry that it stands on, if the ledger's chain bears it out. This is the cheap check, and
-    /// is repeated at each block.
-    pub(crate) fn entry(&self, ledger: &dyn Ledger) -> Option<Entry> {
+    /// What it stands on, if the ledger's chain bears it out. This is the cheap check, and is repeated
+    /// at each block.
+    pub(crate) fn backing(&self, ledger: &dyn Ledger, roster: &[[u8; 32]]) -> Option<Backing> {
         let entry = match self {
+            Self::Taken(note) => {
+                let backing = Backing { tokens: Tokens(u64::MAX), owner: None };
+                return roster.contains(&note.provider).then_some(backing);
+            }
             Self::Sheet(sheet) => sheet.voucher.entry(ledger)?,
             _ => ledger.entry(&self.outpoint())?,
         };
         match self {
             Self::Offer { offer, .. } => offer.verify_entry(ledger).ok()?,
-            Self::Sheet(_) => {}
+            Self::Sheet(_) | Self::Taken(_) => {}
             Self::Spent { outpoint, proof } => {
                 let spender = proof.verify(ledger.merkle_root(proof.height)?)?;
                 spender.inputs().find(|input| input.outpoint == *outpoint)?;
             }
         }
-        Some(entry)
+        Some(Backing { tokens: entry.amount, owner: Some(entry.owner) })
     }
 
     /// The costly check, whose result no block changes.
-    pub(crate) fn verify(&self, owner: &Owner, network: &Network) -> Result<(), Flaw> {
+    pub(crate) fn verify(&self, owner: Option<&Owner>, network: &Network) -> Result<(), Flaw> {
         let is_sound = match self {
             Self::Offer { offer, until } => {
                 until % RENEWAL_BLOCKS == phase(&offer.outpoint)
                     && offer.verify_signature(network).is_ok()
             }
-            Self::Sheet(sheet) => sheet.is_sound(owner, network),
+            Self::Sheet(sheet) => owner.is_some_and(|owner| sheet.is_sound(owner, network)),
+            Self::Taken(note) => note.is_signed(network),
             Self::Spent { .. } => true,
         };
         is_sound.then_some(()).ok_or(Flaw::Forged)

@@ -81,8 +81,6 @@ pub enum Call {
     Shortlist(Tokens, Draw),
     /// Seller to provider: list this once its opening is mined. The answer is empty.
     Expect(Offer),
-    /// Trader to provider, with a salt for the fingerprints in its answer, which is [`TakenOffers`].
-    Taken(u64),
     /// Trader to provider, if no peer shows it the book. The answer is a [`Note::Best`].
     Best,
     /// Trader to provider, if it lacks the blocks below this height. The answer has the ids of the proofs of
@@ -92,14 +90,6 @@ pub enum Call {
     Proofs(Vec<Id>),
     /// The same for the [`Listing`]s that a shortlist has named.
     Listings(Vec<Id>),
-}
-
-/// The offers in a provider's book that it leaves out of its shortlists.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TakenOffers {
-    These(Vec<[u8; 4]>),
-    /// Ask again after the next block.
-    Busy,
 }
 
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.

@@ -95,7 +95,7 @@ impl Listing {
                 vec![Rate(Terms { side: Side::Sell, tokens: offer.tokens, price: offer.price })]
             }
             Self::Sheet(sheet) => sheet.stall.quotes.iter().map(|quote| Rate(quote.rate)).collect(),
-            Self::Spent { .. } => Vec::new(),
+            Self::Spent { .. } | Self::Taken(_) => Vec::new(),
         }
     }
 }

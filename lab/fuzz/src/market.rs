@@ -3,9 +3,9 @@
 use std::fmt::Debug;
 
 use kestrel_market::message::{
-    Call, Note, Reply, Request, Shortlist, Slot, TakenOffers, Ticket, decode, encode,
+    Call, Note, Reply, Request, Shortlist, Slot, Ticket, decode, encode,
 };
-use kestrel_market::{Id, Listing};
+use kestrel_market::{Id, Listing, TakenNote};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,7 +25,7 @@ pub const MARKET: Target = Target {
     run: |data| {
         let _ =
             (read::<Note>(data), read::<Call>(data), read::<Reply>(data), read::<Shortlist>(data));
-        let _ = (read::<TakenOffers>(data), read::<Vec<Id>>(data), read::<Vec<Listing>>(data));
+        let _ = (read::<Vec<Id>>(data), read::<Vec<Listing>>(data));
         let _ = read::<Vec<kestrel_ledger::SpendProof>>(data);
         if let Some(Request::Settle { proposal, .. }) = read(data) {
             let _ = bitcoin::Psbt::deserialize(&proposal);
@@ -39,11 +39,13 @@ pub const MARKET: Target = Target {
             .expect("it is in that block");
         let spent =
             Listing::Spent { outpoint: spender.input[0].previous_output, proof: proof.into() };
+        let (provider, offers, signature) = ([1; 32], vec![[2; 4]], [[3; 32]; 2]);
+        let taken = TakenNote { provider, until: 7, serial: 1, salt: 5, offers, signature };
         vec![
             encode(&Note::Compare { summary: vec![1, 2], back: true }),
             encode(&Note::Have { height: 7, ids: vec![Id([1; 12])] }),
             encode(&Note::Best { listings: vec![spent.clone()], cuts: Some([None; 2]) }),
-            encode(&Note::Listings(vec![spent])),
+            encode(&Note::Listings(vec![spent, Listing::Taken(taken.into())])),
             encode(&Call::Forward(Slot::of(&[1; 32]), vec![2; 80])),
             encode(&Call::Listings(vec![Id([1; 12])])),
             encode(&request()),

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_ledger::Tokens;
+use kestrel_poll::MAX_PROVIDERS;
 use kestrel_protocol::PeerId;
 use kestrel_wallet::{Ledger, Side, Terms};
 
 use super::{Gossip, Output};
 use crate::limits::{
-    BEST_ASKED, BEST_FRESH, BEST_LISTINGS, BEST_PATIENCE, COMPARE_COST, LISTING_BURST,
-    LISTING_INTERVAL,
+    BEST_ASKED, BEST_BURST_BYTES, BEST_BYTE_INTERVAL, BEST_CALL_BYTES, BEST_FRESH, BEST_LISTINGS,
+    BEST_PATIENCE, BEST_TAKEN_OFFERS, COMPARE_COST, LISTING_BURST, LISTING_INTERVAL,
 };
 use crate::listing::Flaw;
 use crate::message::{Note, encode};
@@ -106,7 +107,7 @@ impl Gossip {
             cuts.iter().zip(SIDES).all(|(cut, side)| Coverage::is_sound_cut(*cut, side))
         };
         if best.answered.insert(peer) {
-            listings.truncate(2 * BEST_LISTINGS);
+            listings.truncate(2 * BEST_LISTINGS + MAX_PROVIDERS);
             best.unread.push((peer, listings));
             best.cuts.extend(cuts.filter(is_sound).map(|cuts| (peer, cuts)));
         }
@@ -151,7 +152,7 @@ impl Gossip {
     /// Takes a provider's answer to [`Call::Best`](crate::message::Call::Best).
     pub fn take_providers_best(&mut self, answer: Note, ledger: &dyn Ledger, now: Duration) {
         let Note::Best { mut listings, cuts: Some(_) } = answer else { return };
-        listings.truncate(2 * BEST_LISTINGS);
+        listings.truncate(2 * BEST_LISTINGS + MAX_PROVIDERS);
         if ledger.is_synced() && self.learn(listings, ledger, now) {
             self.prefetch(now);
             self.best.iter_mut().for_each(|best| best.has_providers_rows = true);
@@ -160,14 +161,21 @@ impl Gossip {
 
     /// A provider's encoded answer to that call, unless it has used up its allowance for such answers.
     pub fn providers_best(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Vec<u8>> {
-        Some(encode(&self.best_note(ledger, now))).filter(|it| self.vetting.may_give(it.len(), now))
+        let answer = encode(&self.best_note(ledger, now));
+        let bytes = BEST_CALL_BYTES + answer.len() as u32;
+        self.given.take(now, bytes, BEST_BURST_BYTES, BEST_BYTE_INTERVAL).then_some(answer)
     }
 
     /// The best listings of both sides.
     fn best_note(&self, ledger: &dyn Ledger, now: Duration) -> Note {
         let [(asks, ask_cut), (bids, bid_cut)] =
             SIDES.map(|side| self.book.best(side, BEST_LISTINGS, Tokens(u64::MAX), now));
-        let listings = self.book.copies(&asks | &bids);
+        let mut listings = self.book.copies(&asks | &bids);
+        // In a rush the notes are long, and would be in an order's way. A comparison brings them then.
+        let notes = self.book.taken_notes().notes;
+        if notes.iter().map(|note| note.offers.len()).sum::<usize>() <= BEST_TAKEN_OFFERS {
+            listings.extend(notes.into_iter().map(|note| Listing::Taken(note.clone().into())));
+        }
         Note::Best { listings, cuts: self.is_sure(ledger).then_some([ask_cut, bid_cut]) }
     }
 }

@@ -14,6 +14,7 @@ mod news;
 mod restake;
 mod room;
 mod shortlist;
+mod taken;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -31,7 +32,7 @@ use crate::limits::{
 };
 use crate::message::Note;
 use crate::row::better;
-use crate::vetting::Vetting;
+use crate::vetting::Outputs;
 use crate::{Book, Coverage, Listing, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,9 +63,13 @@ impl Link {
 }
 
 pub struct Gossip {
-    pub(crate) vetting: Vetting,
+    pub(crate) vetting: Outputs,
     book: Book,
     crowd: Crowd,
+    /// Only a provider has one.
+    notary: Option<taken::Notary>,
+    /// Bounds a provider's answers to traders whose peers show no book.
+    given: Allowance,
     expected: Expected,
     /// The block at which those were last looked for in the ledger.
     expected_at: Option<BlockId>,
@@ -97,8 +102,10 @@ impl Gossip {
         let (wants, (interest, patience, best, block)) = (carries, Default::default());
         Self {
             book,
-            vetting: Vetting::default(),
+            vetting: Outputs::default(),
             crowd: Crowd::default(),
+            notary: None,
+            given: Allowance::default(),
             expected: Expected::default(),
             expected_at: None,
             carries,
@@ -422,6 +429,7 @@ impl Gossip {
         }
         self.interest.take_if(|until| *until <= now);
         self.want(self.interest.is_some());
+        let note = self.sign_note(ledger, now);
         let (best, fetch, news) =
             (self.ask_for_best(ledger, now), self.fetch(ledger, now), self.announce(now));
         if std::mem::take(&mut self.asks_for_room) {
@@ -431,7 +439,7 @@ impl Gossip {
         let held = Some(self.held_until).filter(|until| now < *until);
         let compare =
             (ledger.is_synced() && held.is_none()).then(|| [self.rotate(now), self.compare(now)]);
-        [self.interest, best, fetch, news, held]
+        [self.interest, best, fetch, news, held, note]
             .into_iter()
             .chain(compare.into_iter().flatten())
             .flatten()

@@ -61,7 +61,7 @@ impl Gossip {
                 .book
                 .kept_at(&listing.outpoint())
                 .is_none_or(|kept| kept.rank() < listing.rank())
-            && listing.entry(ledger).is_none()
+            && listing.backing(ledger, self.book.roster()).is_none()
         {
             let begin = || Unstaked { until: now + RESTAKE_TIME, sheets: BTreeMap::new() };
             let (sheets, (id, bytes)) =

@@ -20,7 +20,7 @@ impl Turn<'_> {
     /// Asks what is due about the asks in `page`.
     pub fn vet(&mut self, page: Range<usize>) {
         let asked = (self.situation.roster.len(), self.seed());
-        for inquiry in self.gossip.vet(page, asked, self.ledger, self.now()) {
+        if let Some(inquiry) = self.gossip.vet(page, asked, self.ledger, self.now()) {
             self.inquire(inquiry);
         }
     }
@@ -38,7 +38,7 @@ impl Turn<'_> {
             if !open.calls.is_empty() && !self.has_reached(open.deadline) {
                 self.agenda.inquiries.push(open);
             } else if let Some(next) =
-                self.gossip.conclude(open.inquiry, &open.answers, self.height(), self.now())
+                self.gossip.conclude(open.inquiry, &open.answers, self.height())
             {
                 self.inquire(next);
             }

@@ -17,7 +17,7 @@ use crate::{Gossip, Row, Source};
 pub(super) type Lot = (OutPoint, TxOut);
 
 #[derive(Default)]
-pub(super) struct Outputs(BTreeMap<OutPoint, Finding>);
+pub(crate) struct Outputs(BTreeMap<OutPoint, Finding>);
 
 struct Finding {
     output: TxOut,
@@ -54,20 +54,20 @@ impl Gossip {
         height: u32,
         now: Duration,
     ) -> Vec<Lot> {
-        let (mut place, mut lots) = (0, Vec::new());
+        let (mut place, mut lots, taken) = (0, Vec::new(), self.book().taken_notes());
         for row in self.known_rows(Side::Sell, now) {
             if place >= page.end || lots.len() == MAX_QUERY_OUTPUTS {
                 break;
             }
             if place >= page.start
-                && !self.vetting.taken.hides(&row)
-                && self.vetting.outputs.finding(&row).is_none_or(|old| old.due <= height)
+                && !taken.hide(&row)
+                && self.vetting.finding(&row).is_none_or(|old| old.due <= height)
             {
                 lots.extend(lot_of(&row));
             }
-            place += usize::from(!self.vetting.hides(&row));
+            place += usize::from(!taken.hide(&row) && !self.vetting.hides(&row));
         }
-        let Outputs(mut findings) = std::mem::take(&mut self.vetting.outputs);
+        let Outputs(mut findings) = std::mem::take(&mut self.vetting);
         findings.retain(|outpoint, _| self.book().standing(outpoint).is_some());
         for (outpoint, output) in lots.iter().cloned() {
             let old = findings.get(&outpoint).filter(|old| old.output == output);
@@ -77,7 +77,7 @@ impl Gossip {
             let due = height + gap.clamp(1, LONGEST_VETTING_GAP);
             findings.insert(outpoint, Finding { output, due, gone_since });
         }
-        self.vetting.outputs = Outputs(findings);
+        self.vetting = Outputs(findings);
         lots
     }
 
@@ -97,8 +97,7 @@ impl Gossip {
             }));
         let mut undecided = Vec::new();
         for (at, lot) in lots.into_iter().enumerate() {
-            let finding =
-                self.vetting.outputs.0.get_mut(&lot.0).filter(|finding| finding.output == lot.1);
+            let finding = self.vetting.0.get_mut(&lot.0).filter(|finding| finding.output == lot.1);
             let Some(finding) = finding else { continue };
             let said = || answers.iter().filter_map(|answer| answer.get(at));
             if said().any(|outspend| *outspend != Outspend::Gone) {

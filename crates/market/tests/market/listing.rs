@@ -1,18 +1,23 @@
 //! What the book keeps, and what it drops.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use bitcoin::OutPoint;
+use ed25519_dalek::SigningKey;
 use kestrel_market::limits::TAKEN_GAP;
 use kestrel_market::limits::{OFFER_BLOCKS, RENEWAL_BLOCKS};
-use kestrel_market::message::{Call, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, WholeBlock, api};
+use kestrel_market::message::{Note, decode};
+use kestrel_market::{Book, Gossip, Listing, TakenNote, WholeBlock, api};
 use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_messages::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Side};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::stock::{Stock, network};
+use crate::swarm::give;
 use crate::trader::market;
+use crate::world::World;
 
 fn gossip(slots: usize) -> Gossip {
     Gossip::new(Book::new(network(), slots), true)
@@ -134,16 +139,16 @@ fn an_offer_that_a_large_transaction_has_spent_is_not_shown() {
 /// Looks at a page, and lets that many providers answer all that is asked.
 fn vet(
     gossip: &mut Gossip,
-    (page, providers): (std::ops::Range<usize>, usize),
+    (page, providers): (Range<usize>, usize),
     ledger: &dyn Ledger,
     now: Duration,
     mut answer: impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
 ) {
     let mut open = gossip.vet(page, (providers, 70), ledger, now);
-    while let Some(inquiry) = open.pop() {
+    while let Some(inquiry) = open.take() {
         let answers =
             Vec::from_iter(inquiry.calls().filter_map(|(to, _, body)| answer(to.into(), &body)));
-        open.extend(gossip.conclude(inquiry, &answers, ledger.block().height, now));
+        open = gossip.conclude(inquiry, &answers, ledger.block().height);
     }
 }
 
@@ -181,35 +186,95 @@ fn an_offer_is_hidden_only_if_most_providers_lack_its_output_and_none_has_it() {
     assert_eq!(hear(0, 64, &[Unspent]), Some(1));
 }
 
-#[test]
-fn a_taken_offer_is_hidden_before_the_block_as_far_as_the_providers_allowance_goes() {
-    let (mut world, mut seller, _) = market();
-    let offers = [50_000, 60_000].map(|price| seller.list(&mut world, 400, price).1);
-    let (shown, mut now) = (world.shown(), Duration::ZERO);
-    let [mut trader, mut informed, mut unaware] = [(); 3].map(|()| {
+/// Five providers, a trader, and two offers that all of them list.
+struct Notices {
+    world: World,
+    first: OutPoint,
+    listings: Vec<Listing>,
+    providers: Vec<Gossip>,
+    trader: Gossip,
+    now: Duration,
+}
+
+fn key(number: u8) -> SigningKey {
+    SigningKey::from_bytes(&[number; 32])
+}
+
+impl Notices {
+    fn new() -> Self {
+        let (mut world, mut seller, _) = market();
+        let offers = [50_000, 60_000].map(|price| seller.list(&mut world, 400, price).1);
+        let (first, height) = (offers[0].outpoint, world.shown().block().height);
+        let listings = offers.map(|offer| Listing::offer(offer, height)).into();
+        let (providers, trader, now) = (Vec::new(), gossip(100), Duration::ZERO);
+        let mut notices = Self { world, first, listings, providers, trader, now };
+        notices.trader = notices.node(None);
+        notices.providers = (0..5).map(|number| notices.node(Some(number))).collect();
+        notices
+    }
+
+    fn node(&self, provider: Option<u8>) -> Gossip {
         let mut node = gossip(100);
-        for offer in offers.clone() {
-            node.publish(Listing::offer(offer, shown.block().height), &shown, now);
-        }
+        node.book_mut().set_roster((0..5).map(|it| key(it).verifying_key().to_bytes()).collect());
+        provider.into_iter().for_each(|number| node.sign_with(key(number)));
+        self.listings.iter().for_each(|it| node.adopt(it.clone(), &self.world.shown(), self.now));
         node
-    });
-    informed.book_mut().note_taken([offers[0].outpoint]);
-    // Each provider is informed, unaware, silent, or has had other callers. It gives the rows and the calls.
-    let mut look = |providers: &str| {
-        let mut calls = 0;
-        now += TAKEN_GAP;
-        vet(&mut trader, (0..50, 5), &shown, now, |provider, body| {
-            let Call::Taken(salt) = decode(body).filter(|_| body.len() < 16)? else { return None };
-            calls += 1;
-            match providers.as_bytes()[provider] {
-                b'i' => Some(encode(&informed.taken_offers(salt, now))),
-                b'u' => Some(encode(&unaware.taken_offers(salt, now))),
-                b'o' => (0..300).fold(None, |_, _| Some(encode(&informed.taken_offers(salt, now)))),
-                _ => None,
+    }
+
+    fn take_at(&mut self, providers: Range<usize>) {
+        self.providers[providers]
+            .iter_mut()
+            .for_each(|it| _ = it.book_mut().note_taken([self.first]));
+    }
+
+    /// The asks that the trader sees once these providers have heard each other, and it has heard them.
+    fn spread(&mut self, providers: Range<usize>) -> usize {
+        let shown = self.world.shown();
+        for from in providers.clone().chain(providers.clone()) {
+            self.now += TAKEN_GAP;
+            self.providers[from].advance(&shown, self.now);
+            let best = self.providers[from].providers_best(&shown, self.now).unwrap();
+            let Some(Note::Best { listings, .. }) = decode(&best) else { panic!() };
+            for node in self.providers[providers.clone()].iter_mut().chain([&mut self.trader]) {
+                give(node, listings.clone(), &shown, self.now);
             }
-        });
-        (shown_asks(&trader, &shown), calls)
+        }
+        assert_eq!(asks(&mut self.trader, &shown).len(), 2, "orders still have it");
+        shown_asks(&self.trader, &shown)
+    }
+}
+
+#[test]
+fn an_offer_is_hidden_while_most_providers_call_it_taken_and_none_leaves_it_out() {
+    let mut notices = Notices::new();
+    assert_eq!(notices.spread(0..5), 2);
+    notices.take_at(0..4);
+    assert_eq!(notices.spread(0..2), 2);
+    assert_eq!(notices.spread(0..3), 1);
+    assert_eq!(notices.spread(0..5), 2, "the fifth has seen nothing taken, and says so");
+    notices.take_at(4..5);
+    assert_eq!(notices.spread(0..5), 1);
+    notices.providers[0] = notices.node(Some(0));
+    assert_eq!(notices.spread(0..5), 2, "a restart's note outranks the older one");
+}
+
+#[test]
+fn notes_of_taken_offers_lapse_and_only_the_rosters_signatures_count() {
+    let mut notices = Notices::new();
+    let (network, height) = (notices.world.network, notices.world.shown().block().height);
+    let note = |number| TakenNote::sign(&key(number), &network, (height + 1, 9), &[notices.first]);
+    let forged = |number| TakenNote { provider: note(number).provider, ..note(7) };
+    let mut shown = |notes: [TakenNote; 3], blocks| {
+        for note in notes {
+            let (note, ledger) = (Listing::Taken(note.into()), notices.world.shown());
+            notices.trader.adopt(note, &ledger, Duration::ZERO);
+        }
+        (0..blocks).for_each(|_| notices.world.mine(1));
+        notices.trader.follow(&notices.world.shown(), Duration::ZERO);
+        shown_asks(&notices.trader, &notices.world.shown())
     };
-    let looks = ["ii...", "iiiiu", "iii..", "iiiii", "uiiii", "oiiii", "iiiii"].map(&mut look);
-    assert_eq!(looks, [(2, 6), (2, 6), (1, 6), (1, 1), (2, 1), (2, 1), (2, 0)]);
+    assert_eq!(shown([5, 6, 7].map(note), 0), 2);
+    assert_eq!(shown([0, 1, 2].map(forged), 0), 2);
+    assert_eq!(shown([0, 1, 2].map(note), 1), 1);
+    assert_eq!(shown([0, 1, 2].map(note), 1), 2);
 }

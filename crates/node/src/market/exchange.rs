@@ -60,11 +60,6 @@ pub(super) async fn run(
                         shortlists.spawn(call.origin, 1, market.clone().expect(call, offer));
                     }
                 }
-                Switched::Taken { caller, salt } => {
-                    if let Some(call) = for_provider(&mut callers, caller) {
-                        shortlists.spawn(call.origin, 1, market.clone().name_taken(call, salt));
-                    }
-                }
                 Switched::Best { caller } => {
                     if let Some(call) = for_provider(&mut callers, caller) {
                         shortlists.spawn(call.origin, 1, market.clone().name_best(call));
@@ -124,11 +119,6 @@ impl Market {
                 call.answer(Bytes::new());
             }
         }
-    }
-
-    async fn name_taken(self, call: Call, salt: u64) {
-        let taken = self.read(move |gossip, _, now| gossip.taken_offers(salt, now)).await;
-        call.answer(encode(&taken).into());
     }
 
     async fn give_listings(self, call: Call, ids: Vec<Id>) {

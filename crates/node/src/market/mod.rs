@@ -72,7 +72,8 @@ struct Standing {
 
 pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::Error> {
     let handle = setup.handle();
-    let gossip = Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), false);
+    let mut gossip = Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), false);
+    handle.config().provider_key.clone().into_iter().for_each(|key| gossip.sign_with(key));
     let ((trading, inputs), seed) = (mpsc::unbounded_channel(), crate::platform::random()?);
     let market = Market(Arc::new(Shared {
         gossip: Arc::new(gossip.into()),
@@ -194,7 +195,11 @@ impl Market {
     /// Takes a raw transaction that this provider's full node has accepted.
     pub async fn note_taken(&self, transaction: &[u8]) {
         let mut gossip = self.0.gossip.lock().await;
-        gossip.note_accepted(transaction, self.0.handle.clock().elapsed());
+        let now = self.0.handle.clock().elapsed();
+        gossip.note_accepted(transaction, now);
+        if gossip.may_sign_note(now) {
+            self.0.stir.notify_one();
+        }
     }
 
     /// Lists these as this node's own.
@@ -215,7 +220,7 @@ impl Market {
         crate::blocking(move || {
             shared.purse.with_ledger(|ledger| {
                 let now = shared.handle.clock().elapsed();
-                shared.note_wakes(&mut gossip);
+                shared.inform(&mut gossip);
                 gossip.follow(ledger, now);
                 work(&mut gossip, ledger, now)
             })
@@ -273,7 +278,7 @@ impl Market {
         let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
         let work = self.0.purse.with(move |wallet, ledger| {
             let was_idle = gossip.is_idle();
-            shared.note_wakes(&mut gossip);
+            shared.inform(&mut gossip);
             let result = work(wallet, ledger, &mut gossip);
             shared.carry_out(&mut gossip);
             // The work may have given the book something to ask for.
@@ -332,8 +337,13 @@ impl Market {
 
 impl Shared {
     /// Call it after the ledger is taken. A wake is counted before the node reads as synced again.
-    fn note_wakes(&self, gossip: &mut Gossip) {
+    fn inform(&self, gossip: &mut Gossip) {
         gossip.set_wakes(self.handle.0.metrics.wakes.get());
+        gossip.book_mut().set_roster(self.roster());
+    }
+
+    fn roster(&self) -> Vec<[u8; 32]> {
+        self.handle.roster().providers.iter().map(|it| it.key.0.to_bytes()).collect()
     }
 
     fn carry_out(&self, gossip: &mut Gossip) {

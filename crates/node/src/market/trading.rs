@@ -241,9 +241,7 @@ impl Driver {
     async fn turn(&mut self, dialled: Vec<(PeerId, Target)>) {
         let (market, trading) = (self.market.clone(), self.trading.clone());
         let turn = self.market.with_wallet(move |wallet, ledger, gossip| {
-            let roster = market.0.handle.roster();
-            let roster = roster.providers.iter().map(|it| it.key.0.to_bytes()).collect();
-            let view = market.0.handle.view();
+            let (roster, view) = (market.0.roster(), market.0.handle.view());
             let (target, current) = (view.target.height, view.attendance.current);
             // It changes only under the wallet's lock, so no share is given by an outdated one.
             let locks_at = market.0.purse.unlocked().borrow().filter(|at| *at != Duration::MAX);

@@ -17,8 +17,9 @@ impl Market {
         let seed = crate::platform::random().map_or(0, u64::from_le_bytes);
         let due =
             self.read(move |gossip, ledger, now| gossip.vet(page, (providers, seed), ledger, now));
-        let tasks = due.await.into_iter().map(|first| tokio::spawn(self.clone().consult(first)));
-        let _ = timeout(VETTING_WAIT, join_all(tasks)).await;
+        if let Some(first) = due.await {
+            let _ = timeout(VETTING_WAIT, tokio::spawn(self.clone().consult(first))).await;
+        }
     }
 
     async fn consult(self, first: Inquiry) {
@@ -32,8 +33,8 @@ impl Market {
             });
             let answers = join_all(calls).await.into_iter().flatten().flatten();
             let answers = Vec::from_iter(answers.map(Vec::from));
-            let concluded = self.read(move |gossip, ledger, now| {
-                gossip.conclude(inquiry, &answers, ledger.block().height, now)
+            let concluded = self.read(move |gossip, ledger, _| {
+                gossip.conclude(inquiry, &answers, ledger.block().height)
             });
             next = concluded.await;
         }

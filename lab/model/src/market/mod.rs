@@ -25,7 +25,7 @@ use kestrel_worker::wallet::{Shown, WalletFile};
 pub use self::bot::{Bot, Sent};
 pub use self::shopper::Shopper;
 use crate::computer::Context;
-use crate::engine::Nanos;
+use crate::engine::{HostId, Nanos};
 use crate::world::{MS, World};
 
 /// Lite nodes carry the book only while all their copies together have at most this many offers.
@@ -146,9 +146,16 @@ pub struct Marketplace {
 }
 
 impl Marketplace {
-    pub fn new(is_provider: bool, seed: [u8; 32], world: &World) -> Self {
+    pub fn new(id: HostId, seed: [u8; 32], world: &World) -> Self {
+        let is_provider = world.is_provider(id);
+        let mut gossip = Gossip::new(Book::new(world.coin, BOOK_SLOTS), is_provider);
+        let roster = world.keys.iter().map(|key| key.verifying_key().to_bytes());
+        gossip.book_mut().set_roster(roster.collect());
+        if is_provider {
+            gossip.sign_with(world.keys[id as usize].clone());
+        }
         Self {
-            gossip: Gossip::new(Book::new(world.coin, BOOK_SLOTS), is_provider),
+            gossip,
             switchboard: Switchboard::default(),
             trading: Trading::new(seed),
             submitter: Submitter::default(),
@@ -184,7 +191,12 @@ impl Marketplace {
     /// Gives the reply to the call for which the full node was asked.
     pub fn on_full_node(&mut self, said: FullNodeAnswer, now: Duration) -> Command {
         let FullNodeAnswer { peer, call, answer, accepted } = said;
-        accepted.into_iter().for_each(|raw| self.gossip.note_accepted(&raw, now));
+        if let Some(raw) = accepted {
+            self.gossip.note_accepted(&raw, now);
+            if self.gossip.may_sign_note(now) {
+                self.due = Duration::ZERO;
+            }
+        }
         let body = match (self.drafts.remove(&(peer, call)), answer) {
             (Some(draft), Some(Answer::Outspends(found))) => {
                 Some(encode(&draft.finish(Some(found))))
@@ -373,10 +385,6 @@ impl Marketplace {
                 Switched::Expect { caller, offer } => {
                     let is_held = self.gossip.expect(offer, ledger, now);
                     commands.push((0, self.reply(caller, is_held.then(Vec::new))));
-                }
-                Switched::Taken { caller, salt } => {
-                    let taken = is_provider.then(|| encode(&self.gossip.taken_offers(salt, now)));
-                    commands.push((TURN_TIME, self.reply(caller, taken)));
                 }
                 // The blocks that simulated nodes lack have no swaps.
                 Switched::Swaps { caller, .. } | Switched::Proofs { caller, .. } => {

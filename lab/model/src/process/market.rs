@@ -13,8 +13,7 @@ impl Process {
     pub fn open_market(&mut self, host: &Hardware, context: &Context) -> &mut Marketplace {
         let (world, id) = (context.world, context.id);
         let seed = world.draw("market", id, host.sockets.run().wrapping_add(context.now as u32));
-        self.market
-            .get_or_insert_with(|| Marketplace::new(world.is_provider(id), seed, world).into())
+        self.market.get_or_insert_with(|| Marketplace::new(id, seed, world).into())
     }
 
     /// A node makes one purchase at a time.
