@@ -1,7 +1,7 @@
 # first-answer-hides-price-warning: one liar can keep a new node from warning of a bad price
 
 - **State:** fixed
-- **Test:** `crates/node/src/market/proven_swaps.rs::providers_are_asked_for_swaps_again_while_any_is_unheard`
+- **Test:** `crates/market/tests/market/trading/waits.rs::providers_are_asked_for_swaps_again_while_any_is_unheard`
 - **Found by:** a model that read the code. It was not shown on real nodes
 
 A node that lacks recent blocks asks providers for the latest swaps. It kept the first answers for as long as it lacked those blocks.
@@ -9,4 +9,4 @@ So if only a liar answered in time, with no swap, no later preview warned of a b
 
 **Fix.** The answers are kept only if all providers gave one. Those of most providers serve for one block, and those of fewer for one preview, which says so if they prove no swap.
 
-**Cost.** Beside a silent provider, such a node's first preview after each block waits up to 3 s. Every preview does while half of them are silent.
+**Cost.** Beside a silent provider that is current, such a node's first preview after each block waits up to 3 s. Every preview does while half of them are silent.

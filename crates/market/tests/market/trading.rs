@@ -11,6 +11,7 @@ mod proceeds;
 mod restarts;
 mod stock;
 mod tolerance;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

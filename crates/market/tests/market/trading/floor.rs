@@ -8,7 +8,8 @@ use kestrel_market::api::{Order, Traded};
 use kestrel_market::channel::Key;
 use kestrel_market::message::{Call, Note, Reply, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, OwnSwaps, Situation, Switchboard, Switched, Trading,
+    Book, Effect, Gossip, Id, Listing, OrderError, OwnSwaps, Situation, Switchboard, Switched,
+    Trading,
 };
 use kestrel_messages::outspend::Outspend;
 use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
@@ -87,6 +88,8 @@ pub struct Floor {
     /// Whether providers give shortlists and the best rows of those sheets.
     pub gives_shortlists: bool,
     pub peers_withhold_book: bool,
+    /// The providers that have been asked for older swaps, if nodes lack those blocks.
+    pub asked_for_swaps: Option<Vec<u8>>,
     /// A further maker, behind a host of its own, and its reply to everything.
     pub liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
@@ -154,6 +157,7 @@ impl Floor {
             sheets: Gossip::new(Book::new(world.network, 100), true),
             gives_shortlists: false,
             peers_withhold_book: false,
+            asked_for_swaps: None,
             tells_provider: false,
             world,
             nodes,
@@ -320,6 +324,14 @@ impl Floor {
                     .trading
                     .answered(call, shortlist.map(|it| encode(&it.finish(None))));
             }
+            Effect::Ask { call, to: Callee::Provider(id), service: Service::Market, body }
+                if matches!(decode(&body), Some(Call::Swaps(_))) =>
+            {
+                self.asked_for_swaps.iter_mut().for_each(|asked| asked.push(id));
+                if self.nodes[index].providers[usize::from(id)] != Habit::Silent {
+                    self.nodes[index].trading.answered(call, Some(encode(&Vec::<Id>::new())));
+                }
+            }
             Effect::Ask { call, service: Service::Market, body, .. }
                 if let Some(Call::Listings(ids)) = decode(&body) =>
             {
@@ -414,7 +426,9 @@ impl Floor {
                 trading.answered(call, is_heard.then(Vec::new));
             }
             Effect::ReadSwaps(call) => {
-                self.nodes[index].trading.answered(call, Some(encode(&OwnSwaps::default())))
+                let lacks = self.asked_for_swaps.as_ref().map(|_| 0..1);
+                let own = OwnSwaps { lacks, ..OwnSwaps::default() };
+                self.nodes[index].trading.answered(call, Some(encode(&own)))
             }
             Effect::Cancelled { .. } | Effect::CompareClocks | Effect::Cleared { .. } => {}
         }

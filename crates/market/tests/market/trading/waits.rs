@@ -1,0 +1,86 @@
+//! What the node waits for before it previews or places an order.
+
+use std::time::Duration;
+
+use kestrel_market::Clearance;
+use kestrel_market::api::{Order, Quote};
+use kestrel_poll::ProviderSet;
+use kestrel_wallet::api::{Ladder, Placement, Requote, Rung, Units};
+use kestrel_wallet::{Action, Error, Quoting, Side};
+
+use super::floor::{Floor, Habit, MAKER, TAKER};
+
+/// Whether a preview says that it lacks swaps, whom it has asked for them, and its seconds.
+fn preview(floor: &mut Floor) -> (bool, Vec<u8>, u64) {
+    floor.asked_for_swaps = Some(Vec::new());
+    let order = Order { tokens: Units(100), dry_run: true, ..Order::default() };
+    floor.nodes[TAKER].trading.order(Side::Buy, order, None);
+    let seconds = (0..9).find(|&second| {
+        floor.run(Duration::from_secs(second.min(1)));
+        !floor.results.is_empty()
+    });
+    let warnings = floor.results.pop().unwrap().unwrap().advice.warnings;
+    let is_partial = warnings.iter().any(|it| it.contains("all of the recent swaps"));
+    (is_partial, floor.asked_for_swaps.take().unwrap(), seconds.unwrap())
+}
+
+#[test]
+fn providers_are_asked_for_swaps_again_while_any_is_unheard() {
+    let mut floor = Floor::new();
+    floor.nodes[TAKER].providers = [&[Habit::Honest][..], &[Habit::Silent; 4]].concat();
+    assert_eq!(preview(&mut floor), (true, vec![0, 1, 2, 3, 4], 3));
+    floor.nodes[TAKER].providers[1..3].fill(Habit::Honest);
+    assert_eq!(preview(&mut floor), (false, vec![1, 2, 3, 4], 3));
+    assert_eq!(preview(&mut floor), (false, vec![], 0));
+    floor.mine();
+    floor.nodes[TAKER].current = ProviderSet::all(3);
+    assert_eq!(preview(&mut floor), (false, vec![3, 4], 0), "nobody waits for the absent");
+    floor.mine();
+    floor.nodes[TAKER].current = ProviderSet::all(5);
+    floor.nodes[TAKER].providers.fill(Habit::Honest);
+    assert_eq!(preview(&mut floor), (false, vec![3, 4], 0));
+    floor.mine();
+    assert_eq!(preview(&mut floor), (false, vec![], 0));
+}
+
+fn place(floor: &mut Floor, node: usize, action: Action) -> Result<Placement, Error> {
+    floor.nodes[node].trading.clear(1, Clearance::new(action.into(), false, Default::default()));
+    floor.run(Duration::ZERO);
+    let clearance = floor.nodes[node].trading.cleared(1).expect("it has nothing to wait for");
+    let time = floor.now.as_secs();
+    clearance.place(&mut floor.nodes[node].trader.wallet, &floor.world.shown(), time)
+}
+
+#[test]
+fn every_kind_of_listing_needs_a_provider_and_must_not_cross_the_book() {
+    let quote = |quoting: Quoting| Action::Quote(quoting.into());
+    // The maker asks 100 for each token.
+    let bids = |each: i128| {
+        let (side, tokens, price) = (Side::Buy, Units(300), Units(300 * each));
+        let quotes = vec![Rung { side, tokens, price, least: None }];
+        let ladder = Quoting::Ladder(Ladder { quotes, ..Ladder::default() });
+        [Quoting::Post(Quote::new(side, tokens, price)), ladder].map(quote)
+    };
+    let mut floor = Floor::new();
+    for bid in bids(200) {
+        assert!(matches!(place(&mut floor, TAKER, bid), Err(Error::Crossed(_))));
+    }
+    floor.nodes[TAKER].providers = vec![Habit::Silent];
+    let offer = Action::Sell { tokens: Units(100), price: Units(20_000), seconds: None };
+    for listing in bids(50).into_iter().chain([offer.clone()]) {
+        assert_eq!(place(&mut floor, TAKER, listing), Err(Error::Unsynced));
+    }
+    floor.nodes[TAKER].providers = vec![Habit::Honest];
+    for listing in bids(50).into_iter().chain([offer]) {
+        place(&mut floor, TAKER, listing).unwrap();
+    }
+
+    floor.nodes[MAKER].providers = vec![Habit::Silent];
+    let id = floor.nodes[MAKER].trader.wallet.quote_items()[0];
+    let change = |each| {
+        let change = Requote { price: Units(each), per: Some(Units(1)), ..Requote::default() };
+        quote(Quoting::Change(id, change))
+    };
+    assert_eq!(place(&mut floor, MAKER, change(99)), Err(Error::Unsynced));
+    place(&mut floor, MAKER, change(101)).expect("backing off waits for nobody");
+}
