@@ -143,7 +143,10 @@ export function marketOrder(side, wish, choice) {
       key,
       terms: [
         ...sideLegs(side, plan),
-        [boundLabel(side), plan.bound !== null && plan.bound !== plan.price && amount(plan.bound, "coin")],
+        [
+          boundLabel(side),
+          plan.bound !== null && plan.bound !== plan.price && amount(plan.bound, "coin"),
+        ],
         ["Swaps", plan.fills.length > 1 && String(plan.fills.length)],
         ["Network fee", `${plan.max_fee === plan.fee ? "" : "about "}${amount(plan.fee, "coin")}`],
         ["Fee at most", plan.max_fee !== plan.fee && amount(plan.max_fee, "coin")],
@@ -174,7 +177,10 @@ export function anyRowOrder(side, wish) {
     const body = { .../** @type {{ limit: Units }} */ (plan.body), agreed: [] };
     const label = `If others are quicker, ${side === "buy" ? "you pay at most" : "you get at least"}`;
     /** @type {[string, Child][]} */
-    const terms = [...plan.terms.filter(([name]) => name !== boundLabel(side)), [label, h("strong", {}, amount(body.limit, "coin"))]];
+    const terms = [
+      ...plan.terms.filter(([name]) => name !== boundLabel(side)),
+      [label, h("strong", {}, amount(body.limit, "coin"))],
+    ];
     return { ...plan, body, terms };
   };
 }

@@ -45,8 +45,9 @@ fn providers_are_asked_for_swaps_again_while_any_is_unheard() {
 
 fn place(floor: &mut Floor, node: usize, action: Action) -> Result<Placement, Error> {
     floor.nodes[node].trading.clear(1, Clearance::new(action.into(), false, Default::default()));
-    floor.run(Duration::ZERO);
-    let clearance = floor.nodes[node].trading.cleared(1).expect("it has nothing to wait for");
+    // The maker has no peer to show it the book, and so waits for that.
+    floor.run(Duration::from_secs(if node == MAKER { 5 } else { 0 }));
+    let clearance = floor.nodes[node].trading.cleared(1).expect("its waits are over");
     let time = floor.now.as_secs();
     clearance.place(&mut floor.nodes[node].trader.wallet, &floor.world.shown(), time)
 }
@@ -82,5 +83,5 @@ fn every_kind_of_listing_needs_a_provider_and_must_not_cross_the_book() {
         quote(Quoting::Change(id, change))
     };
     assert_eq!(place(&mut floor, MAKER, change(99)), Err(Error::Unsynced));
-    place(&mut floor, MAKER, change(101)).expect("backing off waits for nobody");
+    place(&mut floor, MAKER, change(101)).expect("backing off needs no provider");
 }
