@@ -36,7 +36,10 @@ fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
             .contains("0.0000015000                200           0.0003  whole lot")
     );
     assert!(buyer.text("buy 600 --yes").unwrap_err().contains("name your limit"));
-    assert_eq!(buyer.run::<Traded>("buy 350 --dry-run").limit.0, 70_000);
+    assert_eq!(buyer.run::<Traded>("buy 350 --dry-run --tolerance 0").limit.0, 70_000);
+    assert_eq!(buyer.run::<Traded>("buy 350 --dry-run").limit.0, 70_350);
+    let preview = buyer.text("buy 350 --dry-run").unwrap();
+    assert!(preview.contains("0.0005025 coin, if prices move"), "{preview}");
     let order = "buy 600 --for 0.0012 --yes --key once";
     let bought: Traded = buyer.run(order);
     assert_eq!((bought.tokens.0, bought.price.unwrap().0, bought.fills.len()), (300, 50_000, 2));

@@ -326,3 +326,10 @@ fn small_lots_at_the_top_of_the_book_leave_an_order_the_swaps_to_finish() {
         Scene { has_book: true, ..Scene::with(0, &[&small[..], &[(90, 9_900)]].concat(), &[]) };
     assert_eq!(scene.prices(0, &naming(&[])), [2 * 500 + 9_900]);
 }
+
+#[test]
+fn an_order_that_the_best_lots_would_finish_takes_no_dearer_one() {
+    let lots = [(40, 40_000), (30, 30_100), (30, 30_100), (50, 52_000), (100, 109_000)];
+    let mut scene = Scene { has_book: true, ..Scene::with(0, &lots, &[]) };
+    assert_eq!(scene.prices(0, &naming(&[])), [100_200]);
+}
