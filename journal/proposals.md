@@ -17,7 +17,9 @@ Its preview came from a second planner on made-up coins. An offer's ending was c
 | `Gate` | The check before any signature. It takes the series' earlier transactions as parents |
 | `Permit` | Shows that the wallet stands at a current block and is not stopping. One function makes it, and no transaction is signed without it |
 | `Overlay` | The coins that the next lot may spend |
-| `Clearance`, in `market` | Names the waits for the search, the clocks, the book and a provider, and refuses an order that lacks one. The node and the model both drive it |
+| `SwapProposal` | One swap of a market order, with an offer or a maker's share, checked and unsigned. A preview funds the same draft |
+| `Clearance`, in `market` | Says what an order must hear, refuses one that lacks any of it, and adds the market's warnings to a preview |
+| `Waits`, in `market` | Waits for the clocks, the book, a provider and recent swaps, with no I/O. Every kind of order uses it, in the node and in the model |
 
 An outside signer's order is a series of one step that is saved. When its signatures come back, it is checked again and recorded by the same code.
 
@@ -36,13 +38,25 @@ A tag depends only on the coin that it is on, so moving an output leaves it as i
 The first plan had one function check the key, the sync, a provider and the book. But the book belongs to `market`, which the wallet must not know, and a cancellation that is signed anew
 after a fork must wait for neither a provider nor the book. So the compiler holds every signature to the `Permit`, and the `Clearance` holds the wallet's orders to the rest.
 
+## Where the waits run
+
+The first `Clearance` only named its waits, and each driver did them. So the node and the model had a version each, and quotes, ladders and limit orders had three more. The model's left out the providers' book and the new statement.
+
+| Option | Verdict |
+|---|---|
+| Have the other orders name their waits in the same way | Each driver would still do them, and one at a time |
+| Place every order inside a turn of `Trading` | A repeat must get its item even when the disk has failed, and no turn runs then |
+| **`Trading` does the waits, and hands the clearance back** | It already makes calls to providers and keeps deadlines. A driver only has a statement signed, compares clocks, and reads its own bundles |
+
+A quote is an `Action`, so `Proposal` looks up its key and gives its listings as it does an offer's. A market order's swap has a type of its own beside it: its key belongs to the whole order, and a live one leaves as a PSBT.
+
+A limit order used to dial all providers and ask about a made-up coin before it listed its rest. It now hears one by datagram, as other listings do.
+
 ## What is left
 
 The cancellation of a limit order still signs part by part behind a checkpoint. Whether a part needs a cancellation is read from the view after the earlier ones, and a view needs recorded transactions.
 
-Market orders, limit orders and quotes keep their own waits in the node, and do not use `Clearance`. The model's clearance takes a synced node's word for a provider, and sends no nonce.
-
-A market order's preview rehearses its swaps on made-up change, because no maker's share exists yet. A list still finds by a rehearsal how much its first transaction must leave for the others.
+A market order's preview funds its swaps with made-up change and a made-up share, because no maker's exists yet, and so does not pass them through the gate. A list still finds by a rehearsal how much its first transaction must leave for the others.
 
 ## What changed for users
 
