@@ -132,11 +132,13 @@ export function consent(world, browser) {
 
   it("calls a swap undecided while it can go either way, and then says which", async () => {
     await previewSale("82000");
+    await tab.sees("If prices move, you get at least", tab.dialog);
+    await tab.sees("0.00040795 coin", tab.dialog);
     const item = await pretendState();
     item.state = "signed";
     const placed = tab.page.waitForRequest("**/v1/market/sell");
     await tab.press("Confirm and sign");
-    assert.deepEqual((await placed).postDataJSON().agreed, [{ tokens: "10", price: "41000" }]);
+    assert.deepEqual((await placed).postDataJSON().agreed, [{ tokens: "10", price: "40795" }]);
     await tab.titled("Undecided");
     await tab.sees("may still go through", tab.dialog);
     item.state = "cancelled";
