@@ -235,7 +235,7 @@ impl Fetcher {
         }
         let fetch = &self.fetches[&key];
         let signers_at = fetch.began_at + turn.wait_for_relays(self.random(turn.root));
-        if let Some(due) = self.awaited_until(turn).filter(|due| now < *due) {
+        if let Some(due) = self.awaited_until(turn, fetch.began_at).filter(|due| now < *due) {
             self.wake_at(due);
             return None;
         }
@@ -284,13 +284,16 @@ impl Fetcher {
         None
     }
 
-    /// How long the requests that are under way may still take. A provider waits for nobody, so a request
-    /// to one will do whatever its root and its route.
-    fn awaited_until(&self, turn: &Turn) -> Option<Duration> {
+    /// How long the requests that are under way may still take. A provider waits for nobody, so a request to one
+    /// will do whatever its route. Under another root it must be the older, or a liar could renew it for ever.
+    fn awaited_until(&self, turn: &Turn, began_at: Duration) -> Option<Duration> {
         let will_do = |open: &&Open| {
+            let is_same_root = open.wanted.root == turn.root;
             open.wanted.names.contains(&turn.name)
-                && (matches!(open.to, Recipient::Provider(_))
-                    || open.wanted.root == turn.root && open.wanted.route <= turn.claimant.route())
+                && match open.to {
+                    Recipient::Provider(_) => is_same_root || open.sent_at <= began_at,
+                    _ => is_same_root && open.wanted.route <= turn.claimant.route(),
+                }
         };
         self.open.values().filter(will_do).map(|it| it.sent_at + turn.patience(it.to)).max()
     }

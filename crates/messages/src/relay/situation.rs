@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_index::Root;
 
 use crate::ProviderKey;
+use crate::limits::NEW_BLOCKS;
 use crate::query::Recipient;
 
 #[derive(Clone, Debug, Default)]
@@ -56,7 +57,11 @@ impl Situation {
         roots.find(|signed| signed.root == root)?.via.filter(|via| self.sources.contains(via))
     }
 
+    /// Whether its signers are more than half as many as the providers that keep up.
     pub(super) fn is_common(&self, root: Root) -> bool {
-        2 * self.signers(root).count() > self.providers.len()
+        let newest = self.providers.iter().filter_map(|it| it.roots.first());
+        let recent =
+            newest.filter(|it| it.root.block.height.saturating_add(NEW_BLOCKS) > self.target);
+        2 * self.signers(root).count() > recent.count()
     }
 }

@@ -4,7 +4,7 @@ use kestrel_index::{Link, Name, Root};
 use kestrel_messages::relay::Caller::{Own, Peer};
 use kestrel_messages::{Route, Wanted};
 
-use crate::net::{Net, SECOND, blocks, to_provider, to_relay};
+use crate::net::{Conduct, Net, SECOND, blocks, to_provider, to_relay};
 
 fn megabytes(bytes: usize) -> usize {
     (bytes + (1 << 19)) >> 20
@@ -155,4 +155,24 @@ fn a_leaf_keeps_more_than_its_cache_holds_while_its_own_calls_wait_for_the_rest(
     }
     net.wait(10 * SECOND);
     assert_eq!(net.providers[0].calls, 20);
+}
+
+#[test]
+fn a_liar_whose_ever_new_roots_name_a_true_table_cannot_keep_a_relay_from_fetching_that() {
+    let mut net = Net::new(blocks(5, 200), 3);
+    let refuser = net.add_relay([]);
+    net.nodes[refuser].conduct = Conduct::Refuses;
+    let relay = net.add_relay([to_relay(refuser), to_provider(2)]);
+    net.providers[2].withholds = Some(|name| matches!(name, Name::BlockTable(_)));
+    let (table, mut call) = (net.tables(0, 3)[..1].to_vec(), None);
+    for round in 1..60 {
+        net.index(2, 0, round);
+        let root = net.sign(2, 3);
+        net.begin(relay, Peer(1), Wanted::new(root, table.clone()));
+        net.wait(SECOND / 2);
+        let root = net.root(0);
+        call = call.or_else(|| Some(net.begin(relay, Own, Wanted::new(root, table.clone()))));
+    }
+    let (objects, at) = net.finish(call.unwrap());
+    assert!(objects.len() == 1 && at < 5 * SECOND, "{at:?}");
 }

@@ -116,7 +116,10 @@ fn a_caller_that_has_the_statement_first_is_served_once_it_comes() {
 
 #[test]
 fn a_wallet_whose_relays_give_nothing_turns_to_providers_for_older_tables_after_a_random_wait() {
-    let mut net = Net::new(blocks(100, 20), 3);
+    let mut net = Net::new(blocks(100, 20), 4);
+    // Half of the roster have long been down.
+    (2..4).for_each(|it| net.providers[it].roots.clear());
+    net.sign(3, 50);
     let relay = net.add_relay([to_provider(0)]);
     net.nodes[relay].conduct = Conduct::Refuses;
     let wanted = Wanted::new(net.root(0), net.tables(0, 0)[..2].to_vec());
