@@ -54,6 +54,8 @@ pub(crate) const OPEN_BLOCKS: usize = 16;
 pub(crate) const OPEN_ERRANDS: usize = 8;
 /// A provider that takes longer over an answer is no longer the only one asked.
 pub(crate) const SLOW_ANSWER: Duration = Duration::from_secs(3);
+/// Once this many have failed to open one table, the wallet takes the blocks' own tables from relays instead.
+pub(crate) const SWAMPED_PROVIDERS: usize = 3;
 /// A provider that has taken longer gives way to one that has not been asked yet.
 pub(crate) const UNTRIED_DELAY: Duration = Duration::from_secs(2);
 /// What the search may fetch for one provider's roots: the bytes at once, and then for each second. Providers

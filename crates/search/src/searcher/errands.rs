@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::{Wait, doubled};
 use crate::ProviderKey;
-use crate::limits::{OPEN_ERRANDS, SEARCH_BACKOFF, SLOW_ANSWER, UNTRIED_DELAY};
+use crate::limits::{OPEN_ERRANDS, SEARCH_BACKOFF, SLOW_ANSWER, SWAMPED_PROVIDERS, UNTRIED_DELAY};
 
 /// `T` names what an errand is for.
 pub(super) struct Errands<T> {
@@ -102,6 +102,14 @@ impl<T: Ord> Errands<T> {
             attempt.is_some_and(|it| it.failures > 0 || !it.is_awaited(now))
         };
         providers.iter().all(has_tried)
+    }
+
+    /// Whether so many providers have failed at one such errand, or are overdue with it, that all may be overloaded.
+    pub fn are_swamped(&self, is_such: impl Fn(&T) -> bool, now: Duration) -> bool {
+        self.errands.iter().filter(|(task, _)| is_such(task)).any(|(_, errand)| {
+            let failed = errand.tries.values().filter(|it| it.failures > 0 || !it.is_awaited(now));
+            failed.count() >= SWAMPED_PROVIDERS
+        })
     }
 
     /// How an errand stands that is wanted. It has failed once all who are `able` have.

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use kestrel_index::{Link, Root};
 
-use super::cover::{Cover, Step};
-use super::fetcher::Fetcher;
+use super::cover::{Cover, Step, is_recent};
+use super::fetcher::{Fetcher, Task};
 use super::reading::{Hindrance, Reader};
 use super::turn::Turn;
 use crate::ProviderKey;
@@ -27,6 +27,9 @@ pub(super) struct Job {
 pub(super) struct Preferences {
     /// Links whose tables no signer has opened in time. Relays have the smaller ones below them.
     pub unopened: BTreeSet<Link>,
+    /// Several providers have failed to open one table, as when a crowd has woken. Until this search ends it takes
+    /// the blocks' own tables from relays, which are ten times the bytes, and asks providers for no more.
+    pub are_providers_swamped: bool,
     /// The wallet has followed the chain since it came online. What it lacks then, as after a deep fork, the
     /// whole fleet lacks at once, and must not ask of providers.
     pub is_following: bool,
@@ -62,6 +65,9 @@ impl Job {
         let takes_blocks = preferences.is_following
             && self.side == Side::Later
             && first + SHORT_GAP_BLOCKS > progress.front();
+        // A longer search needs providers whatever it does about the last two eras.
+        let takes_blocks =
+            takes_blocks || preferences.are_providers_swamped && is_recent(first, self.root);
         let cover = Cover {
             root: self.root,
             side: self.side,
@@ -84,6 +90,8 @@ impl Job {
         turn: &mut Turn,
     ) -> Outcome {
         let mut outcome = Outcome { next: *self.heights.start(), ..Outcome::default() };
+        preferences.are_providers_swamped |=
+            fetcher.errands.are_swamped(|it| matches!(it, Task::Opening(_)), turn.now);
         let may_pass = turn.is_ready || self.side == Side::Older && turn.wallet.is_at(turn.ledger);
         let (mut is_head, mut is_next, mut room) =
             (may_pass && self.root.first <= outcome.next, true, OPEN_TABLES);

@@ -10,7 +10,7 @@ use super::Searcher;
 use super::cover::{Fold, peaks};
 use super::job::Job;
 use super::turn::Turn;
-use crate::limits::{GRACE_BLOCKS_PER_SECOND, SEARCH_GRACE, SHORT_GAP_BLOCKS};
+use crate::limits::{GRACE_BLOCKS_PER_SECOND, PROOF_TIME, SEARCH_GRACE, SHORT_GAP_BLOCKS};
 use crate::searched::Side;
 use crate::{Provider, ProviderKey, Witnesses};
 
@@ -151,6 +151,7 @@ impl Searcher {
         }
         if self.signers.values().all(|it| it.older.wait.is_none() && it.later.wait.is_none()) {
             self.preferences.unopened.clear();
+            self.preferences.are_providers_swamped = false;
         }
     }
 
@@ -224,6 +225,11 @@ impl Searcher {
             let is_awaited = turn.is_ready && turn.progress().awaited_for_older.contains(key);
             let older =
                 signer.older.wait.filter(|wait| is_awaited && (wait.has_failed || has_older));
+            // The whole fleet sees a fault begin at a new block, and monitors have nothing to say of it yet.
+            let is_short =
+                allowed.is_some_and(|it| turn.tip() <= it.saturating_add(SHORT_GAP_BLOCKS));
+            let is_new = |since| is_short && since > turn.situation.online_since + PROOF_TIME;
+            let later = later.map(|since| if is_new(since) { since + PROOF_TIME } else { since });
             let since = later.into_iter().chain(older.map(|wait| wait.since)).min();
             let due = since.map(|since| since + SEARCH_GRACE);
             self.alarms.extend(due);

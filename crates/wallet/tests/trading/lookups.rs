@@ -323,3 +323,29 @@ fn calls_that_fail_during_the_catch_up_do_not_leave_the_last_word_to_liars() {
     search(&mut line, &world, &mut away, SECOND);
     assert_whole(&world, &mut away);
 }
+
+#[test]
+fn providers_that_are_swamped_get_no_more_calls_once_three_have_failed_and_relays_serve_the_night()
+{
+    for delay in [ROUND_TRIP, 20 * SECOND] {
+        let (mut world, mut away, _) = night();
+        world.mine(500);
+        let is_opening = |query: &Query| matches!(query, Query::Opening(_));
+        let swamped = |_| Provider {
+            delay,
+            ..Provider::new(move |world, query| {
+                kestrel_wallet::Archive::answer(world, query).filter(|_| !is_opening(query))
+            })
+        };
+        let mut line = Line::to((0..14).map(swamped));
+        line.swarm = Some(Provider::honest());
+        for _ in 0..12 {
+            line.providers.iter_mut().for_each(|provider| provider.heard_at = Some(line.now));
+            search(&mut line, &world, &mut away, 10 * SECOND);
+        }
+        assert_whole(&world, &mut away);
+        let asked = line.providers.iter().filter(|it| it.asked.iter().any(is_opening)).count();
+        let calls = line.count(is_opening);
+        assert!(asked <= 6 && (3..=27).contains(&calls), "{delay:?}: {calls} calls to {asked}");
+    }
+}

@@ -148,3 +148,17 @@ fn a_forged_block_hides_nothing() {
     pass(&mut line, &world, &mut trader, ALL, 100);
     assert!(!is_current(&world, &mut trader) && line.whole_blocks() > 2);
 }
+
+#[test]
+fn a_fault_that_begins_at_a_new_block_sends_no_wallet_to_the_monitors_before_they_can_know() {
+    let (mut world, mut trader, mut line) = following(Provider::honest);
+    line.is_metered = true;
+    pass(&mut line, &world, &mut trader, ALL, 60);
+    world.mine(1);
+    trader.skip(&world);
+    let doubted = [48, 4].map(|seconds| {
+        pass(&mut line, &world, &mut trader, ALL, seconds);
+        line.providers[2].is_doubted
+    });
+    assert_eq!(doubted, [false, true]);
+}
