@@ -79,7 +79,6 @@ impl From<Transaction> for Parent {
     }
 }
 
-#[derive(Clone)]
 pub(crate) struct Known {
     pub tx: Transaction,
     /// Rises with each transaction that the wallet learns of.
@@ -145,7 +144,7 @@ impl Known {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Contents {
     pub time: u32,
     pub txids: Vec<Txid>,
@@ -162,7 +161,6 @@ pub(crate) struct Coin {
 }
 
 /// The wallet left a branch.
-#[derive(Clone)]
 pub(crate) struct Fork {
     pub old_tip: BlockId,
     /// Some blocks of that branch, highest first.
@@ -171,7 +169,7 @@ pub(crate) struct Fork {
     after: u64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Graph {
     pub txs: Table<Txid, Known>,
     pub blocks: BTreeMap<BlockId, Contents>,

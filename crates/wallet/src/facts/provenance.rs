@@ -19,7 +19,7 @@ pub struct Releases {
     pub withdrawn: BTreeSet<[u8; 32]>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Provenance {
     /// Each state of the releases that the wallet has run with, the present one last.
     pub eras: Vec<Releases>,

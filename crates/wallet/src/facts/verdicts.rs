@@ -8,7 +8,7 @@ use kestrel_messages::{Cause, Refusal, Verdict};
 
 use crate::base::MAX_REASON_CHARS;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Verdicts {
     last: BTreeMap<Txid, Verdict>,
     /// The causes of those in the wallet's file. An acceptance has none.

@@ -26,7 +26,7 @@ pub(crate) struct Negotiation {
     pub quoted: Option<Quoted>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Activity {
     /// None for what came from elsewhere, whose kind follows from its legs.
     pub kind: Option<Kind>,
@@ -91,7 +91,7 @@ pub(crate) fn is_on_offer(state: State) -> bool {
     matches!(state, State::Signed | State::Reorged)
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Activities {
     /// Ids count from 1.
     items: Vec<Activity>,
@@ -250,6 +250,13 @@ pub(crate) struct Threat {
     pub txid: Txid,
     /// For an offer, the output that its signature spends.
     pub lot: Option<OutPoint>,
+}
+
+impl Threat {
+    /// The outputs that it needs. Any other spend of one shuts it out.
+    pub fn coins(self, graph: &Graph) -> impl Iterator<Item = OutPoint> {
+        graph.txs[&self.txid].spends().filter(move |_| self.lot.is_none()).chain(self.lot)
+    }
 }
 
 impl Activity {

@@ -29,7 +29,7 @@ impl Batch {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Batches {
     all: Vec<Batch>,
     /// Each item's newest batch, and its place in that.

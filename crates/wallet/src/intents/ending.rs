@@ -36,7 +36,7 @@ pub fn is_valid_ending(ending: &Ending, lot: TxOut) -> bool {
 }
 
 /// The endings that this wallet has signed, by their offers' outputs.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Endings {
     pub signed: BTreeMap<OutPoint, Presigned>,
     pub prompt: BTreeMap<OutPoint, Presigned>,

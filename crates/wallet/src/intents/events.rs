@@ -14,7 +14,7 @@ use crate::base::{Error, MAX_EVENTS};
 /// Numbers stay exact in JSON readers that have only floating point.
 pub(crate) const MAX_BASE: u64 = 3 << 51;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct EventLog {
     /// The newest changes, each with the hash after it.
     pub kept: VecDeque<(Change, u64)>,

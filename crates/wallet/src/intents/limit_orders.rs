@@ -23,7 +23,6 @@ pub struct Mandate {
     pub allow_crossing: bool,
 }
 
-#[derive(Clone)]
 pub(crate) struct Saved {
     pub mandate: Mandate,
     /// The first coin of its line.
@@ -34,7 +33,7 @@ pub(crate) struct Saved {
 }
 
 /// An order is known by the id of its item.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct LimitOrders {
     pub all: BTreeMap<u64, Saved>,
     by_part: BTreeMap<u64, u64>,

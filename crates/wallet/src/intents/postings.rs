@@ -56,7 +56,6 @@ pub(crate) enum Part {
     Stopped,
 }
 
-#[derive(Clone)]
 pub(crate) struct Posted {
     pub settings: Settings,
     /// The newest item that has stood for the quote.
@@ -87,7 +86,7 @@ pub struct QuoteSession {
 }
 
 /// A quote is known by the id of its first item.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Postings {
     all: BTreeMap<u64, Posted>,
     /// Those that are neither withdrawn nor expired. One that is filled stays, since a fill may fail.

@@ -7,7 +7,7 @@ use bitcoin::OutPoint;
 use crate::base::{Binding, Error, MAX_KEY_BYTES, PreviewKey, REMEMBERED_PREVIEWS};
 
 /// The coins that the latest previews have named, oldest first. They are not saved, and not held.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct NamedCoins(VecDeque<OutPoint>);
 
 impl NamedCoins {
@@ -27,7 +27,7 @@ impl NamedCoins {
 /// A hash of a request.
 pub(crate) type Fingerprint = [u8; 16];
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Requests {
     /// Each idempotency key's request, and the item that it made.
     pub done: BTreeMap<String, (Fingerprint, u64)>,

@@ -1,13 +1,11 @@
 //! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
 
 use crate::base::Error;
-use crate::keys::{Blank, Sign, Signer, Vault};
+use crate::keys::{Sign, Signer, Vault};
 
 pub(crate) struct Custody {
     vault: Option<Vault>,
     signer: Option<Signer>,
-    /// A [dry run](crate::wallet::Wallet::dry_run) is under way, whose signatures are blank.
-    pub is_dry_run: bool,
     words_backed_up: bool,
     has_extension: bool,
 }
@@ -15,8 +13,8 @@ pub(crate) struct Custody {
 impl Custody {
     /// It starts locked.
     pub fn new(vault: Option<Vault>) -> Self {
-        let (signer, is_dry_run, words_backed_up, has_extension) = Default::default();
-        Self { vault, signer, is_dry_run, words_backed_up, has_extension }
+        let (signer, words_backed_up, has_extension) = Default::default();
+        Self { vault, signer, words_backed_up, has_extension }
     }
 
     pub fn vault(&self) -> Result<&Vault, Error> {
@@ -28,9 +26,6 @@ impl Custody {
     }
 
     pub fn signer(&self) -> Result<&dyn Sign, Error> {
-        if self.is_dry_run {
-            return Ok(&Blank);
-        }
         self.vault()?;
         Ok(self.signer.as_ref().ok_or(Error::Locked)?)
     }

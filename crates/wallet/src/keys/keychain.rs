@@ -75,7 +75,6 @@ pub struct KeyId {
 /// A tweaked taproot key: the 32 bytes of an output script.
 pub(crate) type OutputKey = [u8; 32];
 
-#[derive(Clone)]
 struct Keys {
     derived: Arc<Vec<OutputKey>>,
     ring: Ring,
@@ -101,7 +100,6 @@ impl Extent {
 }
 
 /// Every script that the wallet knows as its own.
-#[derive(Clone)]
 pub(crate) struct Keychain {
     public: [Xpub; 5],
     /// Of the master key. A converted wallet lacks it until it is unlocked.

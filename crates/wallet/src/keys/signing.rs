@@ -44,24 +44,6 @@ impl Unsigned<'_> {
     }
 }
 
-/// Gives signatures that have the right size, and are void.
-pub(crate) struct Blank;
-
-impl Sign for Blank {
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error> {
-        let digest = Message::from_digest([0; 32]);
-        request
-            .inputs
-            .iter()
-            .map(|&(_, key)| Ok(request.typed(self.sign_message(key, &digest)?)))
-            .collect()
-    }
-
-    fn sign_message(&self, _: KeyId, _: &Message) -> Result<schnorr::Signature, Error> {
-        schnorr::Signature::from_slice(&[0; 64]).map_err(Error::unsafe_because)
-    }
-}
-
 /// The private keys of the branches. It exists only while the wallet is unlocked.
 pub struct Signer {
     branches: [Xpriv; 5],

@@ -386,8 +386,10 @@ fn check_chain(
         fits(tx, kin.len() + earlier.len(), most, graph.weigh(&kin).1 + earlier_vbytes)
     };
     let ancestors = || lineage.transactions().map(|(txid, _)| txid);
-    let is_relayed = fit(cluster(graph, ancestors()), MAX_RELAYED_CLUSTER)
-        && ancestors().all(|it| fit(progeny(graph, [it]), MAX_RELAYED_CHAIN));
+    // What rests on a transaction that its own order replaces is kept back, and needs no room now.
+    let is_relayed = !earlier.is_empty() && ancestors().any(|it| evicted.contains(&it))
+        || fit(cluster(graph, ancestors()), MAX_RELAYED_CLUSTER)
+            && ancestors().all(|it| fit(progeny(graph, [it]), MAX_RELAYED_CHAIN));
     is_relayed.then_some(()).ok_or_else(too_long_chain)
 }
 

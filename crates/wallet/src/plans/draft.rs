@@ -13,8 +13,8 @@ use crate::base::{
     Error, Fee, INPUT_VBYTES, MAX_INPUTS, MAX_RELAYED_FEE_KVB, MAX_RELAYED_VBYTES,
     MAX_SHARE_INPUTS, OUTPUT_VBYTES, coin, output, transaction, value_of,
 };
-use crate::facts::ancestry;
-use crate::keys::{Branch, KeyId};
+use crate::facts::{Lineage, Parent};
+use crate::keys::{Branch, KeyId, Ring};
 use crate::plans::{Purse, Spendable};
 
 #[derive(Clone, Default)]
@@ -106,13 +106,22 @@ pub(crate) struct Funded {
 }
 
 impl Purse<'_> {
-    /// The same for the base-coin change of a transaction that `spends` these outputs.
+    /// The script for the base-coin change of a transaction that `spends` these outputs.
     pub fn change_script(&self, spends: impl Iterator<Item = OutPoint>) -> ScriptBuf {
-        let (branch, unmined) =
-            (Branch::CoinChange, ancestry(self.graph, spends.map(|it| it.txid)));
-        let paid = unmined.iter().flat_map(|txid| self.keys.paid_by(&self.graph.txs[txid].tx));
+        self.change_among(self.keys.ring(Branch::CoinChange), spends, &[])
+    }
+
+    /// The same after some `planned` transactions, which have left this `ring`.
+    pub fn change_among(
+        &self,
+        ring: &Ring,
+        spends: impl Iterator<Item = OutPoint>,
+        planned: &[Parent],
+    ) -> ScriptBuf {
+        let (branch, unmined) = (Branch::CoinChange, Lineage::of(self.graph, spends, planned));
+        let paid = unmined.transactions().flat_map(|(_, tx)| self.keys.paid_by(tx));
         let paid = paid.filter(|key| key.branch == branch).map(|key| key.index);
-        self.keys.script(KeyId { branch, index: self.keys.ring(branch).next_behind(paid) })
+        self.keys.script(KeyId { branch, index: ring.next_behind(paid) })
     }
 
     /// Adds BIP371's fields, by which a signer finds its keys and knows its change. They are for the

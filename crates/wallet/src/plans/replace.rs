@@ -179,7 +179,7 @@ impl Planner<'_> {
         let spared = Vec::from_iter(later.items().into_iter().chain(children));
         let (stops, mut warnings) = match progeny(self.graph, [txid]).len() {
             1 => Default::default(),
-            _ => self.canceller().side_effects(id, &draft, &spared, "new version"),
+            _ => self.canceller().side_effects(id, draft.spends(), &spared, "new version"),
         };
         let mut funded = if activity.is_sweep && role == Role::Deal {
             let (value, funded) = self.fund_from_payment(draft, fee)?;

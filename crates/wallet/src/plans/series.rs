@@ -6,7 +6,8 @@
 use bitcoin::{OutPoint, Psbt, ScriptBuf, Transaction};
 use kestrel_ledger::{Payload, find_nonce};
 
-use crate::base::{Error, Ledger, Net};
+use crate::base::{Error, Ledger, Net, spends};
+use crate::facts::Parent;
 use crate::intents::{Offer, Presigned};
 use crate::keys::{Branch, KeyId, Ring, Sign};
 use crate::plans::{Checked, Gate, Later, Permit, Plan, Purse, Spendable};
@@ -74,7 +75,7 @@ impl Series {
         self.0.iter().map(|step| step.plan.funded.fee).sum()
     }
 
-    /// Adds a transaction, which must spend the change of the one before, if there is one.
+    /// Adds a transaction, which may spend the outputs of the earlier ones.
     pub fn push(
         &mut self,
         purse: &Purse,
@@ -82,7 +83,10 @@ impl Series {
         mut plan: Plan,
     ) -> Result<(), Error> {
         if !self.0.is_empty() {
-            let change = plan.funded.change.then(|| self.change_script(purse));
+            let change = plan
+                .funded
+                .change
+                .then(|| self.change_script(purse, &plan.funded.psbt.unsigned_tx));
             self.give_own_keys(purse, &mut plan.funded.psbt, change)?;
         }
         let checked = self.gate(purse, ledger).check_plan(&plan)?;
@@ -137,12 +141,11 @@ impl Series {
         purse.keys.script(KeyId { branch, index: self.ring(purse, branch).next() })
     }
 
-    /// As [`Purse::change_script`], for a transaction that rests on all of the steps.
-    fn change_script(&self, purse: &Purse) -> ScriptBuf {
-        let (branch, earlier) = (Branch::CoinChange, self.0.iter().map(Step::transaction));
-        let paid = earlier.flat_map(|tx| purse.keys.paid_by(tx)).filter(|it| it.branch == branch);
-        let index = self.ring(purse, branch).next_behind(paid.map(|key| key.index));
-        purse.keys.script(KeyId { branch, index })
+    /// As [`Purse::change_script`], for a transaction that may rest on some of the steps.
+    fn change_script(&self, purse: &Purse, tx: &Transaction) -> ScriptBuf {
+        let earlier =
+            Vec::from_iter(self.0.iter().map(|step| Parent::from(step.transaction().clone())));
+        purse.change_among(&self.ring(purse, Branch::CoinChange), spends(tx), &earlier)
     }
 
     pub fn sign<'a>(

@@ -10,7 +10,7 @@ use crate::intents::Action;
 use crate::plans::{Prepared, Subject, subject_of};
 
 /// Orders are numbered from 1.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Waiting {
     orders: BTreeMap<u64, Prepared>,
     /// The orders that have ever had each transaction. Equal amendments have the same one.
@@ -21,7 +21,7 @@ pub(crate) struct Waiting {
 }
 
 /// What an idempotency key's PSBTs have been given out for.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct BoundKey {
     numbers: Vec<u64>,
     subject: Subject,

@@ -1,7 +1,6 @@
 //! The wallet's state, and the one path by which it changes: a record is applied, then saved.
 
 mod addresses;
-mod atomic;
 mod convert;
 mod copies;
 mod issue;

@@ -33,7 +33,7 @@ impl Parcel {
 }
 
 /// The transactions to send, oldest first. Each leaves only if the view still wants it sent then.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Outbox {
     queue: VecDeque<Txid>,
     queued: BTreeSet<Txid>,

@@ -90,13 +90,37 @@ fn an_offers_cancellation_replaces_no_payment_of_another_copy() {
     let (mut world, mut seller, _) = market();
     let (id, offer) = seller.list(&mut world, 100, 9_000);
     seller.copied(&world).place(&mut world, rent());
-    seller.order(&mut world, at(50.0, Action::Cancel(id))).unwrap();
-    wait(&mut world, &mut seller, 1);
-    // A node does this unasked, once the block has taken the first one's coin.
-    seller.place(&mut world, Action::Cancel(id));
+    refused(&mut world, &mut seller, at(50.0, Action::Cancel(id)));
+    crate::steps::reconcile(&world, &mut seller);
+    wait(&mut world, &mut seller, 0);
+    assert!(world.base.utxo(&offer.outpoint, true).is_none(), "it waits for no block");
     wait(&mut world, &mut seller, 1);
     assert_eq!((payments(&world), seller.state(id)), ([1, 0], State::Cancelled));
-    assert!(world.base.utxo(&offer.outpoint, false).is_none());
+}
+
+#[test]
+fn a_cancellation_whose_coin_another_copy_has_taken_is_signed_anew_from_the_next_coin() {
+    for (is_locked, spare_coins) in [(false, 1), (false, 0), (true, 1)] {
+        let mut world = World::new();
+        let mut seller = Trader::lockable(&mut world, 1);
+        let (id, offer) = seller.list(&mut world, 100, 900_000);
+        wait(&mut world, &mut seller, 7);
+        let mut copy = seller.copied(&world);
+        copy.unlock();
+        (0..spare_coins).for_each(|_| _ = deposit(&mut world, &mut seller, 2 * COIN));
+        copy.place(&mut world, rent());
+        refused(&mut world, &mut seller, at(50.0, Action::Cancel(id)));
+        seller.wallet.estimated([9; 32], 50_000);
+        is_locked.then(|| seller.wallet.lock());
+        crate::steps::reconcile(&world, &mut seller);
+        seller.flush(&mut world);
+        let sent = world.sent.last().unwrap();
+        assert_eq!(sent.input[0].previous_output, offer.outpoint);
+        assert_eq!(sent.input.len(), if is_locked { 1 } else { 1 + spare_coins });
+        wait(&mut world, &mut seller, 1);
+        assert_eq!((payments(&world), seller.state(id)), ([1, 0], State::Cancelled));
+        assert_all_free(&mut world, &mut seller);
+    }
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl<'a> ItemView<'a> {
         let mut threats = self.item.threats(graph);
         threats.retain(|threat| {
             let order = &graph.txs[&threat.txid];
-            let spent = threat.lot.map_or_else(|| order.spends().collect(), |lot| vec![lot]);
+            let spent = Vec::from_iter(threat.coins(graph));
             !spent.iter().flat_map(|from| graph.spenders(from)).any(|(txid, rival)| {
                 let Some(open) = view.get(txid) else { return false };
                 if rival.made.is_none() {
@@ -50,7 +50,10 @@ impl<'a> ItemView<'a> {
                 }
                 let is_cancellation =
                     matches!(self.items.purpose(txid, rival), Some((_, Role::Cancel)));
-                (is_cancellation || rival.activity != order.activity && !open.has_ended)
+                // It can do without the coin for its fee.
+                let lacks_fee = open.is_taken && rival.spends().any(|from| !spent.contains(&from));
+                (is_cancellation && !lacks_fee
+                    || !is_cancellation && rival.activity != order.activity && !open.has_ended)
                     && open.doubt != Some(Doubt::Replaced)
                     && view.inherits_only_doubts_of(txid, threat.txid)
             })
@@ -100,7 +103,11 @@ impl<'a> ItemView<'a> {
         let is_mined = |(_, known): &(Txid, &Known)| known.block.is_some();
         let (state, by) = match order {
             Some((txid, known)) if !item.threats(graph).is_empty() => match () {
-                _ if self.has_lost_cancellation() => (State::Cancelling, None),
+                _ if self.has_lost_cancellation() => {
+                    let is_taken =
+                        |it: &(Txid, &Known)| view.get(it.0).is_some_and(|it| it.is_taken);
+                    (State::Cancelling, self.open_version(Role::Cancel).filter(is_taken))
+                }
                 _ if item.is_cancel_asked(graph) => {
                     (State::Cancelling, self.open_version(Role::Cancel))
                 }

@@ -79,6 +79,8 @@ pub(crate) struct Prospect {
     /// It is a child that was to pay for its parent, and that providers refuse. Sent later, it would
     /// pay that fee for nothing.
     pub is_spurned: bool,
+    /// Providers refuse it because an order of another copy has one of its coins.
+    pub is_taken: bool,
     /// The wallet does not send it.
     pub is_withdrawn: bool,
     /// Whether new orders must leave its inputs alone.

@@ -130,6 +130,8 @@ impl<'a> Pass<'a> {
         let purpose = self.items.purpose(txid, known);
         let purpose = purpose.and_then(|(id, role)| Some((self.items.get(id).ok()?, role)));
         let has_ended = purpose.is_some_and(|(item, role)| self.has_ended(txid, item, role));
+        let is_taken = self.verdicts.cause(txid) == Some(Cause::Taken);
+        let has_ended = has_ended && known.made.is_some();
         let node = Node {
             txid,
             known,
@@ -141,7 +143,7 @@ impl<'a> Pass<'a> {
             beaten_at: 0,
             is_overruled: false,
             is_witnessed: false,
-            found: Prospect { has_ended: has_ended && known.made.is_some(), ..Prospect::default() },
+            found: Prospect { has_ended, is_taken, ..Prospect::default() },
         };
         self.nodes.insert(txid, node);
     }

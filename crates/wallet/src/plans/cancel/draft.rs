@@ -11,11 +11,11 @@ use crate::intents::Threat;
 use crate::plans::{Canceller, Draft, Funded, Spendable};
 
 /// Prices a cancellation, whose inputs decide what it replaces.
-pub(crate) type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee, Error>;
+type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee, Error>;
 
 /// What one of the wallet's outputs rests on, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Basis {
+pub(super) enum Basis {
     Sound,
     /// A deposit that a fork has removed, and that may come back.
     Removed,
@@ -91,7 +91,7 @@ impl Canceller<'_> {
     }
 
     /// A transaction's inputs that are the wallet's and rest on nothing worse than `worst`, unsigned.
-    pub fn inputs_of(&self, txid: Txid, worst: Basis) -> Vec<(TxIn, TxOut)> {
+    pub(super) fn inputs_of(&self, txid: Txid, worst: Basis) -> Vec<(TxIn, TxOut)> {
         let known = &self.graph.txs[&txid];
         let own = known.tx.input.iter().filter_map(|input| {
             let basis = self.basis(&input.previous_output)?;
@@ -131,11 +131,11 @@ impl Canceller<'_> {
     pub fn side_effects(
         &self,
         id: u64,
-        draft: &Draft,
+        spent: impl Iterator<Item = OutPoint>,
         spared: &[u64],
         replacement: &str,
     ) -> (Vec<u64>, Vec<String>) {
-        let evicted = self.graph.evicted_by(draft.spends());
+        let evicted = self.graph.evicted_by(spent);
         let own = evicted.iter().map(|txid| &self.graph.txs[txid]).filter(|it| self.is_own(it));
         let is_other = |it: &u64| *it != id && !spared.contains(it);
         let touched: BTreeSet<_> = own.filter_map(|it| it.activity).filter(is_other).collect();
@@ -192,13 +192,20 @@ impl Canceller<'_> {
 
     /// A cancellation can't wait for a block, so what its own inputs can't pay comes from the safest
     /// coin there is. That may rest on nothing doubtful, unless the cancellation's other inputs do too.
-    pub fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
+    pub(super) fn fund_cancellation(
+        &self,
+        draft: &Draft,
+        price: Pricing<'_>,
+    ) -> Result<Funded, Error> {
         let doubts = self.view().doubts(draft.spends().map(|from| from.txid));
         let evicted = self.graph.evicted_by(draft.spends());
         let ancestors = Lineage::of(self.graph, draft.spends(), &[]);
         // The inputs of another copy's order count as free, though the draft has them already.
         let used = ancestors.transactions().flat_map(|(_, tx)| spends(tx)).chain(draft.spends());
-        let used = BTreeSet::from_iter(used);
+        let taken = self.view().iter().filter(|(_, open)| open.is_taken);
+        let taken = taken.flat_map(|(txid, _)| self.graph.txs[&txid].spends());
+        let used = BTreeSet::from_iter(used.chain(taken).chain(self.spent.iter().copied()));
+        let is_standby = self.is_standby(draft.spends());
         let is_new_doubt =
             |txid: &Txid| self.view().doubt(*txid).is_some() && !doubts.contains(txid);
         let unfit = self.graph.open.iter().copied().filter(is_new_doubt);
@@ -207,6 +214,7 @@ impl Canceller<'_> {
             let lineage = || Lineage::of(self.graph, draft.spends().chain([from]), &[]);
             !used.contains(&from)
                 && !unfit.contains(&from.txid)
+                && (is_standby || !self.evicted.contains(&from.txid))
                 && !ancestors.transactions().any(|(txid, _)| evicted.contains(&txid))
                 && !lineage().conflicts(&draft.unfunded())
         };
@@ -214,19 +222,22 @@ impl Canceller<'_> {
             coins.retain(|coin| {
                 coin.confirmed && !used.contains(&coin.outpoint) || may_join(coin.outpoint)
             });
-            self.fund_padded(draft.clone(), coins, price(&draft)?)
+            self.fund_padded(draft.clone(), coins, price(draft)?)
         };
         let coins = self.coins();
+        let change =
+            Vec::from_iter(self.change.iter().filter(|it| it.1 == is_standby).map(|it| it.0));
+        let for_trade = || [coins.for_trade().coin, change.clone()].concat();
         let mut settled = coins.for_payment();
         settled.retain(|coin| {
             !coin.may_be_spent && self.is_final(&self.graph.txs[&coin.outpoint.txid])
         });
         let free = || {
             let paid = from(settled.coin.clone()).or_else(|_| from(coins.for_payment().coin));
-            let Ok(paid) = paid else { return from(coins.for_trade().coin) };
+            let Ok(paid) = paid else { return from(for_trade()) };
             // Making up for a cheap parent may cost far more than a second cancellation would.
             let owed = |coin| self.graph.owed_for_parents(draft.spends().chain(coin), paid.rate);
-            let mut cheap = coins.for_trade().coin;
+            let mut cheap = for_trade();
             cheap.retain(|coin| coin.confirmed || owed(Some(coin.outpoint)) <= owed(None));
             let is_far_cheaper = |cheap: &Funded| RENEWAL_FEE_FACTOR * cheap.fee < paid.fee;
             let pays_for_coin =
@@ -240,7 +251,7 @@ impl Canceller<'_> {
         let tied = || {
             // A replacement may rest on no unconfirmed transaction that its rivals don't (BIP125, rule 2).
             let rivals = Vec::from_iter(self.graph.conflicts_with(draft.spends()));
-            let is_replacement = price(&draft).is_ok_and(|fee| fee.replaced.is_some())
+            let is_replacement = price(draft).is_ok_and(|fee| fee.replaced.is_some())
                 && rivals.iter().any(|&rival| self.view().is_sound(rival));
             let is_relayed = |from: OutPoint| {
                 let mut spent = rivals.iter().flat_map(|rival| self.graph.txs[rival].spends());
@@ -248,19 +259,24 @@ impl Canceller<'_> {
                     || !self.graph.open.contains(&from.txid)
                     || spent.any(|input| input.txid == from.txid)
             };
-            let tied = self.tied_coins(&draft, &evicted).into_iter();
+            let tied = self.tied_coins(draft, &evicted).into_iter();
             let tied = tied.filter(|&(from, _)| may_join(from) && is_relayed(from));
             let best = tied.max_by_key(|(from, prevout)| {
                 let is_confirmed = !self.graph.open.contains(&from.txid);
-                (is_confirmed == doubts.is_empty(), prevout.value)
+                (is_confirmed != is_standby, prevout.value)
             });
             let ((from, prevout), mut draft) = (best?, draft.clone());
             draft.inputs.push((self.network.input(from), prevout));
             price(&draft).and_then(|fee| self.fund_padded(draft, Vec::new(), fee)).ok()
         };
         // One that may never be needed should keep no free coin from other orders.
-        let spare = (!doubts.is_empty()).then(|| from(Vec::new()).ok().or_else(tied)).flatten();
+        let spare = is_standby.then(|| from(change.clone()).ok().or_else(tied)).flatten();
         spare.map_or_else(|| free().or_else(|refusal| tied().ok_or(refusal)), Ok)
+    }
+
+    /// Whether a cancellation with these inputs is needed only if something unlikely is mined.
+    pub(super) fn is_standby(&self, mut inputs: impl Iterator<Item = OutPoint>) -> bool {
+        inputs.any(|from| !self.view().is_sound(from.txid) || self.evicted.contains(&from.txid))
     }
 
     /// The base coin that waits only for a block, or for transactions that are withdrawn or `evicted`.

@@ -1,15 +1,17 @@
 //! The cancellation that the owner previews and orders.
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::OutPoint;
 
+use super::Allowance;
+use super::draft::Basis;
 use crate::api::State;
 use crate::base::{Error, coin};
-use crate::intents::{Activity, Item, Role, Threat};
-use crate::plans::{Basis, Canceller, Plan, Pricing};
+use crate::intents::{Activity, Role, Threat};
+use crate::plans::{Canceller, Plan};
 
 /// What an offer's cancellation does with an opening that is not mined.
-#[derive(Clone, Copy)]
-enum Opening {
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Opening {
     /// It spends the offer's output, if a child can end the offer.
     Keep,
     Replace,
@@ -18,37 +20,11 @@ enum Opening {
 impl Canceller<'_> {
     /// It leaves a sound opening, and all that rests on it, alone, unless that chain has no room for a child.
     pub fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
-        let outbidding = |opening| {
-            let plan = |may_hold: &dyn Fn(Txid) -> bool| {
-                self.plan_cancel_with(id, opening, &|draft| self.outbid(draft, rate, may_hold))
-            };
-            // What providers refuse is outbid too if that can be done, since some full node may hold it.
-            plan(&|_| true).or_else(|_| plan(&|txid| !self.verdicts.is_refused(txid)))
-        };
-        let plan = match outbidding(Opening::Keep) {
-            Err(short @ Error::InsufficientCoin { .. }) => {
-                let has_rate = |plan: &Plan| rate.is_none_or(|rate| rate <= plan.funded.rate);
-                self.plan_cancel_from_reserve(id).filter(has_rate).ok_or(short)?
-            }
-            plan => plan?,
-        };
+        let plan = self.plan_ordered(id, Opening::Keep, rate)?;
         match self.check_chain(&plan.funded.psbt.unsigned_tx, &[]) {
             Ok(_) => Ok(plan),
-            Err(_) => outbidding(Opening::Replace),
+            Err(_) => self.plan_ordered(id, Opening::Replace, rate),
         }
-    }
-
-    /// For when fees have outgrown an offer's reserve and no coin can make up the rest. A slow
-    /// cancellation is better than none.
-    pub fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
-        let threats = self.read(self.activities.get(id).ok()?).unanswered();
-        let mut lots = threats.into_iter().filter_map(|threat| threat.lot);
-        let funded = self.spend_reserve(lots.find(|lot| self.view().is_sound(lot.txid))?)?;
-        let warnings = vec![format!(
-            "The wallet has no coin to add to what the offer holds, so this pays less than the usual \
-             fee rate and may be slow. Raise the fee of item {id} once there is coin."
-        )];
-        Some(Plan { warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
     }
 
     /// The version or the lot that a cancellation is to race. It refuses an item that can't be cancelled.
@@ -79,64 +55,64 @@ impl Canceller<'_> {
         threat.copied().filter(|_| is_open).ok_or_else(refusal)
     }
 
-    fn plan_cancel_with(
+    pub(super) fn plan_ordered(
         &self,
         id: u64,
         opening: Opening,
-        price: Pricing<'_>,
+        rate: Option<u64>,
     ) -> Result<Plan, Error> {
-        let (activity, threat) = (self.activities.get(id)?, self.threat_to_cancel(id)?);
-        let (threats, unanswered) =
-            (activity.threats(self.graph), self.read(activity).unanswered());
+        let (item, threat) = (self.activities.get(id)?, self.threat_to_cancel(id)?);
+        let allowance = Allowance::Previewed(rate);
         let has_child = |lot: &OutPoint| match opening {
-            Opening::Keep => !self.must_replace_opening(*lot, price),
+            Opening::Keep => !self.must_replace_opening((id, *lot), allowance),
             Opening::Replace => !self.graph.open.contains(&lot.txid),
         };
         let draft = match threat.lot.filter(has_child) {
             Some(lot) => self.draft_withdrawal(lot),
-            None => self.draft_rival(threat.txid, &threats)?,
+            None => self.draft_rival(threat.txid, &item.threats(self.graph))?,
         };
+        let lot = threat.lot.filter(|lot| self.view().is_sound(lot.txid));
+        let lot = lot.filter(|lot| opening == Opening::Keep || has_child(lot));
+        let mut plan = self.answer((id, lot), &draft, allowance)?;
 
-        let (stops, mut warnings) = self.side_effects(id, &draft, &[], "cancellation");
-        let is_left = |it: &Threat| {
-            let mut spent = self.graph.txs[&it.txid].spends().chain(it.lot);
-            !spent.any(|from| draft.spends().any(|drafted| drafted == from))
-        };
-        if threat.lot.is_none() && unanswered.iter().any(is_left) {
-            warnings.push(format!(
+        let is_left =
+            |it: &Threat| it.coins(self.graph).all(|from| draft.spends().all(|it| it != from));
+        if threat.lot.is_none() && self.read(item).unanswered().iter().any(is_left) {
+            plan.warnings.push(format!(
                 "Another version of item {id} rests on what a reorganisation removed. If that comes \
                  back, it takes a second cancellation, which {} and has its own fee.", if self.has_seed { "is signed now" } else { "you must then order" }
             ));
         }
-        let funded = self.fund_cancellation(draft, price)?;
-        let inputs = &funded.psbt.unsigned_tx.input;
-        if self.has_seed && inputs.len() > 1 && threat.lot == Some(inputs[0].previous_output) {
-            warnings.push(format!(
+        let inputs = &plan.funded.psbt.unsigned_tx.input;
+        if plan.funded.rate < rate.unwrap_or(self.fee_estimate()) {
+            plan.warnings.push(format!(
+                "The wallet has no coin to add to what the offer holds, so this pays less than the usual \
+                 fee rate and may be slow. Raise the fee of item {id} once there is coin."
+            ));
+        } else if self.has_seed && inputs.len() > 1 && threat.lot == Some(inputs[0].previous_output)
+        {
+            plan.warnings.push(format!(
                 "If a race or a reorganisation takes the coin for this fee, the offer is cancelled anew \
                  at the usual fee rate, but for no more than twice the lost fee, the reserve or {}.",
-                coin(self.most_for_renewal(id, funded.fee)?)
+                coin(self.most_for_renewal(id, plan.funded.fee)?)
             ));
         }
-        Ok(Plan { stops, warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
+        Ok(plan)
     }
 
     /// A child would share the fate of an opening that can't be mined. And another copy's opening that
     /// a fork has dropped may hold an unknown amount, or all the wallet's coin, which no child frees.
-    fn must_replace_opening(&self, lot: OutPoint, price: Pricing<'_>) -> bool {
+    fn must_replace_opening(&self, (id, lot): (u64, OutPoint), allowance: Allowance) -> bool {
         let is_doubtful = !self.view().is_sound(lot.txid);
         let opening = &self.graph.txs[&lot.txid];
         if opening.made.is_some() {
             return is_doubtful;
         }
         let can_have_child = || {
+            let coins = self.coins().for_trade().coin;
             opening.moved.is_some()
-                && !self
-                    .coins()
-                    .for_trade()
-                    .coin
-                    .iter()
-                    .all(|coin| opening.input_of(&coin.outpoint).is_some())
-                && self.fund_cancellation(self.draft_withdrawal(lot), price).is_ok()
+                && coins.iter().any(|coin| opening.input_of(&coin.outpoint).is_none())
+                && self.fund_within(allowance, id, &self.draft_withdrawal(lot), None).is_ok()
         };
         self.graph.open.contains(&lot.txid)
             && !self.inputs_of(lot.txid, Basis::Doubtful).is_empty()

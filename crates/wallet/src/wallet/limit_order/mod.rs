@@ -4,7 +4,6 @@
 //! ordinary items, and are its *parts*. The file holds what was ordered, which items are parts, and
 //! whether the order has been stopped. How much it has left is read from its [line](line).
 
-mod cancel;
 mod reclaim;
 mod rest;
 
@@ -189,5 +188,18 @@ impl Wallet {
     /// trade, so its claim counts where a restore or a [revocation](crate::facts::provenance) has left no proof.
     pub fn size_of_trade(&self, item: &api::Activity) -> Option<Units> {
         item.tokens.or(item.claimed_tokens).map(|tokens| Units(tokens.0.abs()))
+    }
+
+    /// Saves the wish to cancel an order, and ends its quotes.
+    pub(crate) fn call_off(&mut self, order: u64, parts: &[u64]) {
+        for &id in parts {
+            if self.activities.get(id).is_ok_and(|part| !part.is_cancel_asked(&self.graph)) {
+                self.record(Record::CalledOff { id });
+            }
+        }
+        let all = Vec::from_iter(self.listings().parts(order).map(|(part, _)| part));
+        all.into_iter().for_each(|part| self.close_quote(part));
+        self.unsettle_open();
+        self.stop_order(order);
     }
 }

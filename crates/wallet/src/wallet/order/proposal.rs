@@ -6,7 +6,7 @@ use crate::api::{Outcome, Placement, Preview, Units};
 use crate::base::{Error, Ledger, PreviewKey, Side, Terms};
 use crate::history::Relisting;
 use crate::intents::{Action, Item, Order, Quoting, Role};
-use crate::plans::{Funding, Permit, Plan, Series, Signed, SignedListing, SignedStep};
+use crate::plans::{Funding, Permit, Plan, Recall, Series, Signed, SignedListing, SignedStep};
 use crate::storage::Record;
 use crate::wallet::Wallet;
 use crate::wallet::order::preview;
@@ -32,7 +32,7 @@ enum Work<'a> {
     /// It ends a live quote, which takes no transaction.
     Withdrawal(u64),
     /// It cancels a limit order.
-    Stop(u64),
+    Stop(u64, Box<Recall>),
     /// With the coin that the order's key names, or should.
     New(Series, Option<OutPoint>, Permit<'a>),
     /// It posts or changes live quotes. A repeat lists nothing.
@@ -87,13 +87,7 @@ impl<'a> Proposal<'a> {
             Work::Withdrawal(_) => {
                 return Ok(Preview::new(ledger.block(), Units(0), Units(0), Units(0)));
             }
-            Work::Stop(id) => {
-                let dry_run = Order { dry_run: true, ..order.clone() };
-                return match wallet.cancel_order(ledger, *time, *id, &dry_run)? {
-                    Outcome::Preview(preview) => Ok(preview),
-                    Outcome::Placed(_) => unreachable!("a dry run places nothing"),
-                };
-            }
+            Work::Stop(_, recall) => return Ok(recall.preview.clone()),
             Work::Quotes(quoting, Some(_)) => return quoting.preview(wallet, (ledger, *time)),
             Work::Quotes(quoting, None) => {
                 let items = quoting.place(wallet, (ledger, *time), key)?;
@@ -130,9 +124,18 @@ impl<'a> Proposal<'a> {
                 wallet.withdraw(id)?;
                 order.conclude(wallet, id)
             }
-            Work::Stop(id) => {
-                wallet.cancel_order(ledger, time, id, order)?;
-                order.bind_key(wallet, id)
+            Work::Stop(id, recall) => {
+                let Recall { parts, series, rate, preview } = *recall;
+                let permit = series.as_ref().map(|_| wallet.purse().permit(ledger)).transpose()?;
+                if let Some((series, permit)) = series.zip(permit) {
+                    series
+                        .sign(&wallet.purse(), permit, wallet.custody.signer()?)?
+                        .enter(wallet, time);
+                }
+                wallet.leave_to_owner(&preview.agreed.stops);
+                wallet.call_off(id, &parts);
+                permit.map(|permit| wallet.reconcile_with(permit, &parts, Some(rate)));
+                order.conclude(wallet, id)
             }
             Work::Quotes(quoting, _) => {
                 let items = quoting.place(wallet, (ledger, time), order.key.as_deref())?;
@@ -156,6 +159,9 @@ impl<'a> Proposal<'a> {
                 let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
                 let preview = preview::of_series(wallet, *ledger, &order.action.tidied(), series);
                 order.agreed.allows(&preview, is_sweep)
+            }
+            Work::Stop(_, recall) if recall.series.is_some() => {
+                order.agreed.allows(&recall.preview, false)
             }
             _ => Ok(()),
         }
@@ -196,9 +202,14 @@ impl<'a> Work<'a> {
         order: &Order,
     ) -> Result<Self, Error> {
         let key = order.key.as_deref();
-        wallet.fee_rate(order.fee_rate)?;
+        let rate = wallet.fee_rate(order.fee_rate)?;
         match &order.action {
-            &Action::Cancel(id) if wallet.limit_orders.contains(id) => return Ok(Self::Stop(id)),
+            &Action::Cancel(id) if wallet.limit_orders.contains(id) => {
+                let permit = wallet.permit(ledger);
+                let recall = wallet.purse().canceller().plan_recall(ledger, id, rate);
+                recall.series.as_ref().map(|_| permit).transpose()?;
+                return Ok(Self::Stop(id, recall.into()));
+            }
             &Action::Cancel(id) if wallet.activities.get(id)?.txs.is_empty() => {
                 return Ok(Self::Withdrawal(id));
             }
@@ -276,19 +287,24 @@ impl Signed<'_> {
     }
 
     /// Records every step and queues it for after the save. It gives their items.
-    pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
-        let mut plans = self.steps.iter().map(|step| &step.plan);
-        let ordered = plans.find(|plan| plan.role == Role::Cancel).map(|plan| plan.funded.rate);
-        let mut ids = Vec::new();
-        for SignedStep { plan, checked, tx, listing } in self.steps {
+    fn enter(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
+        let enter = |SignedStep { plan, checked, tx, listing }| {
             let made = checked.made(plan.funded.fee, plan.funded.change);
             let id = wallet.item_for(time, &plan.item);
             wallet.enter(id, plan.role, tx, made, checked.moved);
             listing.into_iter().for_each(|listing| listing.record(wallet, id));
             plan.record_effects(wallet, id);
-            ids.push(id);
-        }
-        wallet.reconcile_with(self.permit, &ids, ordered);
+            id
+        };
+        self.steps.into_iter().map(enter).collect()
+    }
+
+    /// The same, and then answers the threats that this has left open.
+    pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
+        let ordered =
+            Some(self.first()).filter(|it| it.role == Role::Cancel).map(|it| it.funded.rate);
+        let (permit, ids) = (self.permit, self.enter(wallet, time));
+        wallet.reconcile_with(permit, &ids, ordered);
         ids
     }
 }

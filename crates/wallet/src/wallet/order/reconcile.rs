@@ -143,7 +143,11 @@ impl Wallet {
             {
                 return Ok(());
             }
-            self.sign_answer(permit, id, self.purse().canceller().plan_answer(id, threat, ordered)?)
+            self.sign_answer(
+                permit,
+                id,
+                self.purse().canceller().plan_unasked(id, threat, ordered)?,
+            )
         });
         let is_sent = signed.is_err() && threat.lot.is_some_and(|lot| self.send_presigned(id, lot));
         // A seller with no coin would never get its tokens back. Their next spend ends the swap instead.

@@ -258,11 +258,16 @@ fn the_cancellations_that_are_kept_for_replaced_lots_pay_the_ordered_rate() {
     let mut floor = floor_with_coins(&[100_000_000]);
     let order = || Order { tokens: Units(400), limit: Some(Units(8_000_000)), ..lots(8) };
     let orders = [floor.rest_sale(order()), floor.rest_sale(order())];
+    let openings = floor.mempool();
     let [children, kept] = orders.map(|id| floor.cancel(id, None));
     let warnings = kept.advice.warnings.concat();
-    assert!(warnings.contains("lots are mined before this replaces them"), "{warnings}");
+    assert!(warnings.contains("replaces a transaction"), "{warnings}");
     // The replacement has a far higher rate, since it pays for the openings that it evicts.
     assert!(kept.fee.0 < 4 * children.fee.0, "{:?} after {:?}", kept.fee, children.fee);
+    floor.world.mine_only(openings);
+    floor.settle();
+    assert_eq!(floor.pending_fees(), [children.fee.0 / 8; 16]);
+    assert!(children.fee <= kept.fee, "the preview is for the dearer outcome");
 }
 
 #[test]
@@ -344,6 +349,8 @@ fn a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_
     let (openings, before) = (floor.world.sent[sent..].to_vec(), floor.own_order());
     floor.nodes[TAKER].trader.wallet.submitted(openings[0].compute_txid(), Some("no"));
     let preview = floor.cancel(before.id, None);
+    let warnings = preview.advice.warnings.concat();
+    assert!(warnings.contains("lots are mined before this replaces them"), "{warnings}");
     floor.world.mine_only(openings);
     floor.settle();
     floor.mine();
