@@ -10,7 +10,7 @@ use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
 use super::{Activity, Block, Kind, State, Units};
-use crate::base::Error;
+use crate::base::{Error, Result};
 
 /// A place in one history of events, written `NUMBER-HASH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ impl fmt::Display for Cursor {
 impl FromStr for Cursor {
     type Err = Error;
 
-    fn from_str(text: &str) -> Result<Self, Error> {
+    fn from_str(text: &str) -> Result<Self> {
         let read = || {
             let (number, hash) = text.split_once('-').filter(|(_, hash)| hash.len() == 16)?;
             Some(Self { number: number.parse().ok()?, hash: u64::from_str_radix(hash, 16).ok()? })
@@ -49,7 +49,7 @@ impl From<Cursor> for String {
 impl TryFrom<String> for Cursor {
     type Error = Error;
 
-    fn try_from(text: String) -> Result<Self, Error> {
+    fn try_from(text: String) -> Result<Self> {
         text.parse()
     }
 }

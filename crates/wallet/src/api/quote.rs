@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Units;
-use crate::base::{Error, Posting, Side, Terms, USUAL_QUOTE_S};
+use crate::base::{Posting, Result, Side, Terms, USUAL_QUOTE_S};
 
 /// A live quote to post. The node must stay online and its wallet unlocked for it to be filled.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -61,7 +61,7 @@ impl Quote {
         (self.side, self.tokens, self.price, self.least, self.seconds)
     }
 
-    pub fn posting(&self) -> Result<Posting, Error> {
+    pub fn posting(&self) -> Result<Posting> {
         Ok(Posting {
             terms: Terms::new(self.side, self.tokens, self.price)?,
             least: Tokens(self.least.map_or(1, |least| least.0.try_into().unwrap_or(0))),

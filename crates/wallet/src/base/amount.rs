@@ -1,7 +1,7 @@
 //! Amounts as people write them.
 
 use crate::api::Units;
-use crate::base::{Error, FEE_RATE_KVB, Flaw, Number, refusal};
+use crate::base::{Error, FEE_RATE_KVB, Flaw, Number, Result, refusal};
 
 /// How people count one of the two things that a wallet holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ impl Units {
 
     /// Reads whole tokens or coins as people type them: `1234.5`, `1,234.5`, `1.234,5`, `1 234,5`,
     /// with or without the asset's name after. It never guesses what `1,234` means, and never rounds.
-    pub fn parse(text: &str, asset: Asset) -> Result<Self, Error> {
+    pub fn parse(text: &str, asset: Asset) -> Result<Self> {
         let Asset { name: unit, decimals } = asset;
         let bad = |cause: &str| refusal(text, cause);
         let number = Number::read(text, unit).map_err(|flaw| match flaw {
@@ -55,7 +55,7 @@ impl Units {
         text: &str,
         (whole, fraction): (&str, &str),
         asset: Asset,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let Asset { name: unit, decimals } = asset;
         let bad = |cause: &str| refusal(text, cause);
         let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(decimals));
@@ -72,7 +72,7 @@ pub(crate) fn excerpt(text: &str) -> String {
     format!("{:.40}", text.trim())
 }
 
-pub(crate) fn amount(Units(units): Units, most: u64) -> Result<u64, Error> {
+pub(crate) fn amount(Units(units): Units, most: u64) -> Result<u64> {
     match u64::try_from(units) {
         Ok(units) if (1..=most).contains(&units) => Ok(units),
         _ if units <= 0 => Err(Error::BadAmount("an amount must be more than zero".into())),
@@ -81,7 +81,7 @@ pub(crate) fn amount(Units(units): Units, most: u64) -> Result<u64, Error> {
 }
 
 /// From base units for a virtual byte to the same for 1,000.
-pub(crate) fn per_kvb(per_vbyte: f64) -> Result<u64, Error> {
+pub(crate) fn per_kvb(per_vbyte: f64) -> Result<u64> {
     let (rate, (low, high)) = ((per_vbyte * 1000.0).round() as u64, FEE_RATE_KVB.into_inner());
     FEE_RATE_KVB.contains(&rate).then_some(rate).ok_or_else(|| {
         Error::BadAmount(format!(

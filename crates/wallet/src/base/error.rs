@@ -212,3 +212,5 @@ impl Error {
 pub(crate) const COIN_IS_BUSY: Error = Error::KeyUndecided(Cow::Borrowed(
     "the coin that it names is in another transaction, or waits for a block",
 ));
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;

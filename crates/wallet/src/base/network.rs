@@ -12,7 +12,7 @@ use kestrel_ledger::{Address, AddressError, Owner, Tokens, find_nonce, is_mixed_
 
 use crate::api::Units;
 use crate::base::{
-    Asset, Error, FAR_KEYS, MAX_COIN, RING_KEYS, Side, Terms, amount, coin, input, output,
+    Asset, Error, FAR_KEYS, MAX_COIN, RING_KEYS, Result, Side, Terms, amount, coin, input, output,
 };
 
 const MWEB_PREFIXES: [&str; 2] = ["ltcmweb1", "tmweb1"];
@@ -62,12 +62,7 @@ impl Destination {
 impl Network {
     /// `coin_prefix` begins the base chain's segwit addresses, and so tells the chain. One that is
     /// not known is taken for a test chain of Bitcoin's.
-    pub fn new(
-        id: [u8; 32],
-        coin_prefix: &str,
-        mark: u8,
-        genesis_height: u32,
-    ) -> Result<Self, Error> {
+    pub fn new(id: [u8; 32], coin_prefix: &str, mark: u8, genesis_height: u32) -> Result<Self> {
         let (legacy, coin_type) = match coin_prefix {
             "bc" => ([0, 5, 5], 0),
             "ltc" => ([48, 50, 5], 2),
@@ -124,7 +119,7 @@ impl Network {
     }
 
     /// Reads an address as it was typed or pasted.
-    pub fn destination(&self, text: &str) -> Result<Destination, Error> {
+    pub fn destination(&self, text: &str) -> Result<Destination> {
         let bad = |cause: &dyn ToString| Err(Error::BadAddress(cause.to_string()));
         match text.parse::<Address>() {
             Ok(Address(owner)) if !needs_signature(owner.script()) => return bad(&UNGUARDED),
@@ -197,7 +192,7 @@ impl Network {
         spent.find(|&from| self.input(from) == input(from))
     }
 
-    pub(crate) fn locked_until(&self, mut psbt: Psbt, time: u32) -> Result<Psbt, Error> {
+    pub(crate) fn locked_until(&self, mut psbt: Psbt, time: u32) -> Result<Psbt> {
         psbt.unsigned_tx.lock_time = LockTime::from_consensus(time);
         find_nonce(&mut psbt.unsigned_tx, self.mark).map_err(Error::unsafe_because)?;
         Ok(psbt)
@@ -241,7 +236,7 @@ pub(crate) fn tidy_address(text: &str) -> String {
 const LATER_BLOCK: Sequence = Sequence(1);
 
 impl Network {
-    pub(crate) fn coin_payment(&self, script: ScriptBuf, units: Units) -> Result<TxOut, Error> {
+    pub(crate) fn coin_payment(&self, script: ScriptBuf, units: Units) -> Result<TxOut> {
         let (value, least) = (amount(units, MAX_COIN)?, self.dust_for(&script));
         (value >= least).then(|| output(value, script)).ok_or_else(|| {
             Error::BadAmount(format!("full nodes relay no payment of under {}", coin(least)))

@@ -12,7 +12,7 @@ use bitcoin::bech32::{self, Bech32m, Hrp};
 use kestrel_ledger::unpaste;
 use serde::{Deserialize, Serialize};
 
-use crate::base::Error;
+use crate::base::{Error, Result};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstkey");
 const MARK: &str = "kstkey1";
@@ -60,7 +60,7 @@ impl PreviewKey {
 
     /// The one spelling of any idempotency key. A damaged preview's key is refused, since as a bare
     /// key it would place its order again.
-    pub fn canonical(key: &str) -> Result<String, Error> {
+    pub fn canonical(key: &str) -> Result<String> {
         match unpaste(key).to_ascii_lowercase().contains(MARK) {
             true => key.parse::<Self>().map(String::from),
             false => Ok(key.into()),
@@ -103,7 +103,7 @@ impl fmt::Display for PreviewKey {
 impl FromStr for PreviewKey {
     type Err = Error;
 
-    fn from_str(text: &str) -> Result<Self, Error> {
+    fn from_str(text: &str) -> Result<Self> {
         let refusal = |why| Error::BadRequest(format!("that preview's key is {why}"));
         let (text, mistyped) = (unpaste(text).to_ascii_lowercase(), "mistyped or cut short");
         let letters = text.strip_prefix(MARK).ok_or(refusal(mistyped))?.replace(MARK, "");
@@ -128,7 +128,7 @@ impl From<PreviewKey> for String {
 impl TryFrom<String> for PreviewKey {
     type Error = Error;
 
-    fn try_from(text: String) -> Result<Self, Error> {
+    fn try_from(text: String) -> Result<Self> {
         text.parse()
     }
 }

@@ -4,7 +4,7 @@ use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Kind, Units};
-use crate::base::{Error, MAX_COIN, Net, amount};
+use crate::base::{MAX_COIN, Net, Result, amount};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -30,7 +30,7 @@ pub struct Terms {
 
 impl Terms {
     /// Refuses amounts that no transaction could have.
-    pub fn new(side: Side, tokens: Units, price: Units) -> Result<Self, Error> {
+    pub fn new(side: Side, tokens: Units, price: Units) -> Result<Self> {
         Ok(Self {
             side,
             tokens: Tokens(amount(tokens, u64::MAX)?),
@@ -65,11 +65,11 @@ impl Terms {
     }
 
     /// The same check as [`Terms::new`] makes.
-    pub fn check(self) -> Result<Self, Error> {
+    pub fn check(self) -> Result<Self> {
         Self::new(self.side, self.tokens.0.into(), self.price.into())
     }
 
-    pub(crate) fn net(self) -> Result<Net, Error> {
+    pub(crate) fn net(self) -> Result<Net> {
         let (tokens, price) = (i128::from(self.check()?.tokens.0), i128::from(self.price));
         Ok(match self.side {
             Side::Buy => Net { tokens, coin: -price },

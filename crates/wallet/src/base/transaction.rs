@@ -9,9 +9,9 @@ use bitcoin::transaction::Version;
 use bitcoin::{
     Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, XOnlyPublicKey, taproot,
 };
-use kestrel_ledger::Payload;
+use kestrel_ledger::{Payload, Tokens};
 
-use crate::base::{Error, FEE_RATE_KVB, step};
+use crate::base::{Error, FEE_RATE_KVB, Result, step};
 
 /// A change in the wallet's holdings, fee included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -100,7 +100,7 @@ pub(crate) fn stated_tokens(payload: &Payload, vout: u32) -> Option<u64> {
     amounts.iter().find(|(at, _)| *at == vout).map(|(_, tokens)| tokens.0)
 }
 
-pub(crate) fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
+pub(crate) fn require(holds: bool, otherwise: &str) -> Result<()> {
     if holds { Ok(()) } else { Err(Error::unsafe_because(otherwise)) }
 }
 
@@ -147,4 +147,25 @@ pub(crate) fn transaction(input: Vec<TxIn>, output: Vec<TxOut>) -> Transaction {
 
 pub(crate) fn value_of<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
     outputs.into_iter().fold(0, |sum, output| sum.saturating_add(output.value.to_sat()))
+}
+
+pub(crate) fn has_payload(tx: &Transaction) -> bool {
+    Payload::from_transaction(tx).is_ok()
+}
+
+/// The amounts that a transfer names, each with its output. Any other transaction has none.
+pub(crate) fn stated_amounts(tx: &Transaction) -> Vec<(u32, Tokens)> {
+    match Payload::from_transaction(tx) {
+        Ok(Payload::Transfer { amounts, .. }) => amounts,
+        _ => Vec::new(),
+    }
+}
+
+pub(crate) fn tokens_at(amounts: &[(u32, Tokens)], vout: u32) -> Tokens {
+    amounts.iter().find(|(at, _)| *at == vout).map_or(Tokens::ZERO, |it| it.1)
+}
+
+/// All outputs but the payload.
+pub(crate) fn paid_outputs(tx: &Transaction) -> impl Iterator<Item = &TxOut> {
+    tx.output.iter().filter(|output| !output.script_pubkey.is_op_return())
 }

@@ -2,10 +2,10 @@
 
 use kestrel_ledger::{trim_paste, unpaste};
 
-use crate::base::Error;
+use crate::base::{Error, Result};
 
 /// Base units for a virtual byte, such as `2` or `1,5`.
-pub fn fee_rate(text: &str) -> Result<f64, Error> {
+pub fn fee_rate(text: &str) -> Result<f64> {
     let bad = || Error::BadAmount("a fee rate is a number, such as 2 or 1.5".into());
     let number = Number::read(text, "").map_err(|_| bad())?;
     // The node itself writes rates such as 1.004, and the smaller reading is the safe one.
@@ -17,7 +17,7 @@ pub fn fee_rate(text: &str) -> Result<f64, Error> {
 }
 
 /// A block's height, such as `850000` or `850,000`.
-pub fn height(text: &str) -> Result<u32, Error> {
+pub fn height(text: &str) -> Result<u32> {
     let digits = match Number::read(text, "") {
         // No height has decimals, so this mark can only set off thousands.
         Ok(Number { whole, fraction, doubtful_mark: Some(_) }) => Some(whole + &fraction),

@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_ledger::Payload;
 use kestrel_search::Coverage;
 
-use crate::base::{Error, Ledger, is_recovery};
+use crate::base::{Error, Ledger, Result, has_payload, is_recovery};
 use crate::facts::{Coin, Facts, Held, Known};
 use crate::keys::Branch;
 
@@ -109,13 +108,13 @@ impl<'a> Facts<'a> {
     }
 
     /// Refuses unless the node is synced and the wallet has followed it.
-    pub fn current(&self, ledger: &dyn Ledger) -> Result<Coverage, Error> {
+    pub fn current(&self, ledger: &dyn Ledger) -> Result<Coverage> {
         let is_current = ledger.is_synced() && self.entries.block() == Some(ledger.block());
         is_current.then(|| self.coverage()).ok_or(Error::Unsynced)
     }
 
     /// Also refuses while the search is so far behind that the wallet's coins may have been spent.
-    pub fn check_ready(&self, ledger: &dyn Ledger) -> Result<(), Error> {
+    pub fn check_ready(&self, ledger: &dyn Ledger) -> Result<()> {
         let is_behind = self.current(ledger)?.is_far_behind();
         if is_behind { Err(Error::Rescanning(self.scanned())) } else { Ok(()) }
     }
@@ -123,5 +122,5 @@ impl<'a> Facts<'a> {
 
 /// Other software with the wallet's words can make one in any shape, so its shape says nothing.
 pub(crate) fn is_plain_payment(known: &Known) -> bool {
-    !known.tx.is_coinbase() && Payload::from_transaction(&known.tx).is_err()
+    !known.tx.is_coinbase() && !has_payload(&known.tx)
 }

@@ -12,7 +12,7 @@ use kestrel_ledger::{Payload, SpendProof, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::base::{Table, is_complete, is_pegout, is_recovery, spends, step};
+use crate::base::{Table, is_complete, is_pegout, is_recovery, spends, step, tokens_at};
 use crate::facts::ancestry;
 use crate::keys::{Extent, KeyId, Keychain};
 
@@ -58,9 +58,8 @@ impl Moved {
 }
 
 /// The output whose detached entry a recovery asks for, and its own output that is to get it.
-fn recovered_by(transaction: &Transaction) -> Option<(OutPoint, u32)> {
-    let Ok(Payload::Recovery { vout, input, proof }) = Payload::from_transaction(transaction)
-    else {
+fn recovered_by(tx: &Transaction) -> Option<(OutPoint, u32)> {
+    let Ok(Payload::Recovery { vout, input, proof }) = Payload::from_transaction(tx) else {
         return None;
     };
     Some((Tx::parse(&proof.spender)?.inputs().nth(input as usize)?.outpoint, vout))
@@ -140,7 +139,7 @@ impl Known {
 
     pub fn created(&self, vout: u32) -> Option<Tokens> {
         let created = &self.moved.as_ref()?.created;
-        Some(created.iter().find(|(at, _)| *at == vout).map_or(Tokens::ZERO, |&(_, amount)| amount))
+        Some(tokens_at(&created, vout))
     }
 }
 

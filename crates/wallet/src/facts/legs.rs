@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Script, Txid};
 use kestrel_chain::{Tx, is_marked};
 use kestrel_ledger::{Payload, Tokens};
 
-use crate::base::{is_recovery, value_of};
+use crate::base::{has_payload, is_recovery, paid_outputs, value_of};
 use crate::facts::{Facts, Known};
 use crate::keys::{Branch, KeyId, spell};
 
@@ -46,7 +46,7 @@ impl Facts<'_> {
     }
 
     pub fn is_to_self(&self, known: &Known) -> bool {
-        let mut paid = known.tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
+        let mut paid = paid_outputs(&known.tx);
         paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
     }
 
@@ -163,7 +163,7 @@ impl Facts<'_> {
     }
 
     pub fn is_plain_payment(&self, output: &OutPoint) -> bool {
-        Payload::from_transaction(&self.graph.txs[&output.txid].tx).is_err()
+        !has_payload(&self.graph.txs[&output.txid].tx)
     }
 
     /// A key's address, in the form in which the wallet hands it out.

@@ -14,7 +14,7 @@ use kestrel_chain::TxMerkleNode;
 use kestrel_ledger::{Entry, View, preview};
 
 use crate::base::{
-    Error, Ledger, MAX_PARENT_BYTES, MAX_RELAYED_CHAIN, is_recovery, require, spends,
+    Error, Ledger, MAX_PARENT_BYTES, MAX_RELAYED_CHAIN, Result, is_recovery, require, spends,
 };
 use crate::facts::{Facts, Graph, Parent};
 
@@ -68,7 +68,7 @@ impl<'a> Lineage<'a> {
     }
 
     /// The transactions for the other side of a swap, in the base chain's encoding.
-    pub fn to_show(&self) -> Result<Vec<Vec<u8>>, Error> {
+    pub fn to_show(&self) -> Result<Vec<Vec<u8>>> {
         match self.can_be_shown() {
             true => Ok(self.0.iter().map(|(_, tx)| serialize(tx)).collect()),
             false => Err(too_long_chain()),
@@ -86,7 +86,7 @@ pub(crate) fn read_parents(
     graph: &Graph,
     inputs: impl Iterator<Item = OutPoint>,
     raw: &[Vec<u8>],
-) -> Result<Vec<Parent>, Error> {
+) -> Result<Vec<Parent>> {
     require(
         raw.len() < MAX_RELAYED_CHAIN
             && raw.iter().map(Vec::len).sum::<usize>() <= MAX_PARENT_BYTES,
@@ -130,7 +130,7 @@ pub(crate) struct WithPending<'a> {
 }
 
 impl<'a> WithPending<'a> {
-    pub fn new(facts: &Facts, ledger: &'a dyn Ledger, lineage: &Lineage) -> Result<Self, Error> {
+    pub fn new(facts: &Facts, ledger: &'a dyn Ledger, lineage: &Lineage) -> Result<Self> {
         let mut view = Self { ledger, pending: BTreeMap::new(), unsure: BTreeSet::new() };
         let (height, mark) = (ledger.block().height + 1, Some(facts.network.mark));
         for (_, tx) in lineage.transactions().filter(|(_, tx)| !is_recovery(tx)) {

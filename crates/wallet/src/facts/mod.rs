@@ -29,7 +29,7 @@ pub(crate) use self::tags::*;
 pub(crate) use self::totals::*;
 pub(crate) use self::verdicts::*;
 use crate::base::{
-    Error, FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, Network, ProviderKey, per_kvb,
+    FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, Network, ProviderKey, Result, per_kvb,
 };
 use crate::keys::Keychain;
 use kestrel_search::{OlderFindings, Search};
@@ -52,7 +52,7 @@ pub(crate) struct Facts<'a> {
 
 impl Facts<'_> {
     /// The rate that a trader named for a virtual byte or else the estimate, for 1,000 virtual bytes.
-    pub fn fee_rate(&self, named: Option<f64>) -> Result<u64, Error> {
+    pub fn fee_rate(&self, named: Option<f64>) -> Result<u64> {
         named.map_or(Ok(self.fee_estimate()), per_kvb)
     }
 

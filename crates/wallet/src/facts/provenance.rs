@@ -8,6 +8,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
+use crate::base::tokens_at;
 use crate::facts::Moved;
 
 /// What a node knows of release snapshots, by their pins.
@@ -47,8 +48,7 @@ impl Provenance {
 
     /// What a withdrawn ledger gave one of the wallet's outputs.
     pub fn withdrawn_amount(&self, outpoint: &OutPoint) -> Option<Tokens> {
-        let mut created = self.suspect.get(&outpoint.txid)?.created.iter();
-        Some(created.find(|(vout, _)| *vout == outpoint.vout).map_or(Tokens::ZERO, |it| it.1))
+        Some(tokens_at(&self.suspect.get(&outpoint.txid)?.created, outpoint.vout))
     }
 
     pub fn may_rest_on(&self, txid: Txid, pins: &BTreeSet<[u8; 32]>) -> bool {

@@ -1,9 +1,9 @@
 //! What a transaction pays, apart from its change, and whether two pay the same.
 
 use bitcoin::{Amount, OutPoint, Script, TxOut, Txid};
-use kestrel_ledger::{Payload, Tokens};
+use kestrel_ledger::Tokens;
 
-use crate::base::{is_recovery, output};
+use crate::base::{is_recovery, output, paid_outputs, stated_amounts, tokens_at};
 use crate::facts::{Facts, Known};
 use crate::keys::Branch;
 
@@ -32,7 +32,7 @@ impl Facts<'_> {
         if old.is_swap() || new.is_swap() {
             // A swap's first output has its price, and its first amount is what the buyer gets.
             return old.tx.output.first() == new.tx.output.first()
-                && amounts(old).first() == amounts(new).first();
+                && stated_amounts(&old.tx).first() == stated_amounts(&new.tx).first();
         }
         match (&self.payouts(old)[..], &self.payouts(new)[..]) {
             ([(was, ..)], [(is, ..)]) if self.may_be_sweep(old) && self.may_be_sweep(new) => {
@@ -45,9 +45,9 @@ impl Facts<'_> {
     /// The script, coin and tokens of each output that is not change. Copies choose a lot's key and
     /// reserve for themselves, so only its tokens count.
     fn payouts<'a>(&self, known: &'a Known) -> Vec<(&'a Script, Amount, Tokens)> {
-        let amounts = amounts(known);
+        let amounts = stated_amounts(&known.tx);
         let payouts = (0..).zip(&known.tx.output).filter_map(|(vout, to)| {
-            let tokens = amounts.iter().find(|(at, _)| *at == vout).map_or(Tokens::ZERO, |it| it.1);
+            let tokens = tokens_at(&amounts, vout);
             match self.keys.owner(&to.script_pubkey).map(|key| key.branch) {
                 _ if to.script_pubkey.is_op_return() => None,
                 Some(Branch::CoinChange | Branch::TokenChange) => None,
@@ -61,7 +61,7 @@ impl Facts<'_> {
     /// Whether a payment leaves no change of its asset, so that its amount may be all that a copy had.
     fn may_be_sweep(&self, known: &Known) -> bool {
         let is_opening = self.keys.paid_by(&known.tx).any(|key| key.branch == Branch::Offer);
-        known.tx.output.len() == 1 || amounts(known).len() == 1 && !is_opening
+        known.tx.output.len() == 1 || stated_amounts(&known.tx).len() == 1 && !is_opening
     }
 
     fn is_change(&self, output: &TxOut) -> bool {
@@ -88,7 +88,7 @@ impl Facts<'_> {
     /// Whether a transaction has the form of a cancellation: it pays nothing but one change output for
     /// each asset.
     pub fn only_takes_back(&self, known: &Known) -> bool {
-        let paid = known.tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
+        let paid = paid_outputs(&known.tx);
         let mut paid = Vec::from_iter(paid);
         paid.dedup_by_key(|padding| &padding.script_pubkey);
         let branches =
@@ -121,15 +121,8 @@ impl Facts<'_> {
 /// Whether two swaps trade the same tokens at one price. Output 0 has the price, and also the tokens'
 /// carrier unless the seller has token change, so the swaps must agree in that too.
 pub(crate) fn have_same_terms(old: &Known, new: &Known) -> bool {
-    let (was, is) = (amounts(old), amounts(new));
+    let (was, is) = (stated_amounts(&old.tx), stated_amounts(&new.tx));
     old.is_swap()
         && old.tx.output.first() == new.tx.output.first()
         && (was.first(), was.len()) == (is.first(), is.len())
-}
-
-pub(crate) fn amounts(known: &Known) -> Vec<(u32, Tokens)> {
-    match Payload::from_transaction(&known.tx) {
-        Ok(Payload::Transfer { amounts, .. }) => amounts,
-        _ => Vec::new(),
-    }
 }

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, TxOut, Txid};
-use kestrel_ledger::{Payload, find_nonce};
+use kestrel_ledger::find_nonce;
 use kestrel_messages::tags::{LOCK_TIME_OFFSET, TAG_BITS, TAG_PREFIX, is_tag};
 use serde::Serialize;
 
-use crate::base::{COIN_IS_BUSY, Error, Tagged, input, spends};
+use crate::base::{COIN_IS_BUSY, Error, Result, Tagged, has_payload, input, spends};
 use crate::facts::{Facts, Known};
 use crate::keys::{Branch, KeyId};
 
@@ -65,12 +65,7 @@ impl Facts<'_> {
     /// Puts a tag on one of the wallet's inputs that has no time lock, `coin` if it can. Failing that, a
     /// transaction that has a tag already gets this one in its lock time. Any other has it on the last
     /// input from the genesis transaction, since one lock does for all of those.
-    pub fn put_tag(
-        &self,
-        psbt: &mut Psbt,
-        tagger: &Tagger,
-        coin: Option<OutPoint>,
-    ) -> Result<(), Error> {
+    pub fn put_tag(&self, psbt: &mut Psbt, tagger: &Tagger, coin: Option<OutPoint>) -> Result<()> {
         // An input may spend an earlier transaction of the same order, which the wallet does not hold yet.
         let spent = spends(&psbt.unsigned_tx).zip(&psbt.inputs);
         let own = BTreeSet::from_iter(spent.filter_map(|(from, input)| {
@@ -94,7 +89,7 @@ impl Facts<'_> {
             }
             None => return Ok(()),
         }
-        if Payload::from_transaction(tx).is_ok() {
+        if has_payload(tx) {
             find_nonce(tx, self.network.mark).map_err(Error::unsafe_because)?;
         }
         Ok(())

@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 
 use crate::api::{Uncounted, Units};
-use crate::base::{Error, Fee, INPUT_VBYTES, Ledger};
+use crate::base::{Error, Fee, INPUT_VBYTES, Ledger, Result};
 use crate::facts::Facts;
 
 impl Facts<'_> {
@@ -50,10 +50,7 @@ impl Facts<'_> {
     }
 
     /// The block for which base coin is stated, and why some may be missing or spent even there.
-    pub fn last_whole_block(
-        &self,
-        ledger: &dyn Ledger,
-    ) -> Result<(BlockId, Option<String>), Error> {
+    pub fn last_whole_block(&self, ledger: &dyn Ledger) -> Result<(BlockId, Option<String>)> {
         let coverage = self.coverage();
         let whole = if coverage.lacks_older && coverage.gap.is_none() { 0 } else { coverage.whole };
         let block = self.search.shared_block(ledger, whole).ok_or(Error::Unsynced)?;

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 
 use crate::api::{Kind, State};
-use crate::base::Error;
+use crate::base::{Error, Result};
 use crate::facts::Known;
 use crate::history::{Doubt, Reader};
 use crate::intents::{Activity, Offer, Role};
@@ -151,7 +151,7 @@ impl<'a> Reader<'a> {
         takes.find_map(|(_, known)| known.activity)
     }
 
-    pub fn newest_version(&self, id: u64) -> Result<(Txid, &'a Known), Error> {
+    pub fn newest_version(&self, id: u64) -> Result<(Txid, &'a Known)> {
         let versions = self.activities.get(id)?.versions(self.graph, Role::Deal);
         versions.last().ok_or_else(|| Error::WrongState(format!("item {id} is no swap")))
     }

@@ -1,10 +1,10 @@
 //! What a transaction means to its item: its kind, its legs and its fee.
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_ledger::{Payload, Tokens};
+use kestrel_ledger::Tokens;
 
 use crate::api::{self, Kind, State, Units};
-use crate::base::{Side, is_recovery, value_of};
+use crate::base::{Side, has_payload, is_recovery, value_of};
 use crate::facts::{Known, Legs, Made, have_same_terms};
 use crate::history::Reader;
 use crate::intents::{Activity, Offer, Role};
@@ -109,7 +109,7 @@ impl Reader<'_> {
     /// The token leg, apart from `sales`, where it can be told without knowing whose the inputs are.
     fn tokens_without_parents(&self, txid: Txid, sales: &[usize]) -> Option<i128> {
         let known = &self.graph.txs[&txid];
-        if is_recovery(&known.tx) || Payload::from_transaction(&known.tx).is_err() {
+        if is_recovery(&known.tx) || !has_payload(&known.tx) {
             return Some(0);
         }
         let sold = self.legs(txid, |at| sales.contains(&at)).tokens?;

@@ -11,8 +11,8 @@ use bitcoin::{OutPoint, Sequence, Transaction, Txid};
 use kestrel_ledger::Tokens;
 
 use crate::api::Kind;
-use crate::base::{Error, Side, spends};
-use crate::facts::{Known, amounts};
+use crate::base::{Error, Result, Side, spends, stated_amounts};
+use crate::facts::Known;
 use crate::history::Listings;
 use crate::intents::{Posted, Role};
 
@@ -76,7 +76,7 @@ impl Listings<'_> {
         let activity = self.activities.get(item).ok()?;
         // A payload's first amount is what a buyer gets, or what a lot holds. Unlike a replay's amounts,
         // it rests on no ledger that could be withdrawn.
-        let first = |known: &Known| Some(i128::from(amounts(known).first()?.1.0));
+        let first = |known: &Known| Some(i128::from(stated_amounts(&known.tx).first()?.1.0));
         let used = || match role {
             _ if activity.is_restock => Some(0),
             Role::Deal | Role::Split => first(known),
@@ -175,12 +175,7 @@ impl Listings<'_> {
     }
 
     /// The gate for every transaction of an order: it must spend a coin of the line that has `tokens` left.
-    pub fn check_line(
-        &self,
-        order: Option<u64>,
-        tx: &Transaction,
-        tokens: Tokens,
-    ) -> Result<(), Error> {
+    pub fn check_line(&self, order: Option<u64>, tx: &Transaction, tokens: Tokens) -> Result<()> {
         let Some(order) = order else { return Ok(()) };
         let mut next = Vec::from_iter(self.root_of(order));
         while let Some(link) = next.pop() {

@@ -4,7 +4,7 @@ use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 use crate::api::State;
-use crate::base::{CLOCK_STEP_SECONDS, Error, MAX_QUOTES, QUOTE_SECONDS, Side, Terms};
+use crate::base::{CLOCK_STEP_SECONDS, Error, MAX_QUOTES, QUOTE_SECONDS, Result, Side, Terms};
 use crate::history::Listings;
 use crate::intents::{Activity, Offer, Posted, Quoted, Settings, is_on_offer};
 
@@ -62,7 +62,7 @@ impl<'a> Listings<'a> {
         })
     }
 
-    pub fn check_place(&self, time: u64) -> Result<(), Error> {
+    pub fn check_place(&self, time: u64) -> Result<()> {
         match self.quotes(time).count() < MAX_QUOTES {
             true => Ok(()),
             false => {
@@ -108,7 +108,7 @@ impl<'a> Listings<'a> {
         self.postings.get(self.postings.of_item(id).filter(|_| self.activities.is_negotiating(id))?)
     }
 
-    pub fn quote_of(&self, id: u64) -> Result<u64, Error> {
+    pub fn quote_of(&self, id: u64) -> Result<u64> {
         let owner = self.activities.get(id)?.quote;
         let owner = owner.map_or(String::new(), |quote| format!(", but belongs to quote {quote}"));
         let no_quote = || Error::WrongState(format!("item {id} is no live quote{owner}"));
@@ -177,8 +177,8 @@ impl<'a> Listings<'a> {
         let quotes = active.map(|(_, posted @ Posted { settings, .. })| {
             settings.quoted.rate.part(self.tally(posted, settings.quota).left())
         });
-        let items = self.activities.unsettled.iter().flat_map(|&id| self.activities.get(id));
-        let offers = items.filter_map(|item| self.takeable_offer(item)).map(terms_of);
+        let offers =
+            self.activities.under_way().filter_map(|item| self.takeable_offer(item)).map(terms_of);
         Relisting { added: Vec::new(), eased: Vec::new(), kept: quotes.chain(offers).collect() }
     }
 

@@ -56,7 +56,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn offers_that_may_reopen(&self) -> Vec<u64> {
-        let lacks = |id: &u64| self.activities.get(*id).is_ok_and(|item| self.lacks_spare(item));
+        let lacks = |id: &u64| self.activities.is(*id, |item| self.lacks_spare(item));
         self.activities.listed.values().copied().filter(lacks).collect()
     }
 

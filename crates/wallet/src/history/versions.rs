@@ -8,7 +8,8 @@
 
 use bitcoin::{OutPoint, Txid};
 
-use crate::facts::{Known, amounts};
+use crate::base::stated_amounts;
+use crate::facts::Known;
 use crate::history::Reader;
 use crate::intents::{Activity, Role};
 use crate::keys::Branch;
@@ -62,7 +63,7 @@ impl Reader<'_> {
                         true => self.has_same_effect(old, new),
                         false => {
                             self.pays_payees_of(old, new, item.is_sweep)
-                                && (amounts(old).is_empty() || !is_void)
+                                && (stated_amounts(&old.tx).is_empty() || !is_void)
                         }
                     }
             })?;

@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Kind, Purpose, State};
-use crate::base::{Error, Terms, step};
+use crate::base::{Error, Result, Terms, step};
 use crate::facts::{Graph, Known};
 use crate::intents::{EventLog, Offer, Presigned, Quoted};
 
@@ -112,7 +112,7 @@ impl Activities {
         self.items.len() as u64
     }
 
-    pub fn get(&self, id: u64) -> Result<&Activity, Error> {
+    pub fn get(&self, id: u64) -> Result<&Activity> {
         step();
         self.items.get((id as usize).wrapping_sub(1)).ok_or(Error::NotFound(id))
     }
@@ -240,6 +240,16 @@ impl Activities {
     pub fn item_on_offer(&self, lot: &OutPoint) -> Option<u64> {
         let id = *self.listed.get(lot)?;
         self.get(id).ok()?.state.is_some_and(is_on_offer).then_some(id)
+    }
+
+    /// The items whose state can change without a reorganisation.
+    pub fn under_way(&self) -> impl Iterator<Item = &Activity> {
+        self.unsettled.iter().flat_map(|&id| self.get(id))
+    }
+
+    /// Whether an item exists, and passes a test.
+    pub fn is(&self, id: u64, test: impl FnOnce(&Activity) -> bool) -> bool {
+        self.get(id).is_ok_and(test)
     }
 }
 

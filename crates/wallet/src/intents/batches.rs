@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Payee;
-use crate::base::{Error, items};
+use crate::base::{Error, Result, items};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -63,7 +63,7 @@ impl Batches {
     }
 
     /// Refuses to pass a batch that was cut short for one that is placed.
-    pub fn require_whole(&self, id: u64) -> Result<(), Error> {
+    pub fn require_whole(&self, id: u64) -> Result<()> {
         match self.find(id) {
             Some((batch @ Batch { cut_short: Some(_), .. }, _)) => {
                 Err(batch.partly_placed("the others were not signed, and need a new order"))

@@ -118,10 +118,10 @@ impl Endings {
     }
 }
 
-/// A cancellation that is signed and not sent. It ties up nothing until it is.
+/// A transaction that is signed, and not yet in the graph. A cancellation that is kept back so ties up nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Presigned {
-    /// Its first input is the offer's output. For an offer with no reserve, another output follows.
+    /// A cancellation's first input is the offer's output. For an offer with no reserve, another output follows.
     pub tx: Transaction,
     pub made: Made,
     pub moved: Moved,

@@ -9,7 +9,7 @@ use kestrel_chain::BlockId;
 use serde::Serialize;
 
 use crate::api::{Change, Cursor};
-use crate::base::{Error, MAX_EVENTS};
+use crate::base::{Error, MAX_EVENTS, Result};
 
 /// Numbers stay exact in JSON readers that have only floating point.
 pub(crate) const MAX_BASE: u64 = 3 << 51;
@@ -77,19 +77,19 @@ impl EventLog {
     }
 
     /// How many of the kept events have numbers up to this one.
-    pub fn count_to(&self, number: u64) -> Result<usize, Error> {
+    pub fn count_to(&self, number: u64) -> Result<usize> {
         let number = if number == 0 { self.base } else { number };
         let count = number.checked_sub(self.base + self.dropped.0);
         let count = count.filter(|&count| count <= self.kept.len() as u64);
         count.map(|count| count as usize).ok_or(Error::EventsExpired)
     }
 
-    pub fn cursor_at(&self, number: u64) -> Result<Cursor, Error> {
+    pub fn cursor_at(&self, number: u64) -> Result<Cursor> {
         Ok(self.cursor_after(self.count_to(number)?))
     }
 
     /// Refuses a cursor that is no place in this history.
-    pub fn check_cursor(&self, cursor: Cursor) -> Result<(), Error> {
+    pub fn check_cursor(&self, cursor: Cursor) -> Result<()> {
         (self.cursor_at(cursor.number)? == cursor).then_some(()).ok_or(Error::EventsExpired)
     }
 }

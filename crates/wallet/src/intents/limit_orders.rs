@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 
-use crate::base::{Error, Terms};
+use crate::base::{Error, Result, Terms};
 
 /// What a trader has ordered.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ impl LimitOrders {
         is_order
     }
 
-    pub fn get(&self, order: u64) -> Result<&Saved, Error> {
+    pub fn get(&self, order: u64) -> Result<&Saved> {
         self.all.get(&order).ok_or(Error::NotFound(order))
     }
 }

@@ -6,7 +6,8 @@ use qrcodegen::{QrCode, QrCodeEcc};
 
 use crate::api::{AddressKind, LinkRequest, PaymentLink, Units};
 use crate::base::{
-    self, Asset, Destination, Error, MAX_LINK_BYTES, Network, excerpt, one_line, tidy_address,
+    self, Asset, Destination, Error, MAX_LINK_BYTES, Network, Result, excerpt, one_line,
+    tidy_address,
 };
 use crate::intents::Action;
 
@@ -20,7 +21,7 @@ const QR_MARGIN: i32 = 4;
 impl Network {
     /// Makes a link from an address, or reads one. The request may add to what a link says, but
     /// can't contradict its amount.
-    pub fn payment_link(&self, request: &LinkRequest) -> Result<PaymentLink, Error> {
+    pub fn payment_link(&self, request: &LinkRequest) -> Result<PaymentLink> {
         let (scheme, read) = match trim_paste(&request.to).split_once(':') {
             Some((scheme, rest)) => (Some(unpaste(scheme).to_lowercase()), read_link(self, rest)?),
             None => (None, LinkRequest { to: request.to.clone(), ..LinkRequest::default() }),
@@ -70,7 +71,7 @@ impl Network {
 
     /// The payment of `amount`, or of `all`, to an address or a link. An order holds only the address
     /// and the amount, so its idempotency key is the same however those were given.
-    pub fn payment(&self, to: String, amount: Option<Units>, all: bool) -> Result<Action, Error> {
+    pub fn payment(&self, to: String, amount: Option<Units>, all: bool) -> Result<Action> {
         let (to, amount) = if to.contains(':') {
             let link = self.payment_link(&LinkRequest { to, amount, ..LinkRequest::default() })?;
             match link.amount {
@@ -90,7 +91,7 @@ impl Network {
 }
 
 /// Reads what follows a link's scheme.
-fn read_link(network: &Network, text: &str) -> Result<LinkRequest, Error> {
+fn read_link(network: &Network, text: &str) -> Result<LinkRequest> {
     let (address, query) = text.split_once('?').unwrap_or((text, ""));
     let to = unpaste(address).trim_matches('/').to_owned();
     let asset = network.destination(&to)?.asset();
@@ -123,7 +124,7 @@ fn read_link(network: &Network, text: &str) -> Result<LinkRequest, Error> {
 }
 
 /// Unlike a typed amount, a link's has only digits and a decimal point, so `1.234` has one reading.
-fn read_amount(text: &str, asset: Asset) -> Result<Units, Error> {
+fn read_amount(text: &str, asset: Asset) -> Result<Units> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let digits = [whole, fraction].concat();
     if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
@@ -167,7 +168,7 @@ mod tests {
         Network::new([0; 32], "bc", 0x4b, 0).unwrap()
     }
 
-    fn read(to: &str) -> Result<PaymentLink, Error> {
+    fn read(to: &str) -> Result<PaymentLink> {
         network().payment_link(&LinkRequest { to: to.into(), ..LinkRequest::default() })
     }
 

@@ -14,7 +14,7 @@ use bitcoin::{
 use kestrel_ledger::{Tokens, View, unpaste};
 use serde::{Deserialize, Serialize};
 
-use crate::base::{Error, MAX_COIN, Network, SECP, input, is_signed, transaction};
+use crate::base::{Error, MAX_COIN, Network, Result, SECP, input, is_signed, transaction};
 use crate::keys::{KeyId, OutputKey, Sign, Unsigned, script};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstoffer");
@@ -86,7 +86,7 @@ impl Offer {
     }
 
     /// Checks all that needs no ledger, the signature included.
-    pub fn verify_signature(&self, network: &Network) -> Result<(), Error> {
+    pub fn verify_signature(&self, network: &Network) -> Result<()> {
         if self.network != short_id(network) {
             return Err(Error::BadOffer("it is for another network"));
         }
@@ -103,7 +103,7 @@ impl Offer {
     }
 
     /// Checks that the ledger holds what the offer says.
-    pub fn verify_entry(&self, ledger: &(impl View + ?Sized)) -> Result<(), Error> {
+    pub fn verify_entry(&self, ledger: &(impl View + ?Sized)) -> Result<()> {
         let entry = ledger.entry(&self.outpoint).ok_or(Error::OfferUnknown)?;
         if entry.amount != self.tokens || *entry.owner.script() != script(&self.owner) {
             return Err(Error::BadOffer("the ledger holds other tokens than it claims"));
@@ -114,7 +114,7 @@ impl Offer {
         Ok(())
     }
 
-    pub fn verify(&self, network: &Network, ledger: &(impl View + ?Sized)) -> Result<(), Error> {
+    pub fn verify(&self, network: &Network, ledger: &(impl View + ?Sized)) -> Result<()> {
         self.verify_signature(network)?;
         self.verify_entry(ledger)
     }
@@ -186,7 +186,7 @@ impl FromStr for Offer {
     type Err = Error;
 
     /// Ignores case, quotes, and the line breaks and quoting marks that mail and chat add.
-    fn from_str(text: &str) -> Result<Self, Error> {
+    fn from_str(text: &str) -> Result<Self> {
         let text = unpaste(text).replace('>', "").to_ascii_lowercase();
         if !text.starts_with("kstoffer1") {
             return Err(Error::BadOffer("an offer's text starts with kstoffer1"));

@@ -8,7 +8,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::base::{Error, Terms};
+use crate::base::{Error, Result, Terms};
 use crate::intents::Retraction;
 
 /// The part of a quote that its item shows.
@@ -204,7 +204,7 @@ impl Postings {
         self.by_item.get(&id).copied()
     }
 
-    pub fn posted(&self, quote: u64) -> Result<&Posted, Error> {
+    pub fn posted(&self, quote: u64) -> Result<&Posted> {
         self.get(quote).ok_or(Error::NotFound(quote))
     }
 

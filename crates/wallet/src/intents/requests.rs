@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::OutPoint;
 
-use crate::base::{Binding, Error, MAX_KEY_BYTES, PreviewKey, REMEMBERED_PREVIEWS};
+use crate::base::{Binding, Error, MAX_KEY_BYTES, PreviewKey, REMEMBERED_PREVIEWS, Result};
 
 /// The coins that the latest previews have named, oldest first. They are not saved, and not held.
 #[derive(Default)]
@@ -72,7 +72,7 @@ impl Requests {
     }
 
     /// A key that names a coin has its own hash of what is ordered, and holds at any fee or limit.
-    pub fn find(&self, key: &str, request: Fingerprint) -> Result<Option<u64>, Error> {
+    pub fn find(&self, key: &str, request: Fingerprint) -> Result<Option<u64>> {
         if key.is_empty() || key.len() > MAX_KEY_BYTES {
             let why = format!("an idempotency key has 1 to {MAX_KEY_BYTES} bytes");
             return Err(Error::BadRequest(why));

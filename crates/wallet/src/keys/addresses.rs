@@ -3,7 +3,7 @@
 use bitcoin::Script;
 
 use crate::api::AddressKind;
-use crate::base::{Destination, Error, Network};
+use crate::base::{Destination, Error, Network, Result};
 use crate::keys::{Branch, KeyId, Signer, owner};
 
 impl AddressKind {
@@ -25,11 +25,7 @@ impl Signer {
 
     /// Refuses all but a receiving address in its own form. The same key as the other kind of address
     /// would put KST where other wallets spend it as plain coin.
-    pub fn find_address(
-        &self,
-        network: &Network,
-        address: &str,
-    ) -> Result<(AddressKind, u32), Error> {
+    pub fn find_address(&self, network: &Network, address: &str) -> Result<(AddressKind, u32)> {
         let (kind, script) = match network.destination(address)? {
             Destination::Coin(script) => (AddressKind::Coin, script),
             Destination::Tokens(owner) => (AddressKind::Token, owner.script().into()),

@@ -3,7 +3,7 @@
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use kestrel_ledger::{trim_paste, unpaste};
 
-use crate::base::Error;
+use crate::base::{Error, Result};
 use crate::keys::Seed;
 
 const LINE_BYTES: usize = 57;
@@ -83,7 +83,7 @@ pub fn is_one(text: &str) -> bool {
     head(&mut lines(text)).starts_with("Kestrelwalletbackup")
 }
 
-pub(crate) fn read_backup(text: &str) -> Result<(Form, Vec<u8>), Error> {
+pub(crate) fn read_backup(text: &str) -> Result<(Form, Vec<u8>)> {
     let mut lines = lines(text);
     let head = head(&mut lines);
     let (form, mut undecoded) = [Form::Plain, Form::Sealed]
@@ -100,7 +100,7 @@ pub(crate) fn read_backup(text: &str) -> Result<(Form, Vec<u8>), Error> {
     Ok((form, bytes))
 }
 
-pub(crate) fn strings_in(bytes: &[u8]) -> Result<Vec<&[u8]>, Error> {
+pub(crate) fn strings_in(bytes: &[u8]) -> Result<Vec<&[u8]>> {
     let whole = bytes.split_last_chunk::<32>().filter(|(body, sum)| blake3::hash(body) == **sum);
     whole.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(damaged)
 }

@@ -1,6 +1,6 @@
 //! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
 
-use crate::base::Error;
+use crate::base::{Error, Result};
 use crate::keys::{Sign, Signer, Vault};
 
 pub(crate) struct Custody {
@@ -17,7 +17,7 @@ impl Custody {
         Self { vault, signer, words_backed_up, has_extension }
     }
 
-    pub fn vault(&self) -> Result<&Vault, Error> {
+    pub fn vault(&self) -> Result<&Vault> {
         self.vault.as_ref().ok_or(Error::WatchOnly)
     }
 
@@ -25,7 +25,7 @@ impl Custody {
         self.vault().is_ok_and(Vault::is_encrypted)
     }
 
-    pub fn signer(&self) -> Result<&dyn Sign, Error> {
+    pub fn signer(&self) -> Result<&dyn Sign> {
         self.vault()?;
         Ok(self.signer.as_ref().ok_or(Error::Locked)?)
     }

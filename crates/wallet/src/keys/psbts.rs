@@ -7,7 +7,7 @@ use bitcoin::consensus::encode::deserialize_partial;
 use bitcoin::hex::FromHex;
 use bitcoin::{Psbt, Transaction};
 
-use crate::base::{Error, MAX_PSBTS, unwrapped};
+use crate::base::{Error, MAX_PSBTS, Result, unwrapped};
 
 /// How every PSBT starts, in each encoding.
 const BASE64_MAGIC: &str = "cHNidP8";
@@ -20,7 +20,7 @@ const BASE64: GeneralPurpose =
 
 /// Every PSBT in a text, in base64 or hex, however its lines are broken and whatever notes surround it. A
 /// finished transaction in hex, which some signers give, counts as its PSBT.
-pub fn read_psbts(text: &str) -> Result<Vec<Psbt>, Error> {
+pub fn read_psbts(text: &str) -> Result<Vec<Psbt>> {
     let text = unwrapped(text).replace("\\/", "/");
     let (lower, mut from) = (text.to_ascii_lowercase(), 0);
     // A PSBT may hold any bytes, so the search goes on from its end.

@@ -16,7 +16,7 @@ use kestrel_messages::Ending;
 use serde::Serialize;
 
 use crate::api::Units;
-use crate::base::{Error, MAX_COIN, Network, is_signed, require, stated_tokens, value_of};
+use crate::base::{Error, MAX_COIN, Network, Result, is_signed, require, stated_tokens, value_of};
 use crate::keys::{Branch, KeyId, Sign, Signer, Unsigned};
 
 const OFFER: TapSighashType = TapSighashType::SinglePlusAnyoneCanPay;
@@ -69,7 +69,7 @@ impl Signer {
         crate::keys::write_descriptors(self.public_keys(), network.coin_type)
     }
 
-    pub fn review(&self, network: &Network, psbt: &Psbt) -> Result<Review, Error> {
+    pub fn review(&self, network: &Network, psbt: &Psbt) -> Result<Review> {
         let inputs = self.inputs(psbt)?;
         // Change on a key past the rings would be lost to a restore.
         let keys = psbt.outputs.iter().zip(&psbt.unsigned_tx.output).map(|(fields, output)| {
@@ -92,7 +92,7 @@ impl Signer {
         network: &Network,
         inputs: &Inputs,
         paid_keys: &[Option<KeyId>],
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let is_other = |at: &usize| inputs.own.iter().all(|(own, _)| own != at);
         let others = Vec::from_iter((0..inputs.prevouts.len()).filter(is_other));
         let pays_wallet = others.iter().any(|&at| matches!(paid_keys.get(at), Some(Some(_))));
@@ -108,7 +108,7 @@ impl Signer {
     }
 
     /// Adds the signatures of this wallet's inputs to a PSBT that passes its review.
-    pub fn sign_psbt(&self, network: &Network, psbt: &mut Psbt) -> Result<(), Error> {
+    pub fn sign_psbt(&self, network: &Network, psbt: &mut Psbt) -> Result<()> {
         self.review(network, psbt)?;
         let Inputs { prevouts, own, sighash } = self.inputs(psbt)?;
         let request = Unsigned { tx: &psbt.unsigned_tx, prevouts: &prevouts, inputs: own, sighash };
@@ -127,7 +127,7 @@ impl Signer {
     }
 
     /// A taproot signature covers the value and script of what it spends, so a false one voids it.
-    fn inputs(&self, psbt: &Psbt) -> Result<Inputs, Error> {
+    fn inputs(&self, psbt: &Psbt) -> Result<Inputs> {
         let prevouts: Option<Vec<_>> =
             psbt.inputs.iter().map(|input| input.witness_utxo.clone()).collect();
         let prevouts = prevouts
@@ -170,7 +170,7 @@ impl Signer {
 }
 
 /// The signature gives away all that the output holds. The opening's txid commits to how much that is.
-fn review_offer(psbt: &Psbt, inputs: &Inputs, keys: &[Option<KeyId>]) -> Result<Review, Error> {
+fn review_offer(psbt: &Psbt, inputs: &Inputs, keys: &[Option<KeyId>]) -> Result<Review> {
     let tx = &psbt.unsigned_tx;
     let is_lot = tx.input.len() == 1 && inputs.own[0].1.branch == Branch::Offer;
     require(is_lot, "it offers an output that is not set apart for an offer")?;
@@ -197,7 +197,7 @@ fn review_transaction(
     tx: &Transaction,
     inputs: &Inputs,
     keys: &[Option<KeyId>],
-) -> Result<Review, Error> {
+) -> Result<Review> {
     let (txid, payload) = (tx.compute_txid(), Payload::from_transaction(tx).ok());
     let data =
         Vec::from_iter(tx.output.iter().filter(|output| output.script_pubkey.is_op_return()));

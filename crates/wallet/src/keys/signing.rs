@@ -7,16 +7,16 @@ use bitcoin::secp256k1::{Message, PublicKey, schnorr};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{ScriptBuf, TapSighashType, Transaction, TxOut, Witness, taproot};
 
-use crate::base::{Error, SECP};
+use crate::base::{Error, Result, SECP};
 use crate::keys::{Branch, KeyId, Seed, network_kind, script};
 
 /// Whatever holds the wallet's private keys.
 pub(crate) trait Sign {
     /// A key-path signature for each of the request's inputs, in order.
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error>;
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>>;
 
     /// Signs the digest of a voucher or a bond, which can spend nothing.
-    fn sign_message(&self, key: KeyId, digest: &Message) -> Result<schnorr::Signature, Error>;
+    fn sign_message(&self, key: KeyId, digest: &Message) -> Result<schnorr::Signature>;
 }
 
 /// A whole transaction, so that a signer can show its owner what it signs.
@@ -35,7 +35,7 @@ impl Unsigned<'_> {
     }
 
     /// The transaction with a witness on each of the inputs.
-    pub fn signed_by(&self, signer: &dyn Sign) -> Result<Transaction, Error> {
+    pub fn signed_by(&self, signer: &dyn Sign) -> Result<Transaction> {
         let mut signed = self.tx.clone();
         for (&(index, _), signature) in self.inputs.iter().zip(signer.sign_inputs(self)?) {
             signed.input[index].witness = Witness::p2tr_key_spend(&signature);
@@ -104,7 +104,7 @@ impl Drop for Signer {
 }
 
 impl Sign for Signer {
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error> {
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>> {
         let (mut hasher, prevouts) =
             (SighashCache::new(request.tx), Prevouts::All(request.prevouts));
         let sign = |&(index, key): &(usize, KeyId)| {
@@ -115,7 +115,7 @@ impl Sign for Signer {
         request.inputs.iter().map(sign).collect()
     }
 
-    fn sign_message(&self, key: KeyId, digest: &Message) -> Result<schnorr::Signature, Error> {
+    fn sign_message(&self, key: KeyId, digest: &Message) -> Result<schnorr::Signature> {
         Ok(SECP.sign_schnorr_no_aux_rand(digest, &self.keypair(key)))
     }
 }

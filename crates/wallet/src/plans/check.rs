@@ -5,22 +5,23 @@ use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
-use bitcoin::{OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, Witness};
+use bitcoin::{OutPoint, Psbt, Transaction, TxOut, Txid, Witness};
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 use kestrel_messages::Ending;
 use kestrel_messages::tags::tag_in;
 
 use crate::base::{
     Error, Ledger, MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER, Net,
-    SIGNATURE_VBYTES, is_recovery, require, spends, value_of,
+    Result, SIGNATURE_VBYTES, is_recovery, paid_outputs, require, rests_on, spends, tokens_at,
+    value_of,
 };
 use crate::facts::{
     Known, Lineage, Made, Moved, Parent, WithPending, ancestry, cluster, may_tag_lock_time,
     progeny, too_long_chain,
 };
-use crate::intents::Role;
-use crate::keys::{KeyId, Keychain, Sign, Unsigned, owner};
-use crate::plans::{Permit, Plan, Purse};
+use crate::intents::{Presigned, Role};
+use crate::keys::{KeyId, owner};
+use crate::plans::{Pen, Plan, Purse};
 
 /// A transaction that has passed the gate. Nothing else can be signed.
 pub(crate) struct Checked {
@@ -37,18 +38,20 @@ impl Checked {
         &self.psbt
     }
 
-    pub fn signed_by(
-        &self,
-        permit: Permit,
-        keys: &Keychain,
-        signer: &dyn Sign,
-    ) -> Result<Transaction, Error> {
-        sign_inputs(permit, keys, signer, &self.psbt, &self.prevouts)
+    /// It is for a wallet that pays `fee`, and whose `change` is the last output.
+    pub fn sign(&self, pen: &Pen, fee: u64, change: bool) -> Result<Presigned> {
+        let made = Made { prevouts: self.prevouts.clone(), fee, change };
+        Ok(Presigned { tx: pen.sign(&self.psbt, &self.prevouts)?, made, moved: self.moved.clone() })
+    }
+
+    /// The same for a cancellation that is kept back.
+    pub fn sign_ahead(&self, pen: &Pen, change: bool) -> Result<Presigned> {
+        self.sign(pen, self.psbt.fee().map_err(Error::unsafe_because)?.to_sat(), change)
     }
 
     /// What one of the wallet's outputs will hold.
     pub fn tokens_on(&self, vout: u32) -> Tokens {
-        self.moved.created.iter().find(|(at, _)| *at == vout).map_or(Tokens::ZERO, |it| it.1)
+        tokens_at(&self.moved.created, vout)
     }
 
     /// Its transaction, as large as it will be once it is signed.
@@ -57,42 +60,30 @@ impl Checked {
         tx.input.iter_mut().for_each(|input| input.witness = Witness::from_slice(&[[0; 64]]));
         tx
     }
-
-    /// The record of it for a wallet that pays `fee`, and whose `change` is the last output.
-    pub fn made(&self, fee: u64, change: bool) -> Made {
-        Made { prevouts: self.prevouts.clone(), fee, change }
-    }
 }
 
 pub(crate) struct Gate<'a> {
     purse: Purse<'a>,
-    ledger: &'a dyn Ledger,
+    pub ledger: &'a dyn Ledger,
     /// They are not yet signed, and so not in the wallet.
     earlier: Vec<&'a Checked>,
 }
+rests_on!(Gate.purse: Purse);
 
 impl<'a> Gate<'a> {
-    pub fn new(purse: &Purse<'a>, ledger: &'a dyn Ledger) -> Self {
-        Self::after(purse, ledger, [])
-    }
-
     /// The gate for a transaction that may rest on `earlier` ones of the same order.
-    pub fn after(
-        purse: &Purse<'a>,
-        ledger: &'a dyn Ledger,
-        earlier: impl IntoIterator<Item = &'a Checked>,
-    ) -> Self {
-        Self { purse: *purse, ledger, earlier: Vec::from_iter(earlier) }
+    pub fn after(&self, earlier: impl IntoIterator<Item = &'a Checked>) -> Self {
+        Self { earlier: Vec::from_iter(earlier), ..*self }
     }
 
-    pub fn check_plan(&self, plan: &Plan) -> Result<Checked, Error> {
+    pub fn check_plan(&self, plan: &Plan) -> Result<Checked> {
         let least = plan.least.after_fee(plan.funded.fee);
         self.check(plan.funded.psbt.clone(), Vec::new(), |_| true, least)
     }
 
     /// Passes a cancellation or an ending that costs only its fee. It is not sent now, so its chain need
     /// have no room for it.
-    pub fn check_kept_back(&self, psbt: Psbt) -> Result<Checked, Error> {
+    pub fn check_kept_back(&self, psbt: Psbt) -> Result<Checked> {
         let least = Net::default().after_fee(psbt.fee().map_err(Error::unsafe_because)?.to_sat());
         self.check_signed(psbt, Vec::new(), |_| true, least)
     }
@@ -113,18 +104,18 @@ impl<'a> Gate<'a> {
 
     fn output(&self, at: &OutPoint) -> Option<&'a TxOut> {
         let planned = || self.planned(at.txid)?.psbt.unsigned_tx.output.get(at.vout as usize);
-        self.purse.graph.output(at).or_else(planned)
+        self.graph.output(at).or_else(planned)
     }
 
     fn own_key(&self, at: &OutPoint) -> Option<KeyId> {
-        self.purse.keys.owner(&self.output(at)?.script_pubkey)
+        self.keys.owner(&self.output(at)?.script_pubkey)
     }
 
     /// Says why an unconfirmed output's tokens can't be replayed from the ledger.
     fn why_tokens_are_missing(&self, outpoint: &OutPoint) -> Error {
-        let ancestors = ancestry(self.purse.graph, [outpoint.txid]);
-        let known = || ancestors.iter().map(|txid| &self.purse.graph.txs[txid]);
-        if known().any(|it| it.was_mined) && known().any(|it| !self.purse.is_all_own(it)) {
+        let ancestors = ancestry(self.graph, [outpoint.txid]);
+        let known = || ancestors.iter().map(|txid| &self.graph.txs[txid]);
+        if known().any(|it| it.was_mined) && known().any(|it| !self.is_all_own(it)) {
             let why = "these tokens come from a transaction that a reorganisation removed; try \
                 again once that is mined again";
             return Error::WrongState(why.into());
@@ -134,23 +125,23 @@ impl<'a> Gate<'a> {
 
     /// Whether a transaction has only this wallet's inputs and outputs, as a cancellation does.
     fn keeps_all(&self, tx: &Transaction) -> bool {
-        let mut paid = tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
+        let mut paid = paid_outputs(tx);
         spends(tx).all(|from| self.own_key(&from).is_some())
-            && paid.all(|output| self.purse.keys.owner(&output.script_pubkey).is_some())
+            && paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
     }
 
     /// The entry that an unconfirmed output or an ended offer had, or was to have.
     fn recorded_entry(&self, outpoint: OutPoint) -> Option<(OutPoint, Entry)> {
         let tokens = self.planned_tokens(&outpoint).or_else(|| self.unconfirmed_tokens(outpoint));
-        let tokens = tokens.or_else(|| self.purse.tokens_of_ended_offer(outpoint));
+        let tokens = tokens.or_else(|| self.tokens_of_ended_offer(outpoint));
         let tokens = tokens.filter(|&tokens| tokens > Tokens::ZERO)?;
         Some((outpoint, Entry::new(tokens, owner(&self.output(&outpoint)?.script_pubkey))))
     }
 
     fn unconfirmed_tokens(&self, outpoint: OutPoint) -> Option<Tokens> {
-        let parent = self.purse.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
+        let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
         // A deposit that only the search found was never replayed, but what spends it was.
-        let spenders = self.purse.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
+        let spenders = self.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
         let spent = spenders.flat_map(|moved| &moved.spent).find(|(from, _)| *from == outpoint);
         parent.created(outpoint.vout).or(spent.map(|(_, tokens)| *tokens))
     }
@@ -164,7 +155,7 @@ impl<'a> Gate<'a> {
         foreign: Vec<Parent>,
         may_spend: impl Fn(&OutPoint) -> bool,
         least: Net,
-    ) -> Result<Checked, Error> {
+    ) -> Result<Checked> {
         let parents = self.parents(&foreign);
         check_chain(&self.purse, &psbt.unsigned_tx, &parents, &self.earlier)?;
         self.check_signed(psbt, foreign, may_spend, least)
@@ -180,8 +171,8 @@ impl<'a> Gate<'a> {
         foreign: Vec<Parent>,
         may_spend: impl Fn(&OutPoint) -> bool,
         least: Net,
-    ) -> Result<Checked, Error> {
-        let (tx, purse, ledger) = (&psbt.unsigned_tx, self.purse, self.ledger);
+    ) -> Result<Checked> {
+        let (tx, purse, ledger) = (&psbt.unsigned_tx, &self.purse, self.ledger);
         let is_ending = Ending::is_form_of(tx) && self.keeps_all(tx);
         require(
             tx.version == Version::TWO
@@ -212,7 +203,7 @@ impl<'a> Gate<'a> {
             return Err(Error::BadOffer("it rests on transactions that exclude each other"));
         }
 
-        let mut view = WithPending::new(&purse, ledger, &lineage)?;
+        let mut view = WithPending::new(purse, ledger, &lineage)?;
         if self.keeps_all(tx) && !lineage.transactions().any(|(_, tx)| is_recovery(tx)) {
             // If the record of a removed deposit proved wrong, the tokens would at worst be detached.
             spends(tx).filter_map(|from| self.recorded_entry(from)).for_each(|it| view.assume(it));
@@ -226,8 +217,7 @@ impl<'a> Gate<'a> {
                 "an input is not native segwit with taproot",
             )?;
             let outpoint = &input.previous_output;
-            if self.own_key(outpoint).is_some()
-                || self.purse.keys.owner(&prevout.script_pubkey).is_some()
+            if self.own_key(outpoint).is_some() || self.keys.owner(&prevout.script_pubkey).is_some()
             {
                 // An offer's input needs no new signature, and its payout would pass for payment.
                 require(
@@ -238,8 +228,7 @@ impl<'a> Gate<'a> {
                     self.output(outpoint) == Some(prevout),
                     "it misstates one of this wallet's coins",
                 )?;
-                let parent =
-                    self.purse.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
+                let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
                 let has_tokens = |parent: &Known| match parent.created(outpoint.vout) {
                     Some(tokens) => tokens > Tokens::ZERO,
                     None => self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin()),
@@ -253,7 +242,7 @@ impl<'a> Gate<'a> {
             } else {
                 require(
                     !input.sequence.is_relative_lock_time()
-                        || input.sequence == self.purse.network.input(*outpoint).sequence,
+                        || input.sequence == self.network.input(*outpoint).sequence,
                     "the other side's input has a time lock",
                 )?;
                 let entry = view.entry(outpoint);
@@ -268,13 +257,13 @@ impl<'a> Gate<'a> {
                 )?;
             }
         }
-        for output in tx.output.iter().filter(|output| !output.script_pubkey.is_op_return()) {
+        for output in paid_outputs(tx) {
             let value = output.value.to_sat();
             require(
-                value >= self.purse.network.dust_for(&output.script_pubkey),
+                value >= self.network.dust_for(&output.script_pubkey),
                 "an output is too small for full nodes to relay",
             )?;
-            if self.purse.keys.owner(&output.script_pubkey).is_some() {
+            if self.keys.owner(&output.script_pubkey).is_some() {
                 net.coin += i128::from(value);
             }
         }
@@ -294,78 +283,46 @@ impl<'a> Gate<'a> {
     }
 
     /// Refuses a repeat.
-    fn check_new(&self, tx: &Transaction) -> Result<(), Error> {
+    fn check_new(&self, tx: &Transaction) -> Result<()> {
         // Another copy's cancellation comes from the chain unsigned, and may be signed again.
         let is_unsigned_cancellation = |it: &Known| {
             it.made.is_none()
-                && matches!(
-                    self.purse.activities.purpose(tx.compute_txid(), it),
-                    Some((_, Role::Cancel))
-                )
+                && matches!(self.activities.purpose(tx.compute_txid(), it), Some((_, Role::Cancel)))
         };
-        if self
-            .purse
-            .graph
-            .txs
-            .get(&tx.compute_txid())
-            .is_some_and(|it| !is_unsigned_cancellation(it))
-        {
+        if self.graph.txs.get(&tx.compute_txid()).is_some_and(|it| !is_unsigned_cancellation(it)) {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
         Ok(())
     }
 
-    fn run_rules(
-        &self,
-        view: &WithPending<'_>,
-        height: u32,
-        tx: &Transaction,
-    ) -> Result<Moved, Error> {
+    fn run_rules(&self, view: &WithPending<'_>, height: u32, tx: &Transaction) -> Result<Moved> {
         let mut inputs = tx.input.iter().map(|input| input.previous_output);
-        let has_payload = tx.output.iter().any(|output| output.script_pubkey.is_op_return());
-        let delta = match preview(view, height, Some(self.purse.network.mark), tx)
+        let is_plain = paid_outputs(tx).count() == tx.output.len();
+        let delta = match preview(view, height, Some(self.network.mark), tx)
             .map_err(Error::unsafe_because)?
         {
             Ok(delta) => delta,
-            Err(_) if !has_payload => Delta::default(),
+            Err(_) if is_plain => Delta::default(),
             Err(void) => return Err(Error::Unsafe(format!("it would move no tokens: {void}"))),
         };
         let moves = |from: OutPoint| {
             view.entry(&from).is_none() || delta.spent.iter().any(|(spent, _)| *spent == from)
         };
         require(inputs.all(moves), "it would spend a token output as plain coin")?;
-        let (spent, created) =
-            (self.purse.keys.amounts(&delta.spent), self.purse.keys.amounts(&delta.created));
+        let (spent, created) = (self.keys.amounts(&delta.spent), self.keys.amounts(&delta.created));
         Ok(Moved::of(tx, tx.compute_txid(), &spent, &created))
     }
 }
 
-impl Purse<'_> {
+impl<'a> Purse<'a> {
+    pub fn gate(&self, ledger: &'a dyn Ledger) -> Gate<'a> {
+        Gate { purse: *self, ledger, earlier: Vec::new() }
+    }
+
     /// Refuses a transaction whose unconfirmed relatives are too many for full nodes.
-    pub fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<(), Error> {
+    pub fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<()> {
         check_chain(self, tx, foreign, &[])
     }
-}
-
-/// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses. Only a
-/// transaction that a block has held may come here without passing the gate.
-pub(crate) fn sign_inputs(
-    _: Permit,
-    keys: &Keychain,
-    signer: &dyn Sign,
-    psbt: &Psbt,
-    prevouts: &[TxOut],
-) -> Result<Transaction, Error> {
-    let owners = prevouts.iter().map(|prevout| keys.owner(&prevout.script_pubkey));
-    let inputs = owners.enumerate().filter_map(|(index, key)| Some((index, key?))).collect();
-    let (tx, sighash) = (&psbt.unsigned_tx, TapSighashType::Default);
-    let mut signed = Unsigned { tx, prevouts, inputs, sighash }.signed_by(signer)?;
-    for ((input, given), prevout) in signed.input.iter_mut().zip(&psbt.inputs).zip(prevouts) {
-        if keys.owner(&prevout.script_pubkey).is_none() {
-            input.witness = given.final_script_witness.clone().unwrap_or_default();
-        }
-    }
-    Ok(signed)
 }
 
 /// Refuses one more ancestor, descendant or member of a cluster than full nodes would take. The `earlier`
@@ -375,7 +332,7 @@ fn check_chain(
     tx: &Transaction,
     parents: &[Parent],
     earlier: &[&Checked],
-) -> Result<(), Error> {
+) -> Result<()> {
     let (graph, lineage) = (&purse.graph, Lineage::of(purse.graph, spends(tx), parents));
     check_ancestors(tx, &lineage)?;
     let planned = earlier.iter().map(|it| &it.psbt.unsigned_tx).chain([tx]);
@@ -394,7 +351,7 @@ fn check_chain(
 }
 
 /// Refuses a transaction with more unconfirmed ancestors than full nodes would take.
-fn check_ancestors(tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
+fn check_ancestors(tx: &Transaction, lineage: &Lineage) -> Result<()> {
     let sizes: Vec<_> = lineage.transactions().map(|(_, tx)| tx.vsize() as u64).collect();
     let is_relayed = fits(tx, sizes.len(), MAX_RELAYED_CHAIN, sizes.iter().sum());
     is_relayed.then_some(()).ok_or_else(too_long_chain)

@@ -10,7 +10,8 @@ use kestrel_search::Gap;
 
 use crate::api::Units;
 use crate::base::{
-    COINBASE_MATURITY_BLOCKS, Error, Ledger, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS, Side, is_pegout,
+    COINBASE_MATURITY_BLOCKS, Error, Ledger, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS, Result, Side,
+    is_pegout,
 };
 use crate::facts::{Coin, Lineage, WithPending};
 use crate::history::{COIN_IS_BUSY, Footing, Link, Prospect, Standing};
@@ -331,13 +332,13 @@ impl Purse<'_> {
     }
 
     /// The coin that the order's next swap or lot must spend.
-    pub fn line_coin(&self, order: u64) -> Result<OutPoint, Error> {
+    pub fn line_coin(&self, order: u64) -> Result<OutPoint> {
         let coin = self.tip_of(order).ok_or(Error::OrderHeld("its coin is gone"))?.coin;
         find(&self.coins().for_trade(), coin).map(|_| coin).ok_or(COIN_IS_BUSY)
     }
 
     /// The output that a quote's next fill must spend, if it has an order. It refuses unless that is in `stock`.
-    pub fn line_output(&self, item: u64, stock: &Funds) -> Result<Option<Spendable>, Error> {
+    pub fn line_output(&self, item: u64, stock: &Funds) -> Result<Option<Spendable>> {
         self.pause_for_row(item).map_or(Ok(()), |why| Err(Error::OrderHeld(why)))?;
         let output = |link: Option<Link>| find(stock, link?.coin);
         self.link_of_quote(item).map(|link| output(link).ok_or(COIN_IS_BUSY)).transpose()
@@ -356,11 +357,11 @@ impl Purse<'_> {
 
     /// What this wallet may bring to a swap: outputs that the other side can check against its own
     /// ledger, if need be by replaying their unconfirmed ancestors.
-    pub fn swap_funds(&self, ledger: &dyn Ledger) -> Result<Funds, Error> {
+    pub fn swap_funds(&self, ledger: &dyn Ledger) -> Result<Funds> {
         self.swap_funds_among(&self.coins(), ledger)
     }
 
-    pub fn swap_funds_among(&self, coins: &Coins, ledger: &dyn Ledger) -> Result<Funds, Error> {
+    pub fn swap_funds_among(&self, coins: &Coins, ledger: &dyn Ledger) -> Result<Funds> {
         let mut funds = coins.for_swap();
         let unconfirmed = funds.tokens.iter().filter(|it| !it.confirmed).map(|it| it.outpoint);
         let view = WithPending::new(self, ledger, &Lineage::of(self.graph, unconfirmed, &[]))?;

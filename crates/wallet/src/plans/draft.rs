@@ -11,7 +11,7 @@ use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
 
 use crate::base::{
     Error, Fee, INPUT_VBYTES, MAX_INPUTS, MAX_RELAYED_FEE_KVB, MAX_RELAYED_VBYTES,
-    MAX_SHARE_INPUTS, OUTPUT_VBYTES, coin, output, transaction, value_of,
+    MAX_SHARE_INPUTS, OUTPUT_VBYTES, Result, coin, output, tokens_at, transaction, value_of,
 };
 use crate::facts::{Lineage, Parent};
 use crate::keys::{Branch, KeyId, Ring};
@@ -41,10 +41,7 @@ impl Draft {
 
     /// Each output, with its tokens.
     pub fn payments(&self) -> impl Iterator<Item = (TxOut, Tokens)> {
-        let tokens = |vout| self.amounts.iter().find(|(at, _)| *at == vout).map(|(_, it)| *it);
-        (0..)
-            .zip(&self.outputs)
-            .map(move |(vout, to)| (to.clone(), tokens(vout).unwrap_or_default()))
+        (0..).zip(&self.outputs).map(|(vout, to)| (to.clone(), tokens_at(&self.amounts, vout)))
     }
 
     fn payload(&self) -> Option<Payload> {
@@ -79,7 +76,7 @@ impl Draft {
     }
 
     /// The PSBT, with a marked txid if it has a payload.
-    pub fn finish(self, change: Option<TxOut>, mark: u8) -> Result<Psbt, Error> {
+    pub fn finish(self, change: Option<TxOut>, mark: u8) -> Result<Psbt> {
         let mut unsigned = self.to_transaction(change);
         let witnesses: Vec<_> =
             unsigned.input.iter_mut().map(|input| std::mem::take(&mut input.witness)).collect();
@@ -164,7 +161,7 @@ impl Purse<'_> {
         held: &[Spendable],
         tokens: u64,
         key_coin: Option<OutPoint>,
-    ) -> Result<Vec<Spendable>, Error> {
+    ) -> Result<Vec<Spendable>> {
         let spendable = held.iter().map(|output| output.tokens).sum();
         let chosen =
             choose_with(key_coin.filter(|_| tokens > 0), held, tokens, |output| output.tokens)?;
@@ -178,7 +175,7 @@ impl Purse<'_> {
         held: Vec<Spendable>,
         tokens: u64,
         key_coin: Option<OutPoint>,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         self.give_tokens(draft, &self.choose_tokens(&held, tokens, key_coin)?, tokens);
         Ok(())
     }
@@ -200,7 +197,7 @@ impl Purse<'_> {
         mut coins: Vec<Spendable>,
         more: u64,
         fee: Fee,
-    ) -> Result<(u64, u64), Error> {
+    ) -> Result<(u64, u64)> {
         // A replacement may not add unconfirmed inputs (BIP125, rule 2).
         let drafted: BTreeSet<_> = draft.spends().collect();
         coins.retain(|it| {
@@ -250,12 +247,7 @@ impl Purse<'_> {
         Ok((fee, brought - paid - fee))
     }
 
-    fn take_from_proceeds(
-        &self,
-        draft: &mut Draft,
-        needed: u64,
-        spendable: u64,
-    ) -> Result<(), Error> {
+    fn take_from_proceeds(&self, draft: &mut Draft, needed: u64, spendable: u64) -> Result<()> {
         let left = draft.outputs[0].value.to_sat().saturating_sub(needed);
         if left < self.network.dust {
             let held = "; a larger sale could pay that out of its proceeds".into();
@@ -266,7 +258,7 @@ impl Purse<'_> {
     }
 
     /// Takes the fee out of a draft's only output, and gives what is left in that.
-    pub fn fund_from_payment(&self, mut draft: Draft, fee: Fee) -> Result<(u64, Funded), Error> {
+    pub fn fund_from_payment(&self, mut draft: Draft, fee: Fee) -> Result<(u64, Funded)> {
         let spendable = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
         let least = self.network.dust_for(&draft.outputs[0].script_pubkey);
         let for_parents = self.graph.owed_for_parents(draft.spends(), fee.rate);
@@ -282,12 +274,7 @@ impl Purse<'_> {
     /// As [`Purse::fund`], for a payment to the wallet itself that must outbid or pay for far larger
     /// transactions. Full nodes bound the fee for each of its own bytes, so it may have to be padded.
     /// The padding is dust on the key of its change, which tells it from a split.
-    pub fn fund_padded(
-        &self,
-        mut draft: Draft,
-        coins: Vec<Spendable>,
-        fee: Fee,
-    ) -> Result<Funded, Error> {
+    pub fn fund_padded(&self, mut draft: Draft, coins: Vec<Spendable>, fee: Fee) -> Result<Funded> {
         loop {
             let mut trial = draft.clone();
             let (paid, _) = self.fund_coin(&mut trial, coins.clone(), 0, fee)?;
@@ -309,7 +296,7 @@ impl Purse<'_> {
         coins: Vec<Spendable>,
         reserve: u64,
         fee: Fee,
-    ) -> Result<(Funded, u64), Error> {
+    ) -> Result<(Funded, u64)> {
         let reserve = reserve + self.network.dust;
         let (paid, left) = self.fund_coin(&mut draft, coins, reserve, fee)?;
         let vbytes = draft.vbytes() + OUTPUT_VBYTES;
@@ -320,7 +307,7 @@ impl Purse<'_> {
     }
 
     /// Adds base coin, change and the nonce.
-    pub fn fund(&self, mut draft: Draft, coins: Vec<Spendable>, fee: Fee) -> Result<Funded, Error> {
+    pub fn fund(&self, mut draft: Draft, coins: Vec<Spendable>, fee: Fee) -> Result<Funded> {
         let (paid, left) = self.fund_coin(&mut draft, coins, 0, fee)?;
         let change = left >= self.network.dust;
         let output = change.then(|| output(left, self.change_script(draft.spends())));
@@ -344,7 +331,7 @@ impl Purse<'_> {
 
 /// Refuses a transaction that full nodes would refuse for good. `vbytes` is a draft's size, which
 /// may be two too many.
-pub(crate) fn check_relay(vbytes: u64, fee: u64) -> Result<(), Error> {
+pub(crate) fn check_relay(vbytes: u64, fee: u64) -> Result<()> {
     if vbytes > MAX_RELAYED_VBYTES {
         return Err(Error::WrongState(format!(
             "this would take {vbytes} virtual bytes, and full nodes relay at most {MAX_RELAYED_VBYTES}"
@@ -368,7 +355,7 @@ fn choose_with(
     outputs: &[Spendable],
     target: u64,
     worth: impl Fn(&Spendable) -> u64,
-) -> Result<Option<Vec<Spendable>>, Error> {
+) -> Result<Option<Vec<Spendable>>> {
     let is_required = |output: &Spendable| Some(output.outpoint) == required;
     let usual = choose(outputs, target, &worth)?;
     if !outputs.iter().any(is_required) || usual.iter().flatten().any(is_required) {
@@ -387,7 +374,7 @@ fn choose(
     outputs: &[Spendable],
     target: u64,
     worth: impl Fn(&Spendable) -> u64,
-) -> Result<Option<Vec<Spendable>>, Error> {
+) -> Result<Option<Vec<Spendable>>> {
     if target == 0 {
         return Ok(Some(Vec::new()));
     }

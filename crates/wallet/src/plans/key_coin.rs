@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, Script, Txid};
 use serde::Serialize;
 
-use crate::base::{COIN_IS_BUSY, Destination, Error, PreviewKey, Tagged};
-use crate::facts::{Known, Tagger, amounts};
+use crate::base::{COIN_IS_BUSY, Destination, Error, PreviewKey, Result, Tagged, stated_amounts};
+use crate::facts::{Known, Tagger};
 use crate::intents::{Action, Order};
 use crate::plans::{Line, Purse};
 
@@ -41,7 +41,7 @@ impl<'a> KeyLine<'a> {
         purse: &Purse<'a>,
         key: Option<&'a str>,
         subject: &impl Serialize,
-    ) -> Result<Option<Self>, Error> {
+    ) -> Result<Option<Self>> {
         match PreviewKey::binding_of(key) {
             Some(binding) if binding.subject != purse.hash_subject(subject) => {
                 Err(Error::KeyReused)
@@ -93,10 +93,7 @@ impl<'a> KeyLine<'a> {
 
     /// The items in which another copy has carried out the key's order. A cancellation keeps the order's
     /// tag, so the caller tells the two apart.
-    pub fn items_elsewhere(
-        &self,
-        is_cancellation: impl Fn(&Known) -> bool,
-    ) -> Result<Vec<u64>, Error> {
+    pub fn items_elsewhere(&self, is_cancellation: impl Fn(&Known) -> bool) -> Result<Vec<u64>> {
         let (purse, mut attempts) = (self.purse, self.attempts_elsewhere());
         if purse.requests.done.contains_key(self.key) {
             // This copy's own item tells the rest.
@@ -122,7 +119,7 @@ impl<'a> KeyLine<'a> {
 
     /// Refuses the key of a payment if a spender of its coin pays the same payee and has no tag.
     /// Other software may have raised the order's fee, and dropped its tag in doing so.
-    pub fn require_no_untagged_payment(&self, payee: &Script) -> Result<(), Error> {
+    pub fn require_no_untagged_payment(&self, payee: &Script) -> Result<()> {
         let alike = self.purse.graph.spenders(&self.named).find(|(_, known)| {
             known.made.is_none()
                 && !known.dead
@@ -137,7 +134,7 @@ impl<'a> KeyLine<'a> {
     }
 
     /// The coin that the order's next transaction must spend.
-    fn free_coin(&self) -> Result<OutPoint, Error> {
+    fn free_coin(&self) -> Result<OutPoint> {
         let Self { purse, named, .. } = *self;
         if let Some(attempt) = self.attempts_elsewhere().first() {
             let txid = attempt.tx.compute_txid();
@@ -164,11 +161,11 @@ impl Purse<'_> {
         let (Action::Cancel(id) | Action::Bump(id)) = action else { return None };
         let (txid, _) = self.activities.get(*id).ok()?.txs.first()?;
         let first = &self.graph.txs[txid];
-        Some(self.hash_subject(&(first.tx.output.first(), amounts(first))))
+        Some(self.hash_subject(&(first.tx.output.first(), stated_amounts(&first.tx))))
     }
 
     /// The coin that the next transaction of a key's order must spend, if the key has one.
-    pub fn key_coin(&self, key: Option<&str>) -> Result<Option<OutPoint>, Error> {
+    pub fn key_coin(&self, key: Option<&str>) -> Result<Option<OutPoint>> {
         let of_unsigned = || Some(KeyLine::new(self, key?, self.coin_of_unsigned_order(key)?));
         KeyLine::of(self, key).or_else(of_unsigned).map(|line| line.free_coin()).transpose()
     }
@@ -186,7 +183,7 @@ pub(crate) const MAY_YET_BE_MINED: &str = ", but which may yet be mined until th
 
 impl Order {
     /// The coin that it must spend. It refuses a key that may have been used.
-    pub(crate) fn key_coin(&self, purse: &Purse) -> Result<Option<OutPoint>, Error> {
+    pub(crate) fn key_coin(&self, purse: &Purse) -> Result<Option<OutPoint>> {
         if let Action::SendMany(payees) = &self.action {
             // Only this refusal says which payee's address is bad.
             purse.pack(payees)?;

@@ -3,7 +3,7 @@
 //! Only the rings count. Every copy of a wallet knows them whole, so all give the same totals, and the
 //! ledger alone gives the KST. What a copy finds further out is *uncounted*.
 
-use crate::base::{Error, INPUT_VBYTES, MAX_INPUTS};
+use crate::base::{Error, INPUT_VBYTES, MAX_INPUTS, Result};
 use crate::plans::{Funds, Line, Plan, Planner, Purse, Spendable};
 
 impl Purse<'_> {
@@ -19,7 +19,7 @@ impl Purse<'_> {
 
 impl Planner<'_> {
     /// A payment to the wallet itself, from as many such outputs as fit in one transaction.
-    pub fn plan_migrate(&self) -> Result<Plan, Error> {
+    pub fn plan_migrate(&self) -> Result<Plan> {
         let funds = self.funds_to_migrate();
         let is_outside = |output: &Spendable| !self.keys.is_in_ring(output.key);
         let mut tokens: Vec<_> = funds.tokens.into_iter().filter(is_outside).collect();

@@ -34,7 +34,7 @@ impl Purse<'_> {
                 Some((None, known.activity.filter(|_| may_return)?))
             });
             let ended = keyed.into_iter().chain(unkeyed).filter(|&(is_same, id)| {
-                self.activities.get(id).is_ok_and(|it| it.has_ended || is_spurned(it))
+                self.activities.is(id, |it| it.has_ended || is_spurned(it))
                     && may_name(output, is_same == Some(true))
             });
             ended.max().map(|(is_same, id)| (is_same, id, coin))

@@ -3,17 +3,14 @@
 use bitcoin::OutPoint;
 
 use crate::api::{Holding, Kind};
-use crate::base::{Error, Fee, INPUT_VBYTES, MAX_INPUTS, MAX_PARTS, MAX_PAYLOAD_BYTES, output};
+use crate::base::{
+    Error, Fee, INPUT_VBYTES, MAX_INPUTS, MAX_PARTS, MAX_PAYLOAD_BYTES, Result, output,
+};
 use crate::keys::{Branch, KeyId};
 use crate::plans::{Draft, Line, Plan, Planner, Purse, Spendable};
 
 impl Planner<'_> {
-    pub fn plan_split(
-        &self,
-        asset: Holding,
-        named: Option<OutPoint>,
-        parts: u32,
-    ) -> Result<Plan, Error> {
+    pub fn plan_split(&self, asset: Holding, named: Option<OutPoint>, parts: u32) -> Result<Plan> {
         if !(2..=MAX_PARTS).contains(&parts) {
             return Err(Error::BadAmount(format!(
                 "an output is split into 2 to {MAX_PARTS} parts"
@@ -28,7 +25,7 @@ impl Planner<'_> {
     }
 
     /// Joins the `named` outputs, or else as many of the smallest as fit in a transaction.
-    pub fn plan_merge(&self, asset: Holding, named: &[OutPoint]) -> Result<Plan, Error> {
+    pub fn plan_merge(&self, asset: Holding, named: &[OutPoint]) -> Result<Plan> {
         let mut outputs = self.spendable(asset, named)?;
         let stranded = self.stranded();
         if named.is_empty() {
@@ -51,7 +48,7 @@ impl Planner<'_> {
     }
 
     /// Moves the tokens of `outputs` to one output, and their base coin to another.
-    pub fn merge(&self, outputs: &[Spendable], coins: Vec<Spendable>) -> Result<Plan, Error> {
+    pub fn merge(&self, outputs: &[Spendable], coins: Vec<Spendable>) -> Result<Plan> {
         let mut draft = Draft::default();
         self.spend(&mut draft, outputs);
         if let tokens @ 1.. = outputs.iter().map(|output| output.tokens).sum() {
@@ -69,7 +66,7 @@ impl Planner<'_> {
     }
 
     /// The `named` outputs, or all that a payment would choose first and the stranded coin.
-    pub fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>, Error> {
+    pub fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>> {
         let funds = self.funds();
         let mut outputs = if asset == Holding::Tokens {
             funds.tokens
@@ -97,7 +94,7 @@ impl Purse<'_> {
         parts: u64,
         coins: Vec<Spendable>,
         fee: Fee,
-    ) -> Result<Plan, Error> {
+    ) -> Result<Plan> {
         let (mut draft, dust) = (Draft::default(), self.network.dust);
         let script = |branch, nth| {
             self.keys.script(KeyId { branch, index: self.keys.ring(branch).in_row(nth as usize) })

@@ -4,9 +4,8 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction};
-use kestrel_ledger::Payload;
 
-use crate::base::{Error, Fee, MAX_CLUSTER, spends};
+use crate::base::{Fee, MAX_CLUSTER, Result, spends, stated_amounts, tokens_at};
 use crate::facts::{cluster, too_long_chain};
 use crate::keys::Branch;
 use crate::plans::{Funds, Purse, Spendable};
@@ -25,7 +24,7 @@ impl Overlay {
     }
 
     /// What funds the next transaction. It refuses if the change would have to wait for a block.
-    pub fn next(&self, purse: &Purse) -> Result<(Funds, Fee), Error> {
+    pub fn next(&self, purse: &Purse) -> Result<(Funds, Fee)> {
         let kin = cluster(purse.graph, self.spent.iter().map(|from| from.txid));
         match kin.len() + self.transactions <= MAX_CLUSTER {
             true => Ok((self.funds.clone(), self.fee)),
@@ -38,14 +37,11 @@ impl Overlay {
         self.transactions += 1;
         self.spent.extend(spends(tx));
         self.funds.retain(|output| !self.spent.contains(&output.outpoint));
-        let amounts = match Payload::from_transaction(tx) {
-            Ok(Payload::Transfer { amounts, .. }) => amounts,
-            _ => Vec::new(),
-        };
+        let amounts = stated_amounts(tx);
         let txid = tx.compute_txid();
         for (vout, output) in (0..).zip(&tx.output) {
             let Some(key) = purse.keys.owner(&output.script_pubkey) else { continue };
-            let tokens = amounts.iter().find(|(at, _)| *at == vout).map_or(0, |(_, it)| it.0);
+            let tokens = tokens_at(&amounts, vout).0;
             let (outpoint, value) = (OutPoint::new(txid, vout), output.value.to_sat());
             let change = Spendable::unconfirmed(outpoint, key, value, tokens);
             match key.branch {

@@ -6,8 +6,8 @@ use kestrel_messages::tags::is_tag;
 
 use crate::api::{Kind, Units};
 use crate::base::{
-    Destination, Error, Fee, INPUT_VBYTES, Ledger, MAX_COIN, MAX_INPUTS, Net, PreviewKey, amount,
-    output, rests_on,
+    Destination, Error, Fee, INPUT_VBYTES, Ledger, MAX_COIN, MAX_INPUTS, Net, PreviewKey, Result,
+    amount, output, rests_on,
 };
 use crate::intents::{Action, Item, Offer, Role};
 use crate::keys::Branch;
@@ -41,6 +41,10 @@ impl Plan {
     pub fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
         Self { least: Net { tokens, coin }, ..Self::of(Item::New { kind, to }, Role::Deal, funded) }
     }
+
+    pub fn opens_item(&self) -> bool {
+        matches!(self.item, Item::New { .. })
+    }
 }
 
 /// Plans the first transaction of any action, at one fee rate.
@@ -65,7 +69,7 @@ impl<'a> Planner<'a> {
     }
 
     /// `time` is in Unix seconds.
-    pub fn plan(&self, time: u64, action: &Action) -> Result<Plan, Error> {
+    pub fn plan(&self, time: u64, action: &Action) -> Result<Plan> {
         let fee = self.fee;
         match action {
             Action::Send { to, amount } => match self.network.destination(to)? {
@@ -95,7 +99,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn pay_tokens(&self, to: kestrel_ledger::Owner, units: Option<Units>) -> Result<Plan, Error> {
+    fn pay_tokens(&self, to: kestrel_ledger::Owner, units: Option<Units>) -> Result<Plan> {
         let fee = self.fee;
         let funds = self.funds();
         let all = funds.tokens.iter().map(|output| output.tokens).sum::<u64>().max(1);
@@ -114,7 +118,7 @@ impl<'a> Planner<'a> {
         ))
     }
 
-    fn pay_coin(&self, script: ScriptBuf, to: &str, units: Option<Units>) -> Result<Plan, Error> {
+    fn pay_coin(&self, script: ScriptBuf, to: &str, units: Option<Units>) -> Result<Plan> {
         let fee = self.fee;
         let mut coins = self.funds().coin;
         let mut draft = Draft { outputs: vec![output(0, script.clone())], ..Draft::default() };
@@ -136,7 +140,7 @@ impl<'a> Planner<'a> {
         Ok(Plan { is_sweep: units.is_none(), ..plan })
     }
 
-    fn take(&self, offer: &Offer) -> Result<Plan, Error> {
+    fn take(&self, offer: &Offer) -> Result<Plan> {
         let draft = self.draft_take(self.ledger, offer)?;
         let funded = self.fund(draft, self.coins().for_trade().coin, self.fee)?;
         Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
@@ -150,7 +154,7 @@ impl Purse<'_> {
         ends: Option<u64>,
         funds: Funds,
         fee: Fee,
-    ) -> Result<Plan, Error> {
+    ) -> Result<Plan> {
         let mut draft = Draft::default();
         draft.pay_tokens(self.offer_output(), tokens);
         self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
@@ -161,7 +165,7 @@ impl Purse<'_> {
     }
 
     /// The purchase of an offer, still without this wallet's coin.
-    pub fn draft_take(&self, ledger: &dyn Ledger, offer: &Offer) -> Result<Draft, Error> {
+    pub fn draft_take(&self, ledger: &dyn Ledger, offer: &Offer) -> Result<Draft> {
         if self.own_key(&offer.outpoint).is_some() {
             return Err(Error::BadOffer("it is this wallet's own; cancel it instead"));
         }
@@ -180,12 +184,7 @@ impl Purse<'_> {
 
     /// Tags an order's transaction before it is signed. One with no key that takes another's place keeps
     /// the tag that it has. If the key has a `coin`, the order is refused unless it spends that coin.
-    pub fn tag(
-        &self,
-        psbt: &mut Psbt,
-        key: Option<&str>,
-        coin: Option<OutPoint>,
-    ) -> Result<(), Error> {
+    pub fn tag(&self, psbt: &mut Psbt, key: Option<&str>, coin: Option<OutPoint>) -> Result<()> {
         match key {
             Some(key) => self.put_tag(psbt, &self.tagger(key), coin),
             None if self.tagged_input(&psbt.unsigned_tx).is_some() => Ok(()),
@@ -197,7 +196,7 @@ impl Purse<'_> {
     }
 
     /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.
-    pub fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<(), Error> {
+    pub fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<()> {
         let versions = self.activities.get(id)?.versions(self.graph, Role::Deal);
         let tagged =
             versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tag(it.sequence));
@@ -216,7 +215,7 @@ impl Purse<'_> {
         plan: &mut Plan,
         key: Option<&str>,
         coin: Option<OutPoint>,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let (psbt, is_new) = (&mut plan.funded.psbt, matches!(plan.item, Item::New { .. }));
         if is_new || key.is_some() {
             self.tag(psbt, key, coin)?;

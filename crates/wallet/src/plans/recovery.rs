@@ -4,7 +4,7 @@ use bitcoin::Transaction;
 use kestrel_ledger::{Entry, Payload, RECOVERY_BLOCKS, SpendProof};
 
 use crate::api::Kind;
-use crate::base::{Error, MAX_RELAYED_PROOF_BYTES, output};
+use crate::base::{Error, MAX_RELAYED_PROOF_BYTES, Result, output};
 use crate::plans::{Draft, Plan, Planner, Purse};
 
 /// The input and the transaction that have detached the entry which `tx` recovers.
@@ -33,7 +33,7 @@ impl Purse<'_> {
 }
 
 impl Planner<'_> {
-    pub fn plan_reattach(&self) -> Result<Plan, Error> {
+    pub fn plan_reattach(&self) -> Result<Plan> {
         let detached = self.unrecovered().map(|(entry, input, proof)| {
             let wait =
                 (proof.height + RECOVERY_BLOCKS).saturating_sub(self.ledger.block().height + 1);

@@ -8,7 +8,7 @@ use kestrel_ledger::Payload;
 use kestrel_messages::Cause;
 
 use crate::api::Kind;
-use crate::base::{Error, FEE_RATE_KVB, Fee, Net, Replaced, coin, input};
+use crate::base::{Error, FEE_RATE_KVB, Fee, Net, Replaced, Result, coin, input};
 use crate::facts::{Known, Made, ancestry, progeny, whole_fee};
 use crate::intents::{Item, Role};
 use crate::plans::{Draft, Plan, Planner, Purse};
@@ -18,7 +18,7 @@ const NEW_TEXT: &str = "Raising this fee gives the offer a new text. Any text th
 
 impl Purse<'_> {
     /// The transaction whose fee a bump raises. It refuses an item that has none.
-    pub fn version_to_bump(&self, id: u64) -> Result<(Txid, Role, &Known, &Made), Error> {
+    pub fn version_to_bump(&self, id: u64) -> Result<(Txid, Role, &Known, &Made)> {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.assess(activity);
         let open = activity.txs.iter().find(|(its, _)| {
@@ -56,7 +56,7 @@ impl Purse<'_> {
         draft: &Draft,
         rate: Option<u64>,
         may_hold: impl Fn(Txid) -> bool,
-    ) -> Result<Fee, Error> {
+    ) -> Result<Fee> {
         let is_held = |txid: &Txid| {
             let it = &self.graph.txs[txid];
             let is_evicted = it.spends().any(|from| self.view().is_outranked(from.txid));
@@ -116,7 +116,7 @@ impl Purse<'_> {
 
     /// The named rate if it beats `old` by as much as full nodes ask, or else a good deal more.
     /// The highest that can be named always passes: a replacement pays what they ask in any case.
-    fn rate_above(&self, old: u64, named: Option<u64>) -> Result<u64, Error> {
+    fn rate_above(&self, old: u64, named: Option<u64>) -> Result<u64> {
         let least = (old + FEE_RATE_KVB.start()).min(*FEE_RATE_KVB.end());
         match named {
             Some(rate) if rate < least => Err(Error::BadAmount(format!(
@@ -136,7 +136,7 @@ impl Planner<'_> {
     }
 
     /// The item at which a bump must begin. That is an earlier part of its list if providers refuse that.
-    fn item_to_bump(&self, id: u64) -> Result<u64, Error> {
+    fn item_to_bump(&self, id: u64) -> Result<u64> {
         let above = ancestry(self.graph, [self.version_to_bump(id)?.0]).into_iter();
         let mut refused = above.filter(|&txid| self.is_priced_out(txid));
         let first = refused.find_map(|txid| self.graph.txs[&txid].activity).unwrap_or(id);
@@ -149,7 +149,7 @@ impl Planner<'_> {
         }
     }
 
-    pub fn plan_bump(&self, id: u64) -> Result<Plan, Error> {
+    pub fn plan_bump(&self, id: u64) -> Result<Plan> {
         let id = self.item_to_bump(id)?;
         let (activity, (txid, role, known, made)) =
             (self.activities.get(id)?, self.version_to_bump(id)?);
@@ -174,8 +174,7 @@ impl Planner<'_> {
         let (later, reserve) = self.redraft_later_parts((id, txid), fee.rate)?;
         let children = progeny(self.graph, [txid]).into_iter();
         let children = children.filter_map(|txid| self.graph.txs[&txid].activity);
-        let children =
-            children.filter(|&it| self.activities.get(it).is_ok_and(|it| it.raises.is_some()));
+        let children = children.filter(|&it| self.activities.is(it, |it| it.raises.is_some()));
         let spared = Vec::from_iter(later.items().into_iter().chain(children));
         let (stops, mut warnings) = match progeny(self.graph, [txid]).len() {
             1 => Default::default(),
@@ -224,7 +223,7 @@ impl Planner<'_> {
     }
 
     /// A transaction's inputs and payments, without its change and this wallet's signatures.
-    pub fn redraft(&self, known: &Known, made: &Made) -> Result<Draft, Error> {
+    pub fn redraft(&self, known: &Known, made: &Made) -> Result<Draft> {
         let mut draft = Draft::default();
         for (old, prevout) in known.tx.input.iter().zip(&made.prevouts) {
             let mut new = old.clone();
@@ -245,7 +244,7 @@ impl Planner<'_> {
 
     /// A payment to this wallet from the base coin that `txid` or a descendant leaves it. Miners
     /// weigh a transaction together with its ancestors, so its fee counts for all of them.
-    fn plan_child(&self, id: u64, txid: Txid, why: &str) -> Result<Plan, Error> {
+    fn plan_child(&self, id: u64, txid: Txid, why: &str) -> Result<Plan> {
         let family = progeny(self.graph, [txid]).into_iter().filter(|&txid| {
             let known = &self.graph.txs[&txid];
             known.is_complete()

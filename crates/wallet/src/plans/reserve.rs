@@ -11,25 +11,11 @@ use kestrel_messages::Ending;
 
 use crate::base::{
     CANCELLATION_VBYTES, CLOCK_TOLERANCE_SECONDS, Error, Fee, OFFER_SECONDS, RESERVE_ESTIMATES,
-    RESERVE_RATE_KVB, coin, output, utc,
+    RESERVE_RATE_KVB, Result, coin, output, utc,
 };
-use crate::intents::{Offer, Presigned, Role};
-use crate::keys::{Branch, Keychain, Sign};
-use crate::plans::{Checked, Draft, Funds, Permit, Purse};
-
-impl Presigned {
-    /// Signs an ending, whose last output is its change.
-    pub fn of(
-        permit: Permit,
-        checked: Checked,
-        keys: &Keychain,
-        signer: &dyn Sign,
-    ) -> Result<Self, Error> {
-        let fee = checked.psbt().fee().map_err(Error::unsafe_because)?.to_sat();
-        let (tx, made) = (checked.signed_by(permit, keys, signer)?, checked.made(fee, true));
-        Ok(Self { tx, made, moved: checked.moved })
-    }
-}
+use crate::intents::{Offer, Role};
+use crate::keys::Branch;
+use crate::plans::{Draft, Funds, Purse};
 
 impl Purse<'_> {
     /// The output for a new offer. Its reserve covers a cancellation's fee and least change.
@@ -41,7 +27,7 @@ impl Purse<'_> {
     }
 
     /// Keeps only the tokens that the cancellation of the offer in item `id` returns.
-    pub fn returned_by_cancellation(&self, id: u64) -> Result<Funds, Error> {
+    pub fn returned_by_cancellation(&self, id: u64) -> Result<Funds> {
         let item = self.activities.get(id)?;
         let cancellation =
             self.read(item).version(Role::Cancel).filter(|_| !item.offers.is_empty());
@@ -72,7 +58,7 @@ impl Purse<'_> {
 
     /// The end of an offer that lasts `seconds` from `time`. Full nodes go by their own clocks, so it
     /// refuses if this computer's is wrong.
-    pub fn end_after(&self, time: u64, seconds: u32) -> Result<u64, Error> {
+    pub fn end_after(&self, time: u64, seconds: u32) -> Result<u64> {
         if !OFFER_SECONDS.contains(&seconds) {
             let days = OFFER_SECONDS.end() / 86_400;
             let why = format!("an offer can last from 1 second to {days} days");
@@ -120,7 +106,7 @@ impl Purse<'_> {
     }
 
     /// The ending of a new offer, whose opening the wallet need not hold yet.
-    pub fn draft_ending(&self, offer: &Offer, end: u64) -> Result<Psbt, Error> {
+    pub fn draft_ending(&self, offer: &Offer, end: u64) -> Result<Psbt> {
         let draft = self.draft_to_self(
             vec![(self.network.input(offer.outpoint), offer.prevout())],
             offer.tokens.0,

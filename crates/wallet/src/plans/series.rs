@@ -4,13 +4,13 @@
 //! can't fail. So an order is saved whole or not at all, and its preview needs nothing undone.
 
 use bitcoin::{OutPoint, Psbt, ScriptBuf, Transaction};
-use kestrel_ledger::{Payload, find_nonce};
+use kestrel_ledger::find_nonce;
 
-use crate::base::{Error, Ledger, Net, spends};
+use crate::base::{Error, Net, Result, has_payload, spends};
 use crate::facts::Parent;
 use crate::intents::{Offer, Presigned};
-use crate::keys::{Branch, KeyId, Ring, Sign};
-use crate::plans::{Checked, Gate, Later, Permit, Plan, Purse, Spendable};
+use crate::keys::{Branch, KeyId, Ring};
+use crate::plans::{Checked, Gate, Later, Pen, Plan, Purse, Spendable};
 
 /// One transaction that has passed the gate, and the offer on its first output if it opens one.
 pub(crate) struct Step {
@@ -30,31 +30,25 @@ pub(crate) struct Series(Vec<Step>);
 
 impl Series {
     /// A plan, and the transactions that it says are to follow. Those get the tag of `key`.
-    pub fn of(
-        purse: &Purse,
-        ledger: &dyn Ledger,
-        mut plan: Plan,
-        key: Option<&str>,
-    ) -> Result<Self, Error> {
+    pub fn of(gate: &Gate, mut plan: Plan, key: Option<&str>) -> Result<Self> {
         let (later, mut series) = (std::mem::take(&mut plan.later), Self::default());
-        series.push(purse, ledger, plan)?;
+        series.push(gate, plan)?;
         match later {
             Later::None => {}
-            Later::Parts(parts) => parts.append_to(&mut series, purse, ledger, key)?,
-            Later::Versions(versions) => versions.append_to(&mut series, purse, ledger)?,
+            Later::Parts(parts) => parts.append_to(&mut series, gate, key)?,
+            Later::Versions(versions) => versions.append_to(&mut series, gate)?,
         }
         Ok(series)
     }
 
     /// A saved plan with its saved offer and ending, checked again at the present block.
     pub fn of_saved(
-        purse: &Purse,
-        ledger: &dyn Ledger,
+        gate: &Gate,
         plan: Plan,
         listing: Option<(Offer, Option<Psbt>)>,
-    ) -> Result<Self, Error> {
-        let checked = Gate::new(purse, ledger).check_plan(&plan)?;
-        let gate = Gate::after(purse, ledger, [&checked]);
+    ) -> Result<Self> {
+        let checked = gate.check_plan(&plan)?;
+        let gate = gate.after([&checked]);
         let listing = listing.map(|(offer, ending)| Listing::new(&gate, offer, ending));
         Ok(Self(vec![Step { plan, listing: listing.transpose()?, checked }]))
     }
@@ -76,37 +70,30 @@ impl Series {
     }
 
     /// Adds a transaction, which may spend the outputs of the earlier ones.
-    pub fn push(
-        &mut self,
-        purse: &Purse,
-        ledger: &dyn Ledger,
-        mut plan: Plan,
-    ) -> Result<(), Error> {
+    pub fn push(&mut self, gate: &Gate, mut plan: Plan) -> Result<()> {
         if !self.0.is_empty() {
-            let change = plan
-                .funded
-                .change
-                .then(|| self.change_script(purse, &plan.funded.psbt.unsigned_tx));
-            self.give_own_keys(purse, &mut plan.funded.psbt, change)?;
+            let change =
+                plan.funded.change.then(|| self.change_script(gate, &plan.funded.psbt.unsigned_tx));
+            self.give_own_keys(gate, &mut plan.funded.psbt, change)?;
         }
-        let checked = self.gate(purse, ledger).check_plan(&plan)?;
+        let checked = gate.after(self.checked()).check_plan(&plan)?;
         self.0.push(Step { plan, checked, listing: None });
         let Step { plan, checked, .. } = self.last();
         let Some((tokens, price)) = plan.offer else { return Ok(()) };
         assert!(checked.moved.created.contains(&(0, tokens)), "an opening pays its offer first");
         let lot = (OutPoint::new(checked.txid, 0), &checked.psbt().unsigned_tx.output[0]);
-        let payout = self.free_script(purse, Branch::CoinChange);
-        let offer = Offer::new(purse.network, lot, tokens, price, &payout);
+        let payout = self.free_script(gate, Branch::CoinChange);
+        let offer = Offer::new(gate.network, lot, tokens, price, &payout);
         // No chain holds both the sale and the ending, so those two may pay one key.
-        let mut ending = plan.ends.map(|end| purse.draft_ending(&offer, end)).transpose()?;
-        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(purse, psbt, None))?;
-        let listing = Listing::new(&self.gate(purse, ledger), offer, ending)?;
+        let mut ending = plan.ends.map(|end| gate.draft_ending(&offer, end)).transpose()?;
+        ending.iter_mut().try_for_each(|psbt| self.give_own_keys(gate, psbt, None))?;
+        let listing = Listing::new(&gate.after(self.checked()), offer, ending)?;
         self.0.last_mut().expect("it was just added").listing = Some(listing);
         Ok(())
     }
 
-    fn gate<'a>(&'a self, purse: &'a Purse<'a>, ledger: &'a dyn Ledger) -> Gate<'a> {
-        Gate::after(purse, ledger, self.0.iter().map(|step| &step.checked))
+    fn checked(&self) -> impl Iterator<Item = &Checked> {
+        self.0.iter().map(|step| &step.checked)
     }
 
     /// Every planner takes the wallet's next keys, which stay the next until the series is recorded. So
@@ -117,7 +104,7 @@ impl Series {
         purse: &Purse,
         psbt: &mut Psbt,
         change: Option<ScriptBuf>,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let tx = &mut psbt.unsigned_tx;
         for branch in [Branch::TokenChange, Branch::Offer] {
             let (next, free) = (purse.keys.next_script(branch), self.free_script(purse, branch));
@@ -127,7 +114,7 @@ impl Series {
         if let Some((output, script)) = tx.output.last_mut().zip(change) {
             output.script_pubkey = script;
         }
-        if Payload::from_transaction(tx).is_ok() {
+        if has_payload(tx) {
             find_nonce(tx, purse.network.mark).map_err(Error::unsafe_because)?;
         }
         Ok(())
@@ -148,18 +135,12 @@ impl Series {
         purse.change_among(&self.ring(purse, Branch::CoinChange), spends(tx), &earlier)
     }
 
-    pub fn sign<'a>(
-        self,
-        purse: &Purse,
-        permit: Permit<'a>,
-        signer: &dyn Sign,
-    ) -> Result<Signed<'a>, Error> {
+    pub fn sign(self, pen: &Pen) -> Result<Signed> {
         let sign = |Step { plan, checked, listing }| {
-            let tx = checked.signed_by(permit, purse.keys, signer)?;
-            let listing = listing.map(|it| it.sign(purse, permit, signer)).transpose()?;
-            Ok(SignedStep { plan, checked, tx, listing })
+            let signed = checked.sign(pen, plan.funded.fee, plan.funded.change)?;
+            Ok((plan, signed, listing.map(|it| it.sign(pen)).transpose()?))
         };
-        Ok(Signed { steps: self.0.into_iter().map(sign).collect::<Result<_, _>>()?, permit })
+        self.0.into_iter().map(sign).collect::<Result<_, _>>().map(Signed)
     }
 }
 
@@ -205,39 +186,19 @@ impl Step {
 }
 
 impl Listing {
-    pub fn new(gate: &Gate, offer: Offer, ending: Option<Psbt>) -> Result<Self, Error> {
+    pub fn new(gate: &Gate, offer: Offer, ending: Option<Psbt>) -> Result<Self> {
         Ok(Self { offer, ending: ending.map(|psbt| gate.check_kept_back(psbt)).transpose()? })
     }
 
-    pub fn sign(
-        self,
-        purse: &Purse,
-        permit: Permit,
-        signer: &dyn Sign,
-    ) -> Result<SignedListing, Error> {
-        let key = purse.keys.owner(&self.offer.prevout().script_pubkey);
-        let offer = key.and_then(|key| self.offer.signed_by(purse.network, signer, key));
-        let sign = |checked| Presigned::of(permit, checked, purse.keys, signer);
-        Ok(SignedListing {
-            offer: offer.ok_or_else(|| Error::unsafe_because("the offer has no signature"))?,
-            ending: self.ending.map(sign).transpose()?,
-        })
+    pub fn sign(self, pen: &Pen) -> Result<SignedListing> {
+        let key = pen.facts.keys.owner(&self.offer.prevout().script_pubkey);
+        let offer = key.and_then(|key| self.offer.signed_by(pen.facts.network, pen.signer, key));
+        let offer = offer.ok_or_else(|| Error::unsafe_because("the offer has no signature"))?;
+        Ok((offer, self.ending.map(|it| it.sign_ahead(pen, true)).transpose()?))
     }
 }
 
-pub(crate) struct SignedListing {
-    pub offer: Offer,
-    pub ending: Option<Presigned>,
-}
+/// An offer and its ending.
+pub(crate) type SignedListing = (Offer, Option<Presigned>);
 
-pub(crate) struct SignedStep {
-    pub plan: Plan,
-    pub checked: Checked,
-    pub tx: Transaction,
-    pub listing: Option<SignedListing>,
-}
-
-pub(crate) struct Signed<'a> {
-    pub steps: Vec<SignedStep>,
-    pub permit: Permit<'a>,
-}
+pub(crate) struct Signed(pub Vec<(Plan, Presigned, Option<SignedListing>)>);

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bitcoin::{Transaction, Txid};
 use serde::{Deserialize, Serialize};
 
-use crate::base::{Error, Ledger, spends, utc};
+use crate::base::{Error, Ledger, Result, spends, utc};
 use crate::intents::Action;
 use crate::plans::{Line, Prepared, Purse, Series, recovered_by};
 
@@ -28,7 +28,7 @@ impl Footing {
 
 impl Prepared {
     /// Refuses an offer whose end has passed.
-    pub fn require_unexpired(&self, time: u64) -> Result<(), Error> {
+    pub fn require_unexpired(&self, time: u64) -> Result<()> {
         let end = self.ending().map(|psbt| psbt.unsigned_tx.lock_time.to_consensus_u32().into());
         end.filter(|&end| end <= time).map_or(Ok(()), |end| {
             Err(Error::WrongState(format!("the offer was to end at {}", utc(end))))
@@ -41,7 +41,7 @@ impl Prepared {
         purse: &Purse,
         ledger: &dyn Ledger,
         time: u64,
-    ) -> Result<Series, Error> {
+    ) -> Result<Series> {
         let order = self.order();
         self.check_footing(purse, &order.action).map_err(Error::WrongState)?;
         self.require_unexpired(time)?;
@@ -54,7 +54,7 @@ impl Prepared {
             _ => {}
         }
         let listing = self.offer.clone().map(|offer| (offer, self.ending()));
-        Series::of_saved(purse, ledger, self.plan(), listing)
+        Series::of_saved(&purse.gate(ledger), self.plan(), listing)
     }
 
     fn check_footing(&self, purse: &Purse, action: &Action) -> Result<(), String> {

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Sequence, TxIn, TxOut};
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::base::{Error, Side, Terms, output};
+use crate::base::{Error, Result, Side, Terms, output};
 use crate::intents::Quota;
 use crate::keys::Branch;
 use crate::plans::{Draft, Purse, Spendable};
@@ -65,7 +65,7 @@ impl Purse<'_> {
         }
     }
 
-    pub fn inputs_to_keep(&self, id: u64) -> Result<Vec<Spendable>, Error> {
+    pub fn inputs_to_keep(&self, id: u64) -> Result<Vec<Spendable>> {
         let (_, newest) = self.newest_version(id)?;
         let own = Vec::from_iter(newest.spends().filter_map(|outpoint| {
             Some(Spendable {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::{OutPoint, Txid};
 use kestrel_messages::tags::is_tag;
 
-use crate::base::{Error, Tagged, spends};
+use crate::base::{Error, Result, Tagged, spends};
 use crate::intents::Action;
 use crate::plans::{Prepared, Subject, subject_of};
 
@@ -52,7 +52,7 @@ impl Waiting {
         self.newest
     }
 
-    pub fn get(&self, number: u64) -> Result<&Prepared, Error> {
+    pub fn get(&self, number: u64) -> Result<&Prepared> {
         self.orders.get(&number).ok_or(Error::NoUnsignedOrder(number))
     }
 
@@ -84,7 +84,7 @@ impl Waiting {
     }
 
     /// Refuses a key whose PSBTs were given out for another action.
-    pub fn require_same_action(&self, key: Option<&str>, action: &Action) -> Result<(), Error> {
+    pub fn require_same_action(&self, key: Option<&str>, action: &Action) -> Result<()> {
         match key.and_then(|key| self.keys.get(key)) {
             Some(bound) if bound.subject != subject_of(action) => Err(Error::KeyReused),
             _ => Ok(()),

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::State;
-use crate::base::Error;
+use crate::base::{Error, Result};
 use crate::intents::Negotiation;
 use crate::storage::{Record, decode_write, encode_write};
 
@@ -48,10 +48,7 @@ fn events_after(count: u64, record: &Record) -> u64 {
 type Place = (usize, usize);
 
 /// The place of the record that makes `events` events, and of the last one on each topic up to there.
-fn survey(
-    writes: &[impl AsRef<[u8]>],
-    events: u64,
-) -> Result<(Place, BTreeMap<Topic, Place>), Error> {
+fn survey(writes: &[impl AsRef<[u8]>], events: u64) -> Result<(Place, BTreeMap<Topic, Place>)> {
     let (mut count, mut last) = (0, BTreeMap::new());
     for (write, bytes) in writes.iter().enumerate() {
         for (at, record) in decode_write(bytes.as_ref())?.iter().enumerate() {
@@ -69,7 +66,7 @@ fn survey(
 pub(crate) fn compact(
     writes: &[impl AsRef<[u8]>],
     dropped: (u64, u64),
-) -> Result<Vec<Cow<'_, [u8]>>, Error> {
+) -> Result<Vec<Cow<'_, [u8]>>> {
     let (count, hash) = dropped;
     let (cut, last) = survey(writes, count)?;
     let (mut begun, mut negotiating, mut kept) = (BTreeSet::new(), BTreeSet::new(), Vec::new());

@@ -8,7 +8,7 @@ use kestrel_search::{Completeness, Findings, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{AddressKind, Kind, Purpose, State};
-use crate::base::{Error, ProviderKey};
+use crate::base::{Error, ProviderKey, Result};
 use crate::facts::{HeldChange, Made, Moved};
 use crate::intents::{Mandate, Negotiation, Offer, Part, Presigned, Role, Settings};
 use crate::keys::{Branch, KeyId, OutputKey, Vault};
@@ -304,7 +304,7 @@ pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {
     postcard::to_stdvec(&(VERSION, records)).expect("plain data always encodes")
 }
 
-pub(crate) fn decode_write(write: &[u8]) -> Result<Vec<Record>, Error> {
+pub(crate) fn decode_write(write: &[u8]) -> Result<Vec<Record>> {
     let records = match write {
         [VERSION, records @ ..] => postcard::from_bytes(records).ok(),
         [1, records @ ..] => read_version_1(records).ok(),

@@ -1,7 +1,7 @@
 //! Handing out addresses to be paid at.
 
 use crate::api::{AddressKind, Addresses, Receive};
-use crate::base::Error;
+use crate::base::{Error, Result};
 use crate::intents::Labels;
 use crate::keys::{Branch, Handout, Handouts, KeyId, Keychain};
 use crate::storage::Record;
@@ -38,7 +38,7 @@ impl Chooser<'_> {
 
     /// The unused address that comes after `skipped` others. Key 0 goes to a payer only once every other
     /// has been used, and only if it has never been the usual address.
-    fn unused(&self, skipped: usize) -> Result<u32, Error> {
+    fn unused(&self, skipped: usize) -> Result<u32> {
         let (kind, next) = (self.kind, self.handouts.next(self.keys.top(self.kind.branch())));
         if self.handouts.awaits_resumption() && self.resumes_from.is_none() {
             return Err(Error::ResumeRequired { kind, next });
@@ -52,11 +52,11 @@ impl Chooser<'_> {
 
     /// Once a usual address is paid, the original shows the first unused one in its place. So a copy that
     /// resumes gives that one to no payer.
-    fn fresh(&self) -> Result<u32, Error> {
+    fn fresh(&self) -> Result<u32> {
         self.unused(usize::from(self.handouts.awaits_resumption() && self.standing().is_none()))
     }
 
-    fn named(&self, index: u32, label: &str) -> Result<u32, Error> {
+    fn named(&self, index: u32, label: &str) -> Result<u32> {
         let (name, last) = (self.kind.name(), self.size() - 1);
         if !(1..=last).contains(&index) {
             return Err(Error::BadRequest(format!("`index` must be from 1 to {last}")));
@@ -79,7 +79,7 @@ impl Chooser<'_> {
 
     /// A paid address stays the usual one where the next might be a payer's: in a copy, and on a chain
     /// whose owner chooses the indexes.
-    fn usual(&self) -> Result<u32, Error> {
+    fn usual(&self) -> Result<u32> {
         if let Some(index) = self.standing().or(self.is_unused(0).then_some(0)) {
             return Ok(index);
         }
@@ -93,7 +93,7 @@ impl Chooser<'_> {
 
 impl Wallet {
     /// Addresses to be paid at: the usual ones, or with `fresh` or `index` ones for a single payer.
-    pub fn addresses(&mut self, request: Receive) -> Result<Addresses, Error> {
+    pub fn addresses(&mut self, request: Receive) -> Result<Addresses> {
         let Receive { fresh, index, only, ref label, resume_from } = request;
         let is_for_payer = fresh || index.is_some();
         if label.is_some() && !is_for_payer {
@@ -117,7 +117,7 @@ impl Wallet {
         self.hand_out(request)
     }
 
-    fn hand_out(&mut self, request: Receive) -> Result<Addresses, Error> {
+    fn hand_out(&mut self, request: Receive) -> Result<Addresses> {
         let Receive { fresh, index, only, label, resume_from } = request;
         let label = read_label(&label.unwrap_or_default()).map_err(Error::BadRequest)?;
         let resumes_from = resume_from.or(self.is_new_to_its_signer().then_some(0));

@@ -2,7 +2,7 @@
 //!
 //! Nothing tells a disk image that it is a copy, so only the owner's word lets a file enforce bare keys.
 
-use crate::base::{Error, Ledger};
+use crate::base::{Error, Ledger, Result};
 use crate::facts::Known;
 use crate::storage::Record;
 use crate::wallet::Wallet;
@@ -45,7 +45,7 @@ impl Wallet {
 
     /// Takes the owner's word that every other copy is gone and has no order left to be mined, and that
     /// this disk is never copied or rolled back.
-    pub fn declare_only_copy(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+    pub fn declare_only_copy(&mut self, ledger: &dyn Ledger) -> Result<()> {
         ledger.is_synced().then_some(()).ok_or(Error::Unsynced)?;
         self.record(Record::OnlyCopy { height: ledger.block().height });
         self.record(Record::BareKeysAllowed);

@@ -4,7 +4,9 @@
 use bitcoin::{Amount, OutPoint, ScriptBuf, TapSighashType, Transaction, TxIn, Witness};
 use kestrel_ledger::{Payload, Tokens, find_nonce};
 
-use crate::base::{Error, FALLBACK_FEE_KVB, Fee, Network, input, output, per_kvb, transaction};
+use crate::base::{
+    Error, FALLBACK_FEE_KVB, Fee, Network, Result, input, output, per_kvb, transaction,
+};
 use crate::keys::{Branch, KeyId, Seed, Signer, Unsigned};
 
 const FUNDING: KeyId = KeyId { branch: Branch::Coin, index: 0 };
@@ -39,7 +41,7 @@ impl Issuer {
         deposits: &[(OutPoint, Amount)],
         supply: Tokens,
         per_vbyte: Option<f64>,
-    ) -> Result<Transaction, Error> {
+    ) -> Result<Transaction> {
         let rate = per_vbyte.map_or(Ok(FALLBACK_FEE_KVB), per_kvb)?;
         let witness = Witness::from_slice(&[[0; SIGNATURE_BYTES]]);
         let sized = |(from, _): &(_, _)| TxIn { witness: witness.clone(), ..input(*from) };

@@ -6,7 +6,7 @@ use bitcoin::{Script, ScriptBuf, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ImportedLabels, Label};
-use crate::base::{Destination, Error, MAX_LABEL_CHARS, MAX_LABELS_FILE_BYTES, one_line};
+use crate::base::{Destination, Error, MAX_LABEL_CHARS, MAX_LABELS_FILE_BYTES, Result, one_line};
 use crate::intents::{EarlierPayer, Labelled, Text};
 use crate::storage::Record;
 use crate::wallet::{Report, Wallet};
@@ -41,7 +41,7 @@ fn shortened(text: &str) -> String {
 
 impl Wallet {
     /// Sets or removes a label, and gives it as it is kept.
-    pub fn set_label(&mut self, Label { address, item, label }: Label) -> Result<Label, Error> {
+    pub fn set_label(&mut self, Label { address, item, label }: Label) -> Result<Label> {
         let label = read_label(&label).map_err(Error::BadRequest)?;
         let (subject, token_address) = match (address, item) {
             (Some(address), None) => self.report().labelled_address(&address)?,
@@ -95,7 +95,7 @@ impl Wallet {
     }
 
     /// Adds the labels of a BIP329 file, and replaces none. A file with a bad line adds nothing.
-    pub fn import_labels(&mut self, file: &str) -> Result<ImportedLabels, Error> {
+    pub fn import_labels(&mut self, file: &str) -> Result<ImportedLabels> {
         if file.len() > MAX_LABELS_FILE_BYTES {
             let most = MAX_LABELS_FILE_BYTES >> 20;
             return Err(Error::BadRequest(format!("a file of labels has at most {most} MiB")));
@@ -147,7 +147,7 @@ impl Report<'_> {
         }
     }
 
-    fn labelled_address(&self, address: &str) -> Result<(Labelled, Option<String>), Error> {
+    fn labelled_address(&self, address: &str) -> Result<(Labelled, Option<String>)> {
         Ok(match self.network.destination(address)? {
             Destination::Coin(script) => (Labelled::Script(script), None),
             Destination::Tokens(owner) => {

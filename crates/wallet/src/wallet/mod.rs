@@ -30,14 +30,14 @@ pub use self::quote::*;
 pub use self::reports::*;
 pub use self::sync::*;
 use crate::api::{Change, Info};
-use crate::base::{Error, Network, ProviderKey, RunId};
+use crate::base::{Error, Network, ProviderKey, Result, RunId};
 use crate::facts::{Entries, Facts, Followed, Graph, Provenance, Verdicts};
 use crate::history::{Listings, Memo, Reader};
 use crate::intents::{
     Activities, Activity, Batches, Endings, Labels, LimitOrders, Part, Postings, Requests,
 };
 use crate::keys::{Custody, DerivedKeys, Handouts, KeyId, Keychain, Signer, Vault};
-use crate::plans::{Purse, Run, Waiting};
+use crate::plans::{Canceller, Purse, Run, Waiting};
 use crate::storage::{Record, encode_write};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
@@ -120,6 +120,10 @@ impl Wallet {
     fn purse(&self) -> Purse<'_> {
         let Self { waiting, run, .. } = self;
         Purse { listings: self.listings(), waiting, run, has_seed: self.vault().is_ok() }
+    }
+
+    fn canceller(&self) -> Canceller<'_> {
+        self.purse().canceller()
     }
 
     fn maker(&self) -> Maker<'_> {
@@ -348,7 +352,7 @@ impl Wallet {
     fn is_only_of_quotes(&self, record: &Record) -> bool {
         match *record {
             Record::Changed { id, .. } | Record::Abandoned { id } | Record::Agreed { id, .. } => {
-                self.activities.get(id).is_ok_and(|item| item.txs.is_empty())
+                self.activities.is(id, |item| item.txs.is_empty())
             }
             Record::Posted { .. } | Record::Withdrawn { .. } | Record::Stopped { .. } => true,
             _ => false,
@@ -367,7 +371,7 @@ impl Wallet {
     }
 
     /// Opening it is slow, so a driver does that elsewhere and then calls [`Wallet::unlock`].
-    pub fn vault(&self) -> Result<&Vault, Error> {
+    pub fn vault(&self) -> Result<&Vault> {
         self.custody.vault()
     }
 
@@ -383,7 +387,7 @@ impl Wallet {
         }
     }
 
-    pub fn unlock(&mut self, signer: Signer) -> Result<(), Error> {
+    pub fn unlock(&mut self, signer: Signer) -> Result<()> {
         if !self.keys.belongs_to(&signer) {
             return Err(Error::BadFile("its seed does not match its public keys".into()));
         }
@@ -411,6 +415,7 @@ impl Wallet {
     }
 
     pub fn info(&self) -> Info {
+        let report = self.report();
         Info {
             watch_only: self.vault().is_err(),
             encrypted: self.is_encrypted(),
@@ -419,14 +424,14 @@ impl Wallet {
             held: false,
             words_backed_up: self.custody.words_backed_up(),
             has_extension: self.custody.has_extension(),
-            restored: self.facts().coverage().first.is_some(),
+            restored: report.coverage().first.is_some(),
             other_copy: self.sign_of_other_copy(),
             takes_bare_keys: self.takes_bare_keys(),
             block: self.search.tip(),
             scanned: self.search.searched(),
             rescanning_from: self.search.rescanning_from(),
-            gaps: self.report().gaps(),
-            fee_rate: self.facts().fee_estimate() as f64 / 1000.0,
+            gaps: report.gaps(),
+            fee_rate: report.fee_estimate() as f64 / 1000.0,
             descriptors: self.keys.descriptors(self.network.coin_type),
             offers_without_reserve: self.offers_without_reserve(),
             old_descriptors: self.keys.accounts.is_none(),

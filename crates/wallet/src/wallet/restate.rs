@@ -62,8 +62,7 @@ impl Wallet {
 
     /// Announces again the items whose kind and legs have become known, unless a new state does that.
     fn announce_read(&mut self) {
-        let is_unread =
-            |id| self.activities.get(id).is_ok_and(|item| self.reader().is_unread(item));
+        let is_unread = |id| self.activities.is(id, |item| self.reader().is_unread(item));
         let Some(unread) = &self.activities.unread else {
             // A search that has gone back also makes items unread whose events had their kinds.
             let has_gone_back =
@@ -75,11 +74,7 @@ impl Wallet {
         for id in Vec::from_iter(unread.iter().copied().filter(|&id| !is_unread(id))) {
             self.activities.unread.get_or_insert_default().remove(&id);
             self.activities.stale.insert(id);
-            if self
-                .activities
-                .get(id)
-                .is_ok_and(|it| it.state == Some(self.reader().state_of(it).0))
-            {
+            if self.activities.is(id, |it| it.state == Some(self.reader().state_of(it).0)) {
                 self.announce_again(id);
             }
         }

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use bitcoin::bip32::Xpub;
 use kestrel_search::{OlderFindings, Search, trail_of};
 
-use crate::base::{COMPACTED_CHANGES, Error, Ledger, MAX_EVENTS, Network, QUOTE_CHANGE_BYTES};
+use crate::base::{
+    COMPACTED_CHANGES, Error, Ledger, MAX_EVENTS, Network, QUOTE_CHANGE_BYTES, Result,
+};
 use crate::facts::{Entries, Followed, Graph, Provenance, Verdicts};
 use crate::history::Memo;
 use crate::intents::{Activities, Batches, Endings, Labels, LimitOrders, Postings, Requests};
@@ -34,7 +36,7 @@ impl Wallet {
     }
 
     /// A watch-only wallet that is yet to be saved, from any text that holds its five descriptors.
-    pub fn watch(network: Network, descriptors: &str) -> Result<Self, Error> {
+    pub fn watch(network: Network, descriptors: &str) -> Result<Self> {
         let PublicKeys { branches: public, accounts, master } =
             read_descriptors(descriptors, network.coin_type).map_err(Error::BadDescriptors)?;
         let mut wallet = Self::born(network, None, public);
@@ -65,7 +67,7 @@ impl Wallet {
     }
 
     /// Rebuilds a wallet from all that [`Wallet::save`] has written. It is locked, if it can be.
-    pub fn open(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
+    pub fn open(network: Network, writes: &[Vec<u8>]) -> Result<Self> {
         Self::reopen(network, writes, None)
     }
 
@@ -75,7 +77,7 @@ impl Wallet {
         network: Network,
         writes: &[Vec<u8>],
         earlier: Option<&DerivedKeys>,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let (first, rest) = writes.split_first().ok_or(Error::NoWallet)?;
         let mut records = decode_write(first)?.into_iter();
         let (made_for, vault, public) = match records.next() {
@@ -113,7 +115,7 @@ impl Wallet {
     }
 
     /// Opens a backup. The wallet may have been used since, so it signs nothing until it has caught up.
-    pub fn restore(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
+    pub fn restore(network: Network, writes: &[Vec<u8>]) -> Result<Self> {
         let mut wallet = Self::open(network, writes)?;
         wallet.rescan(u32::MAX);
         wallet.record(Record::Copied);
@@ -159,10 +161,7 @@ impl Wallet {
 
     /// Fewer writes that open as the same wallet, events and cursors included. `writes` must be all that
     /// it has saved. It wants no other compaction for a while, whether or not these come to be stored.
-    pub fn compact<'a>(
-        &mut self,
-        writes: &'a [impl AsRef<[u8]>],
-    ) -> Result<Vec<Cow<'a, [u8]>>, Error> {
+    pub fn compact<'a>(&mut self, writes: &'a [impl AsRef<[u8]>]) -> Result<Vec<Cow<'a, [u8]>>> {
         assert!(self.unsaved.is_empty(), "a wallet is saved before it is compacted");
         self.postings.changes = 0;
         compact(writes, self.activities.events.dropped())

@@ -4,7 +4,7 @@
 
 use kestrel_ledger::trim_paste;
 
-use crate::base::{Asset, Error, excerpt, on_line, split};
+use crate::base::{Asset, Error, Result, excerpt, on_line, split};
 
 const TOKEN_UNITS: &str = "kst token tokens";
 const COIN_UNITS: &str = "coin coins ltc btc litecoin litecoins bitcoin bitcoins";
@@ -86,7 +86,7 @@ pub(crate) struct Heading {
 impl Heading {
     /// Of the numbered `lines`, the last that has columns names them, and the others are titles. The
     /// payees' lines begin with `indent` empty cells, and `is_spaced` says that only spaces part theirs.
-    pub fn read(lines: &[(&str, usize)], indent: usize, is_spaced: bool) -> Result<Self, Error> {
+    pub fn read(lines: &[(&str, usize)], indent: usize, is_spaced: bool) -> Result<Self> {
         let mut heading = Self::default();
         let columns = lines.iter().rev().find_map(|&(line, at)| Some((columns(line, indent)?, at)));
         let spaced = || {
@@ -115,12 +115,12 @@ impl Heading {
         Ok(heading)
     }
 
-    pub fn require_unit(&self, asset: Asset) -> Result<(), Error> {
+    pub fn require_unit(&self, asset: Asset) -> Result<()> {
         Self::require_first_named(&[&self.column, &self.stated, &self.mentioned], asset)?;
         Self::require_first_named(&[&self.column, &self.first_cell], asset)
     }
 
-    fn require_first_named(places: &[&Named], asset: Asset) -> Result<(), Error> {
+    fn require_first_named(places: &[&Named], asset: Asset) -> Result<()> {
         let Some(named) = places.iter().find(|it| it.tokens || it.coin) else { return Ok(()) };
         let unit = if named.tokens { Asset::TOKEN } else { Asset::COIN };
         let cause = match named.tokens && named.coin {
@@ -141,7 +141,7 @@ impl Heading {
     }
 
     /// The same holds for a heading with no cells under it, as in `Amount, mLTC`.
-    pub fn require_only_notes(&self) -> Result<(), Error> {
+    pub fn require_only_notes(&self) -> Result<()> {
         let other = self.further.iter().find(|it| !words(it).is_empty() && !names_notes(it));
         other.map_or(Ok(()), |unit| Err(other_unit(self.line, unit)))
     }

@@ -6,21 +6,21 @@ use kestrel_ledger::trim_paste;
 
 pub(crate) use self::heading::*;
 use crate::api::{Payee, Units};
-use crate::base::{Asset, Error, Network, refusal};
+use crate::base::{Asset, Error, Network, Result, refusal};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', ' '];
 /// No address is shorter.
 const LEAST_ADDRESS_CHARS: usize = 25;
 
-type ReadAmount = fn(&str, Asset) -> Result<Units, Error>;
+type ReadAmount = fn(&str, Asset) -> Result<Units>;
 
 impl Network {
     /// Reads lines of an address and an amount in whole tokens or coins. Leading lines with no digit are headings.
-    pub fn read_payees(&self, list: &str) -> Result<Vec<Payee>, Error> {
+    pub fn read_payees(&self, list: &str) -> Result<Vec<Payee>> {
         self.read_list(list, read_exact_amount)
     }
 
-    fn read_list(&self, list: &str, read_amount: ReadAmount) -> Result<Vec<Payee>, Error> {
+    fn read_list(&self, list: &str, read_amount: ReadAmount) -> Result<Vec<Payee>> {
         let list = list.replace("\r\n", "\n");
         let lines = list.split(['\r', '\n']).zip(1..);
         if let Some((_, number)) = lines.clone().find(|(line, _)| ends_within_cell(line)) {
@@ -48,17 +48,12 @@ impl Network {
     }
 
     /// The same without the headings or doubts about rounding, only to recognise an order that has been placed.
-    pub fn read_paid_list(&self, list: &str) -> Result<Vec<Payee>, Error> {
+    pub fn read_paid_list(&self, list: &str) -> Result<Vec<Payee>> {
         let top = list.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
         self.read_list(&list[top.rfind(['\r', '\n']).unwrap_or(0)..], read_amount)
     }
 
-    fn read_payee(
-        &self,
-        line: &str,
-        heading: &Heading,
-        read_amount: ReadAmount,
-    ) -> Result<Payee, Error> {
+    fn read_payee(&self, line: &str, heading: &Heading, read_amount: ReadAmount) -> Result<Payee> {
         let bad = || {
             Error::BadRequest("write an address and an amount, and nothing more but in columns with a heading such as `name` or `note`".into())
         };
@@ -125,7 +120,7 @@ fn has_stray_quotes(text: &str, cell: &str) -> bool {
 
 /// A spreadsheet pads or rounds to the digits that it shows, which are three or more. If the last is
 /// not padding, and is worth more than the smallest unit, then further ones may have been lost.
-fn read_exact_amount(cell: &str, asset: Asset) -> Result<Units, Error> {
+fn read_exact_amount(cell: &str, asset: Asset) -> Result<Units> {
     let amount = read_amount(cell, asset)?;
     let shown = cell.split_once("E-").map_or("", |(digits, _)| digits);
     let digits = shown.matches(|c: char| c.is_ascii_digit()).count();
@@ -140,7 +135,7 @@ fn read_exact_amount(cell: &str, asset: Asset) -> Result<Units, Error> {
 }
 
 /// Spreadsheets write small numbers as `5.00E-05`.
-fn read_amount(cell: &str, asset: Asset) -> Result<Units, Error> {
+fn read_amount(cell: &str, asset: Asset) -> Result<Units> {
     let scientific = trim_paste(cell).split_once(['e', 'E']).and_then(|(digits, exponent)| {
         let (first, rest) = digits.split_once(['.', ',']).unwrap_or((digits, ""));
         let is_digits = first.len() == 1 && format!("{first}{rest}").parse::<u128>().is_ok();

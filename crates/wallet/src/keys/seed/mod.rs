@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use crate::base::{Error, KDF_MEMORY_MIB, KDF_PASSES};
+use crate::base::{Error, KDF_MEMORY_MIB, KDF_PASSES, Result};
 
 /// A mnemonic and its optional BIP39 passphrase, here called the extension.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Seed {
 
     /// Reads words as people keep them: in any case, numbered or not, with any separators, cut to
     /// four letters as on metal backups, and among labels and notes. It refuses rather than guess.
-    pub fn from_words(text: &str, extension: &str) -> Result<Self, Error> {
+    pub fn from_words(text: &str, extension: &str) -> Result<Self> {
         if crate::keys::is_one(text) {
             let cause = "it is a backup; choose \"From a backup\" on the page, or give it to the API as `backup`";
             return Err(Error::BadSeed(cause.into()));
@@ -83,12 +83,7 @@ pub struct Vault {
 
 impl Vault {
     /// `salt` must be fresh randomness.
-    pub fn seal(
-        seed: &Seed,
-        passphrase: &str,
-        memory_mib: u32,
-        salt: [u8; 24],
-    ) -> Result<Self, Error> {
+    pub fn seal(seed: &Seed, passphrase: &str, memory_mib: u32, salt: [u8; 24]) -> Result<Self> {
         let memory_mib = if passphrase.is_empty() { 0 } else { checked_memory(memory_mib)? };
         let mut vault = Self { memory_mib, salt, sealed: Vec::new() };
         let plain = Zeroizing::new(postcard::to_stdvec(seed).expect("a seed always encodes"));
@@ -98,7 +93,7 @@ impl Vault {
     }
 
     /// Slow on purpose, and as hungry for memory as `seal` was told to be.
-    pub fn open(&self, passphrase: &str) -> Result<Seed, Error> {
+    pub fn open(&self, passphrase: &str) -> Result<Seed> {
         let plain = self.cipher(passphrase)?.decrypt(&self.salt.into(), self.sealed.as_slice());
         let plain = Zeroizing::new(plain.map_err(|_| Error::WrongPassphrase)?);
         postcard::from_bytes::<Seed>(&plain)
@@ -116,7 +111,7 @@ impl Vault {
         self.is_encrypted().then_some(self.memory_mib)
     }
 
-    fn cipher(&self, passphrase: &str) -> Result<XChaCha20Poly1305, Error> {
+    fn cipher(&self, passphrase: &str) -> Result<XChaCha20Poly1305> {
         let mut key = Zeroizing::new([0; 32]);
         if self.is_encrypted() {
             // Keyboards differ in how they compose accents.
@@ -131,7 +126,7 @@ impl Vault {
     }
 }
 
-fn checked_memory(mib: u32) -> Result<u32, Error> {
+fn checked_memory(mib: u32) -> Result<u32> {
     let (low, high) = KDF_MEMORY_MIB.into_inner();
     KDF_MEMORY_MIB.contains(&mib).then_some(mib).ok_or_else(|| {
         Error::BadRequest(format!("key stretching takes {low} to {high} MiB, not {mib}"))

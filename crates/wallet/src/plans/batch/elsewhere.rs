@@ -3,14 +3,14 @@
 use bitcoin::{OutPoint, Txid};
 
 use crate::api::Payee;
-use crate::base::{Error, items};
+use crate::base::{Error, Result, items};
 use crate::intents::{Batch, Role};
 use crate::plans::{KeyLine, MAY_YET_BE_MINED, Purse};
 
 impl KeyLine<'_> {
     /// The batch that another copy has placed with the key. It refuses while the wallet knows only
     /// the first of its transactions, or can't tell which items will have them.
-    pub(crate) fn batch_elsewhere(&self, payees: &[Payee]) -> Result<Option<Batch>, Error> {
+    pub(crate) fn batch_elsewhere(&self, payees: &[Payee]) -> Result<Option<Batch>> {
         let path = self.parts_from(self.named, false);
         let is_signed_here = |txid: &Txid| self.purse.graph.txs[txid].made.is_some();
         let Some(&last) = path.last().filter(|_| !path.iter().all(is_signed_here)) else {

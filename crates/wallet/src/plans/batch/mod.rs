@@ -14,12 +14,12 @@ pub(crate) use self::elsewhere::*;
 pub(crate) use self::versions::*;
 use crate::api::{Kind, Payee};
 use crate::base::{
-    Destination, Error, Fee, Ledger, MAX_CLUSTER, MAX_COIN, MAX_PAYEES, MAX_PAYLOAD_BYTES,
-    MAX_RELAYED_CHAIN_VBYTES, amount, spends, value_of,
+    Destination, Error, Fee, MAX_CLUSTER, MAX_COIN, MAX_PAYEES, MAX_PAYLOAD_BYTES,
+    MAX_RELAYED_CHAIN_VBYTES, Result, amount, spends, value_of,
 };
 use crate::facts::cluster;
 use crate::keys::Branch;
-use crate::plans::{Draft, Plan, Planner, Purse, Series, Spendable, made_up};
+use crate::plans::{Draft, Gate, Plan, Planner, Purse, Series, Spendable, made_up};
 
 /// The transactions that follow a plan's own. They spend its change, and so are planned once it has its txid.
 #[derive(Default)]
@@ -40,23 +40,17 @@ pub(crate) struct Parts {
 }
 
 impl Parts {
-    pub fn append_to(
-        self,
-        series: &mut Series,
-        purse: &Purse,
-        ledger: &dyn Ledger,
-        key: Option<&str>,
-    ) -> Result<(), Error> {
+    pub fn append_to(self, series: &mut Series, gate: &Gate, key: Option<&str>) -> Result<()> {
         let (rate, mut payees, mut tokens) = (series.first().plan.funded.rate, self.first, None);
         for draft in self.drafts {
             // A part's token change follows its payments.
-            tokens = series.last().output(purse, payees).filter(|it| it.tokens > 0).or(tokens);
-            let coin = series.last().change(purse).expect("every part has change");
-            let (mut plan, _) = plan_later_part(purse, &draft, (tokens, coin), rate)?;
+            tokens = series.last().output(gate, payees).filter(|it| it.tokens > 0).or(tokens);
+            let coin = series.last().change(gate).expect("every part has change");
+            let (mut plan, _) = plan_later_part(gate, &draft, (tokens, coin), rate)?;
             let psbt = &mut plan.funded.psbt;
-            purse.put_tag(psbt, &purse.continuation(), Some(coin.outpoint))?;
-            key.map_or(Ok(()), |key| purse.put_tag(psbt, &purse.tagger(key), None))?;
-            series.push(purse, ledger, plan)?;
+            gate.put_tag(psbt, &gate.continuation(), Some(coin.outpoint))?;
+            key.map_or(Ok(()), |key| gate.put_tag(psbt, &gate.tagger(key), None))?;
+            series.push(gate, plan)?;
             payees = draft.outputs.len();
         }
         Ok(())
@@ -69,7 +63,7 @@ fn tokens_in(draft: &Draft) -> u64 {
 
 impl Purse<'_> {
     /// Shares the payees out among transactions, in order. Every copy does so alike, whatever it holds.
-    pub fn pack(&self, payees: &[Payee]) -> Result<Vec<Draft>, Error> {
+    pub fn pack(&self, payees: &[Payee]) -> Result<Vec<Draft>> {
         if !(1..=MAX_PAYEES).contains(&payees.len()) {
             return Err(Error::BadRequest(format!("one order pays 1 to {MAX_PAYEES} payees")));
         }
@@ -97,11 +91,7 @@ impl Purse<'_> {
     }
 
     /// Gives the payee's output. Tokens go first, since a transfer with none on output 0 reads as a swap.
-    fn add_payee(
-        &self,
-        draft: &mut Draft,
-        Payee { to, amount: units }: &Payee,
-    ) -> Result<usize, Error> {
+    fn add_payee(&self, draft: &mut Draft, Payee { to, amount: units }: &Payee) -> Result<usize> {
         let (vout, payment) = match self.network.destination(to)? {
             Destination::Tokens(owner) => {
                 let vout = draft.amounts.len();
@@ -127,7 +117,7 @@ impl Purse<'_> {
 
 impl Planner<'_> {
     /// The first transaction, with the others in its `later`.
-    pub fn plan_batch(&self, payees: &[Payee]) -> Result<Plan, Error> {
+    pub fn plan_batch(&self, payees: &[Payee]) -> Result<Plan> {
         let (mut drafts, funds) = (self.pack(payees)?, self.funds());
         let tokens = drafts.iter().map(tokens_in).sum();
         let (count, first) = (drafts.len(), drafts.remove(0));
@@ -168,7 +158,7 @@ fn plan_part(
     coins: Vec<Spendable>,
     reserve: u64,
     fee: Fee,
-) -> Result<(Plan, u64), Error> {
+) -> Result<(Plan, u64)> {
     let (paid_tokens, paid_coin) = (tokens_in(&draft), value_of(&draft.outputs));
     purse.give_tokens(&mut draft, tokens, paid_tokens);
     purse.spend(&mut draft, change.as_slice());
@@ -185,19 +175,14 @@ fn plan_later_part(
     draft: &Draft,
     (tokens, coin): (Option<Spendable>, Spendable),
     rate: u64,
-) -> Result<(Plan, u64), Error> {
+) -> Result<(Plan, u64)> {
     let tokens = tokens.filter(|_| tokens_in(draft) > 0);
     plan_part(purse, draft.clone(), (tokens.as_slice(), Some(coin)), Vec::new(), 0, Fee::at(rate))
 }
 
 /// The base coin that the later transactions need of the first one's change, and their size. They are
 /// funded for this from made-up change, which has `tokens`.
-fn needs_of(
-    purse: &Purse,
-    drafts: &[Draft],
-    mut tokens: u64,
-    rate: u64,
-) -> Result<(u64, u64), Error> {
+fn needs_of(purse: &Purse, drafts: &[Draft], mut tokens: u64, rate: u64) -> Result<(u64, u64)> {
     let dust = purse.network.dust;
     let change = |vout, branch, value, tokens| {
         Spendable::unconfirmed(made_up(vout), purse.keys.next(branch), value, tokens)

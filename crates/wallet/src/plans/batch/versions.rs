@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Psbt, Txid};
 
-use crate::base::{Error, Fee, Ledger, Net, OUTPUT_VBYTES, output, value_of};
+use crate::base::{Fee, Net, OUTPUT_VBYTES, Result, output, value_of};
 use crate::intents::{Item, Role};
 use crate::keys::Branch;
-use crate::plans::{Draft, Funded, Later, Plan, Planner, Purse, Series};
+use crate::plans::{Draft, Funded, Gate, Later, Plan, Planner, Purse, Series};
 
 /// A later part, still on the inputs of its old version.
 struct Version {
@@ -38,41 +38,31 @@ impl Later {
 
 impl Versions {
     /// Moves each onto the new version of the part before it.
-    pub fn append_to(
-        self,
-        series: &mut Series,
-        purse: &Purse,
-        ledger: &dyn Ledger,
-    ) -> Result<(), Error> {
+    pub fn append_to(self, series: &mut Series, gate: &Gate) -> Result<()> {
         // The place in the series of each old part's new version.
         let (rate, mut renewed) = (series.first().plan.funded.rate, BTreeMap::new());
         for Version { id, old, line, mut draft, least, fee } in self.0 {
-            let change = series.last().change(purse).expect("every part has change");
+            let change = series.last().change(gate).expect("every part has change");
             renewed.insert(line.txid, series.steps().len() - 1);
             for (input, prevout) in &mut draft.inputs {
                 let from = match input.previous_output {
                     from if from == line => change,
-                    OutPoint { txid, vout } if let Some(&new) = renewed.get(&txid) => series
-                        .steps()[new]
-                        .output(purse, vout as usize)
-                        .expect("versions pay alike"),
+                    OutPoint { txid, vout } if let Some(&new) = renewed.get(&txid) => {
+                        series.steps()[new].output(gate, vout as usize).expect("versions pay alike")
+                    }
                     _ => continue,
                 };
-                *input = purse.network.input(from.outpoint);
-                *prevout = output(from.value, purse.keys.script(from.key));
+                *input = gate.network.input(from.outpoint);
+                *prevout = output(from.value, gate.keys.script(from.key));
             }
             let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
             let left = brought - value_of(&draft.outputs) - fee;
-            let left = output(left, purse.keys.next_script(Branch::CoinChange));
-            let mut psbt = draft.finish(Some(left), purse.network.mark)?;
-            purse.put_tag(&mut psbt, &purse.continuation(), Some(change.outpoint))?;
-            purse.keep_key_of_list(&mut psbt, id, old)?;
+            let left = output(left, gate.keys.next_script(Branch::CoinChange));
+            let mut psbt = draft.finish(Some(left), gate.network.mark)?;
+            gate.put_tag(&mut psbt, &gate.continuation(), Some(change.outpoint))?;
+            gate.keep_key_of_list(&mut psbt, id, old)?;
             let funded = Funded { psbt, fee, rate, change: true };
-            series.push(
-                purse,
-                ledger,
-                Plan { least, ..Plan::of(Item::Old(id), Role::Deal, funded) },
-            )?;
+            series.push(gate, Plan { least, ..Plan::of(Item::Old(id), Role::Deal, funded) })?;
         }
         Ok(())
     }
@@ -85,7 +75,7 @@ impl Planner<'_> {
         &self,
         (id, mut txid): (u64, Txid),
         rate: u64,
-    ) -> Result<(Later, Option<u64>), Error> {
+    ) -> Result<(Later, Option<u64>)> {
         let (_, batch) = self.batches.of(id).unwrap_or_default();
         let mut versions = Vec::new();
         for &id in batch.iter().skip_while(|&&part| part != id).skip(1) {
@@ -115,7 +105,7 @@ impl Planner<'_> {
 
 impl Purse<'_> {
     /// Gives a part's new version the tag of the list's key, if the `old` one has it and the new one lacks it.
-    pub fn keep_key_of_list(&self, psbt: &mut Psbt, id: u64, old: Txid) -> Result<(), Error> {
+    pub fn keep_key_of_list(&self, psbt: &mut Psbt, id: u64, old: Txid) -> Result<()> {
         let first = self.batches.of(id).map(|(_, items)| items[0]);
         let keys = first.into_iter().flat_map(|first| self.requests.bound_to(first));
         for tagger in keys.map(|key| self.tagger(key)) {

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, TxIn, TxOut, Txid};
 use kestrel_ledger::Tokens;
 
-use crate::base::{Error, Fee, RENEWAL_FEE_FACTOR, items, spends};
+use crate::base::{Error, Fee, RENEWAL_FEE_FACTOR, Result, items, spends};
 use crate::facts::{Known, Lineage, ancestry, progeny};
 use crate::intents::Threat;
 use crate::plans::{Canceller, Draft, Funded, Spendable};
 
 /// Prices a cancellation, whose inputs decide what it replaces.
-type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee, Error>;
+type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee>;
 
 /// What one of the wallet's outputs rests on, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,7 +42,7 @@ impl Canceller<'_> {
 
     /// Takes back the inputs of a transaction. It leaves out those that could sink the
     /// cancellation, as far as the others do for all of `threats`.
-    pub fn draft_rival(&self, txid: Txid, threats: &[Threat]) -> Result<Draft, Error> {
+    pub fn draft_rival(&self, txid: Txid, threats: &[Threat]) -> Result<Draft> {
         let [sound, removed, any] =
             [Basis::Sound, Basis::Removed, Basis::Doubtful].map(|it| self.inputs_of(txid, it));
         let shuts_out = |threat: &Threat| {
@@ -192,11 +192,7 @@ impl Canceller<'_> {
 
     /// A cancellation can't wait for a block, so what its own inputs can't pay comes from the safest
     /// coin there is. That may rest on nothing doubtful, unless the cancellation's other inputs do too.
-    pub(super) fn fund_cancellation(
-        &self,
-        draft: &Draft,
-        price: Pricing<'_>,
-    ) -> Result<Funded, Error> {
+    pub(super) fn fund_cancellation(&self, draft: &Draft, price: Pricing<'_>) -> Result<Funded> {
         let doubts = self.view().doubts(draft.spends().map(|from| from.txid));
         let evicted = self.graph.evicted_by(draft.spends());
         let ancestors = Lineage::of(self.graph, draft.spends(), &[]);

@@ -2,7 +2,9 @@
 
 use bitcoin::Txid;
 
-use crate::base::{BUDGET_SHARE, Error, FEE_RATE_KVB, FEE_REDUCTIONS, Fee, RENEWAL_FEE_FACTOR};
+use crate::base::{
+    BUDGET_SHARE, Error, FEE_RATE_KVB, FEE_REDUCTIONS, Fee, RENEWAL_FEE_FACTOR, Result,
+};
 use crate::facts::whole_fee;
 use crate::intents::Role;
 use crate::plans::{Canceller, Draft, Funded};
@@ -30,7 +32,7 @@ impl Canceller<'_> {
         id: u64,
         draft: &Draft,
         reserve: Option<Funded>,
-    ) -> Result<Funded, Error> {
+    ) -> Result<Funded> {
         let (item, least) = (self.activities.get(id)?, *FEE_RATE_KVB.start());
         let outbidding = |is_rival: &dyn Fn(Txid) -> bool| {
             self.fund_cancellation(draft, &|draft| match allowance {
@@ -79,7 +81,7 @@ impl Canceller<'_> {
 
     /// For a live swap, a taker may pay its own fee again, and a maker what is left of its quote's fee
     /// budget. Neither pays more than the swap does, and so neither can replace it.
-    pub(super) fn allowance(&self, id: u64, ordered: Option<u64>) -> Result<Allowance, Error> {
+    pub(super) fn allowance(&self, id: u64, ordered: Option<u64>) -> Result<Allowance> {
         let item = self.activities.get(id)?;
         let swap = self.read(item).version(Role::Deal).filter(|_| item.negotiation.is_some());
         let Some((_, swap)) = swap else {
@@ -102,7 +104,7 @@ impl Canceller<'_> {
 
     /// The allowance of any other item, once its owner has also agreed to `fee`. It is in proportion to
     /// the fees that were agreed, or to the price. Ending an offer is worth up to its whole price.
-    pub fn most_for_renewal(&self, id: u64, fee: u64) -> Result<u64, Error> {
+    pub fn most_for_renewal(&self, id: u64, fee: u64) -> Result<u64> {
         let item = self.activities.get(id)?;
         let deals = item.versions(self.graph, Role::Deal);
         let fees = deals.filter_map(|(_, known)| Some(known.made.as_ref()?.fee));

@@ -17,7 +17,7 @@ use bitcoin::{OutPoint, Txid};
 
 use self::fees::Allowance;
 pub(crate) use self::parts::Recall;
-use crate::base::{Error, rests_on, spends};
+use crate::base::{Error, Result, rests_on, spends};
 use crate::intents::{Item, Role, Threat};
 use crate::plans::{Draft, Funded, Plan, Purse, Spendable};
 
@@ -53,7 +53,7 @@ impl Canceller<'_> {
         (id, lot): (u64, Option<OutPoint>),
         draft: &Draft,
         allowance: Allowance,
-    ) -> Result<Plan, Error> {
+    ) -> Result<Plan> {
         let funded =
             self.fund_within(allowance, id, draft, lot.and_then(|lot| self.spend_reserve(lot)))?;
         let taken = spends(&funded.psbt.unsigned_tx);
@@ -63,7 +63,7 @@ impl Canceller<'_> {
     }
 
     /// It leaves an offer's opening alone, and so stops nothing that the owner was not told of.
-    pub fn plan_unasked(&self, id: u64, threat: Threat, rate: Option<u64>) -> Result<Plan, Error> {
+    pub fn plan_unasked(&self, id: u64, threat: Threat, rate: Option<u64>) -> Result<Plan> {
         let draft = match threat.lot {
             Some(lot) => self.draft_withdrawal(lot),
             None => self.draft_rival(threat.txid, &[threat])?,

@@ -5,7 +5,7 @@ use bitcoin::OutPoint;
 use super::Allowance;
 use super::draft::Basis;
 use crate::api::State;
-use crate::base::{Error, coin};
+use crate::base::{Error, Result, coin};
 use crate::intents::{Activity, Role, Threat};
 use crate::plans::{Canceller, Plan};
 
@@ -19,7 +19,7 @@ pub(super) enum Opening {
 
 impl Canceller<'_> {
     /// It leaves a sound opening, and all that rests on it, alone, unless that chain has no room for a child.
-    pub fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
+    pub fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan> {
         let plan = self.plan_ordered(id, Opening::Keep, rate)?;
         match self.check_chain(&plan.funded.psbt.unsigned_tx, &[]) {
             Ok(_) => Ok(plan),
@@ -28,7 +28,7 @@ impl Canceller<'_> {
     }
 
     /// The version or the lot that a cancellation is to race. It refuses an item that can't be cancelled.
-    pub fn threat_to_cancel(&self, id: u64) -> Result<Threat, Error> {
+    pub fn threat_to_cancel(&self, id: u64) -> Result<Threat> {
         let activity = self.activities.get(id)?;
         let (state, _) = self.assess(activity);
         let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
@@ -60,7 +60,7 @@ impl Canceller<'_> {
         id: u64,
         opening: Opening,
         rate: Option<u64>,
-    ) -> Result<Plan, Error> {
+    ) -> Result<Plan> {
         let (item, threat) = (self.activities.get(id)?, self.threat_to_cancel(id)?);
         let allowance = Allowance::Previewed(rate);
         let has_child = |lot: &OutPoint| match opening {

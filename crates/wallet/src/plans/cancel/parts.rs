@@ -136,7 +136,7 @@ impl Canceller<'_> {
     /// Says whether the plan has passed the gate.
     fn add(&mut self, series: &mut Series, ledger: &dyn Ledger, plan: Plan) -> bool {
         let is_standby = self.is_standby(spends(&plan.funded.psbt.unsigned_tx).take(1));
-        let Ok(step) = series.push(self, ledger, plan).map(|()| series.last()) else {
+        let Ok(step) = series.push(&self.gate(ledger), plan).map(|()| series.last()) else {
             return false;
         };
         self.change.extend(step.change(self).map(|coin| (coin, is_standby)));

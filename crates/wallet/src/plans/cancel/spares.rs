@@ -1,5 +1,7 @@
 //! The cancellations of an offer that need no free coin.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf};
 use kestrel_ledger::Payload;
 use kestrel_messages::Ending;
@@ -112,5 +114,27 @@ impl Canceller<'_> {
             let psbt = draft.finish(None, self.network.mark).ok()?;
             Some(Funded { psbt, fee, rate, change: false })
         })
+    }
+
+    /// The outputs of a cancelled offer that can still be sold, on some chain, and have no good spare.
+    pub fn lots_without_spare(&self, id: u64) -> BTreeSet<OutPoint> {
+        let item = self.activities.get(id).ok().filter(|item| item.is_cancel_asked(self.graph));
+        let Some(item) = item else { return BTreeSet::new() };
+        let open = item.threats(self.graph).into_iter().filter_map(|threat| threat.lot);
+        let may_return = |lot: &OutPoint| {
+            let is_sold = self.graph.mined_spender(lot).is_some_and(|(_, it)| self.takes(it, lot));
+            (is_sold || self.graph.txs[&lot.txid].dead) && !self.is_gone_for_good(*lot)
+        };
+        let ended =
+            item.offers.iter().map(|it| it.0).filter(|it| self.may_reopen(it) || may_return(it));
+        open.chain(ended).filter(|lot| !self.has_spare(item, lot)).collect()
+    }
+
+    /// Each is given with whether its last output is change.
+    pub fn plan_spares(&self, ledger: &dyn Ledger, lot: OutPoint) -> Vec<(Psbt, bool)> {
+        match self.pay_from_reserve(self.draft_withdrawal(lot), self.graph.most_for_spare(&lot)) {
+            Some((psbt, _)) => vec![(self.draft_spare(ledger, psbt.clone()).unwrap_or(psbt), true)],
+            None => self.spend_each_coin(lot).into_iter().map(|it| (it.psbt, it.change)).collect(),
+        }
     }
 }

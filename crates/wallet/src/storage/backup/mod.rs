@@ -3,7 +3,7 @@
 mod sealed;
 
 pub(crate) use self::sealed::*;
-use crate::base::{Error, Network};
+use crate::base::{Error, Network, Result};
 pub use crate::keys::is_one;
 use crate::keys::{Form, Signer, Vault, pieces, read_backup, strings_in};
 use crate::storage::{Birth, Record, decode_write};
@@ -13,7 +13,7 @@ use crate::storage::{Birth, Record, decode_write};
 pub fn export<'a>(
     writes: Vec<impl AsRef<[u8]> + Send + 'a>,
     entropy: [u8; 32],
-) -> Result<Box<dyn Iterator<Item = String> + Send + 'a>, Error> {
+) -> Result<Box<dyn Iterator<Item = String> + Send + 'a>> {
     Ok(match birth_in(writes.first().ok_or(Error::NoWallet)?.as_ref()) {
         Ok(birth) if birth.vault.is_encrypted() => {
             let (count, strings) = sealed::seal(birth, writes, entropy);
@@ -31,7 +31,7 @@ pub fn open(
     text: &str,
     network: &Network,
     passphrase: &str,
-) -> Result<(Vec<Vec<u8>>, Option<Signer>), Error> {
+) -> Result<(Vec<Vec<u8>>, Option<Signer>)> {
     let (form, bytes) = read_backup(text)?;
     let strings = strings_in(&bytes)?;
     let (first, rest) = strings.split_first().ok_or(Error::NoWallet)?;
@@ -52,7 +52,7 @@ pub fn open(
 }
 
 /// The seed that a backup holds.
-pub fn vault(text: &str) -> Result<Vault, Error> {
+pub fn vault(text: &str) -> Result<Vault> {
     let (form, bytes) = read_backup(text)?;
     let first = *strings_in(&bytes)?.first().ok_or(Error::NoWallet)?;
     match form {
@@ -62,11 +62,11 @@ pub fn vault(text: &str) -> Result<Vault, Error> {
 }
 
 /// The seed in a wallet's first write.
-pub fn vault_in(write: &[u8]) -> Result<Vault, Error> {
+pub fn vault_in(write: &[u8]) -> Result<Vault> {
     Ok(birth_in(write)?.vault)
 }
 
-fn birth_in(write: &[u8]) -> Result<Birth, Error> {
+fn birth_in(write: &[u8]) -> Result<Birth> {
     match decode_write(write)?.into_iter().next() {
         Some(Record::Born(birth)) => Ok(*birth),
         Some(Record::Watched { .. }) => Err(Error::WatchOnly),
@@ -80,7 +80,7 @@ pub fn encode(writes: &[Vec<u8>]) -> String {
 }
 
 /// Reads the plain form only.
-pub fn decode(text: &str) -> Result<Vec<Vec<u8>>, Error> {
+pub fn decode(text: &str) -> Result<Vec<Vec<u8>>> {
     match read_backup(text)? {
         (Form::Plain, bytes) => Ok(strings_in(&bytes)?.into_iter().map(<[u8]>::to_vec).collect()),
         (Form::Sealed, _) => Err(Error::WrongPassphrase),

@@ -11,7 +11,7 @@ use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::base::{Error, SECP};
+use crate::base::{Result, SECP};
 use crate::keys::{Branch, Signer, Vault, damaged, length};
 use crate::storage::Birth;
 
@@ -28,7 +28,7 @@ pub(crate) struct Lid {
 }
 
 impl Lid {
-    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
         postcard::from_bytes(bytes).map_err(|_| damaged())
     }
 
@@ -43,7 +43,7 @@ impl Lid {
         StreamBE32::from_aead(ChaCha20Poly1305::new(key.as_slice().into()), &Default::default())
     }
 
-    pub fn unseal(&self, signer: &Signer, chunks: &[&[u8]]) -> Result<Vec<Vec<u8>>, Error> {
+    pub fn unseal(&self, signer: &Signer, chunks: &[&[u8]]) -> Result<Vec<Vec<u8>>> {
         let stream = self.stream(signer.agree(RECIPIENT, &self.sender));
         let (mut writes, mut unread) = (Vec::new(), Vec::new());
         for (position, chunk) in (0..).zip(chunks) {

@@ -11,7 +11,7 @@ use bitcoin::{OutPoint, Txid};
 
 pub use self::rest::*;
 use crate::api::{self, Kind, State, Units};
-use crate::base::{Error, Terms, WORKING_SECONDS};
+use crate::base::{Error, Result, Terms, WORKING_SECONDS};
 use crate::history::Unplaced;
 use crate::intents::{Mandate, Part};
 use crate::storage::Record;
@@ -20,12 +20,7 @@ use crate::wallet::{Ties, Wallet};
 impl Wallet {
     /// Makes the item of a transaction that was just signed a part of the order in `ties`, or else of a new order.
     /// Call it before the save that holds the item. It gives the order.
-    pub fn add_to_order(
-        &mut self,
-        ties: &Ties,
-        mandate: &Mandate,
-        part: u64,
-    ) -> Result<u64, Error> {
+    pub fn add_to_order(&mut self, ties: &Ties, mandate: &Mandate, part: u64) -> Result<u64> {
         let txs = self.activities.get(part)?.txs.iter();
         let inputs = txs.flat_map(|(txid, _)| self.graph.txs[txid].spends());
         let own = Vec::from_iter(inputs.filter(|from| self.facts().own_key(from).is_some()));
@@ -40,7 +35,7 @@ impl Wallet {
         &mandate: &Mandate,
         root: OutPoint,
         part: u64,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
         let time = self.activities.get(part)?.time;
         let order = order.unwrap_or_else(|| {
             let order = self.open_activity(Some(Kind::Order), time, None);
@@ -142,14 +137,14 @@ impl Wallet {
     }
 
     pub fn unplaced(&self, order: u64) -> Option<Unplaced> {
+        let purse = self.purse();
         let mandate = self.limit_orders.get(order).ok()?.mandate;
-        let terms = mandate.terms.part(self.listings().unplaced_tokens(order)?);
-        let awaited = self.listings().awaited_row(order).map(|row| row.part(terms.tokens));
+        let terms = mandate.terms.part(purse.unplaced_tokens(order)?);
+        let awaited = purse.awaited_row(order).map(|row| row.part(terms.tokens));
         // A row's price is rounded in its maker's favour, which may pass the limit.
         let awaited = awaited.filter(|row| row.cmp_for_taker(terms.mirrored()).is_lt());
         let worst_price = awaited.unwrap_or(terms).price;
-        let (max_fee, coin) =
-            (self.listings().fees_left(order), self.purse().line_coin(order).ok());
+        let (max_fee, coin) = (purse.fees_left(order), purse.line_coin(order).ok());
         Some(Unplaced { mandate, terms, worst_price, max_fee, coin })
     }
 
@@ -165,7 +160,7 @@ impl Wallet {
     pub(crate) fn restate_orders(&mut self) {
         for order in std::mem::take(&mut self.limit_orders.stale) {
             let state = self.listings().state_of_order(order);
-            if self.activities.get(order).is_ok_and(|item| item.state != Some(state)) {
+            if self.activities.is(order, |item| item.state != Some(state)) {
                 self.record(Record::Changed {
                     id: order,
                     state,
@@ -193,7 +188,7 @@ impl Wallet {
     /// Saves the wish to cancel an order, and ends its quotes.
     pub(crate) fn call_off(&mut self, order: u64, parts: &[u64]) {
         for &id in parts {
-            if self.activities.get(id).is_ok_and(|part| !part.is_cancel_asked(&self.graph)) {
+            if self.activities.is(id, |part| !part.is_cancel_asked(&self.graph)) {
                 self.record(Record::CalledOff { id });
             }
         }

@@ -6,19 +6,14 @@
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
-use crate::base::{Error, Fee, Ledger};
+use crate::base::{Fee, Ledger, Result};
 use crate::intents::{Item, Role};
 use crate::plans::{Overlay, Plan, Series};
 use crate::wallet::{FeeLimit, Wallet};
 
 impl Wallet {
     /// Cancels all of them or none, within the order's fees.
-    pub fn reclaim_lots(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        order: u64,
-    ) -> Result<(), Error> {
+    pub fn reclaim_lots(&mut self, ledger: &dyn Ledger, time: u64, order: u64) -> Result<()> {
         let permit = self.permit(ledger)?;
         let rate = self.limit_orders.get(order)?.mandate.fee_rate;
         let lots = self.revived_lots(order);
@@ -31,17 +26,15 @@ impl Wallet {
         let mut series = Series::default();
         for (id, lot) in lots {
             let (funds, fee) = overlay.next(&self.purse())?;
-            let funded = self.purse().fund(
-                self.purse().canceller().draft_withdrawal(lot),
-                funds.coin,
-                fee,
-            )?;
-            series.push(&self.purse(), ledger, Plan::of(Item::Old(id), Role::Cancel, funded))?;
+            let funded =
+                self.purse().fund(self.canceller().draft_withdrawal(lot), funds.coin, fee)?;
+            series
+                .push(&self.purse().gate(ledger), Plan::of(Item::Old(id), Role::Cancel, funded))?;
             overlay.apply(&self.purse(), series.last().transaction());
         }
         FeeLimit { rate, most: self.listings().fees_left(order) }.check(series.fee())?;
         self.listings().check_line(Some(order), series.first().transaction(), Tokens::ZERO)?;
-        series.sign(&self.purse(), permit, self.custody.signer()?)?.record(self, time);
+        self.carry_out(permit, time, series)?;
         self.restate();
         Ok(())
     }

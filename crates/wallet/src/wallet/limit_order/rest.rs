@@ -4,7 +4,7 @@ use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
 use crate::base::{
-    BUDGET_SHARE, Error, Fee, INPUT_VBYTES, Ledger, Posting, Side, Terms, USUAL_LOTS,
+    BUDGET_SHARE, Error, Fee, INPUT_VBYTES, Ledger, Posting, Result, Side, Terms, USUAL_LOTS,
 };
 use crate::intents::Mandate;
 use crate::keys::Branch;
@@ -54,7 +54,7 @@ impl Mandate {
 
 impl Wallet {
     /// How many lots a sale makes unless its trader says. Their fees are a small share of the price.
-    pub fn usual_lots(&self, terms: Terms, fee_rate: Option<f64>) -> Result<u32, Error> {
+    pub fn usual_lots(&self, terms: Terms, fee_rate: Option<f64>) -> Result<u32> {
         let fee = Fee::at(self.fee_rate(fee_rate)?).of(OPENING_VBYTES);
         Ok((terms.price / BUDGET_SHARE / fee).clamp(1, USUAL_LOTS.into()) as u32)
     }
@@ -65,7 +65,7 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
         mandate: &Mandate,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         if !self.is_tradable(mandate, mandate.terms.tokens) {
             let dust = self.network.dust;
             return Err(Error::BadAmount(format!("an order is for at least {dust} base units")));
@@ -79,16 +79,12 @@ impl Wallet {
 
     /// What leaving `tokens` in the book would cost. It refuses if the wallet's coin would not pay for
     /// that, with the `gain` in coin from swaps that are yet to be made.
-    pub fn rest_cost(
-        &self,
-        mandate: &Mandate,
-        tokens: Tokens,
-        gain: i128,
-    ) -> Result<RestCost, Error> {
+    pub fn rest_cost(&self, mandate: &Mandate, tokens: Tokens, gain: i128) -> Result<RestCost> {
+        let purse = self.purse();
         let Some(most_lots) = mandate.lots else {
             let most_fee = self.fee_for_stake();
             let fee = if tokens > Tokens::ZERO { most_fee } else { 0 };
-            let free = self.purse().coins().free_soon().coin.iter().map(|it| it.value).sum::<u64>();
+            let free = purse.coins().free_soon().coin.iter().map(|it| it.value).sum::<u64>();
             let is_short = mandate.terms.side == Side::Buy
                 && tokens > Tokens::ZERO
                 && i128::from(free) + gain
@@ -98,17 +94,16 @@ impl Wallet {
             let warning = notes.into_iter().filter_map(|(is, text)| is.then_some(text)).collect();
             return Ok(RestCost { lots: 0, fee, ending_fee: 0, most_fee, warning });
         };
-        let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, self.purse().coins().for_trade());
+        let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, purse.coins().for_trade());
         let (lots, proceeds) = (mandate.lots_for(tokens), gain.try_into().unwrap_or(0));
         let fee = match self.fees_of_lots(&lots, funds.clone(), proceeds, rate) {
             Err(Error::InsufficientCoin { needed, spendable, .. }) => {
-                let each =
-                    Fee::at(rate).of(OPENING_VBYTES) + self.purse().offer_output().value.to_sat();
+                let each = Fee::at(rate).of(OPENING_VBYTES) + purse.offer_output().value.to_sat();
                 let all = (lots.len() as u64 * each + self.network.dust).saturating_sub(proceeds);
                 let free = funds.coin.iter().map(|coin| coin.value).sum::<u64>();
-                return Err(self
-                    .purse()
-                    .short_of_coin(all.max(free + needed.saturating_sub(spendable)), free));
+                return Err(
+                    purse.short_of_coin(all.max(free + needed.saturating_sub(spendable)), free)
+                );
             }
             fee => fee?,
         };
@@ -118,7 +113,7 @@ impl Wallet {
         let most_fee = u64::from(most_lots) * each
             + Fee::at(rate).of(inputs * INPUT_VBYTES)
             + self.graph.most_for_parents(rate);
-        let warning = self.purse().offer_warning(mandate.ends, lots.len().max(1) as u64);
+        let warning = purse.offer_warning(mandate.ends, lots.len().max(1) as u64);
         let ending_fee = lots.len() as u64 * self.fee_to_end_lot(mandate);
         Ok(RestCost { lots: lots.len() as u32, fee, ending_fee, most_fee, warning })
     }
@@ -130,17 +125,17 @@ impl Wallet {
         mut funds: Funds,
         proceeds: u64,
         rate: u64,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
+        let purse = self.purse();
         let key = self.keys.next(Branch::CoinChange);
         let line = (proceeds > 0).then(|| Spendable::unconfirmed(made_up(0), key, proceeds, 0));
         funds.coin.extend(line);
         let fee = Fee { key_coin: line.map(|coin| coin.outpoint), ..Fee::at(rate) };
         let (mut overlay, mut fees) = (Overlay::new(funds, fee), 0);
         for lot in lots {
-            let (funds, fee) = overlay.next(&self.purse())?;
-            let funded =
-                self.purse().plan_sell((lot.tokens.0, lot.price), None, funds, fee)?.funded;
-            overlay.apply(&self.purse(), &funded.psbt.unsigned_tx);
+            let (funds, fee) = overlay.next(&purse)?;
+            let funded = purse.plan_sell((lot.tokens.0, lot.price), None, funds, fee)?.funded;
+            overlay.apply(&purse, &funded.psbt.unsigned_tx);
             fees += funded.fee;
         }
         Ok(fees)
@@ -165,7 +160,7 @@ impl Wallet {
         (time, ties): (u64, &mut Ties),
         mandate: &Mandate,
         tokens: Tokens,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let permit = self.permit(ledger)?;
         if mandate.lots.is_none() {
             let root = match ties.order {
@@ -191,14 +186,14 @@ impl Wallet {
         let series = self.plan_lots(ledger, ties, mandate, tokens);
         // The preview's refusal tells of all the lots.
         let series = series.map_err(|it| self.rest_cost(mandate, tokens, 0).err().unwrap_or(it))?;
-        for part in series.sign(&self.purse(), permit, self.custody.signer()?)?.record(self, time) {
+        for part in self.carry_out(permit, time, series)? {
             ties.order = Some(self.add_to_order(ties, mandate, part)?);
         }
         Ok(())
     }
 
     /// The coin at which the line begins, if an order's first part is a quote.
-    pub fn root_for_quote(&self, side: Side) -> Result<OutPoint, Error> {
+    pub fn root_for_quote(&self, side: Side) -> Result<OutPoint> {
         let stock = self.purse().coins().for_swap().of_side(side);
         (self.listings().best_root(stock.iter().map(|output| output.outpoint)))
             .ok_or(Error::OrderHeld("all that it could trade waits for a block"))
@@ -216,21 +211,20 @@ impl Wallet {
         ties: &Ties,
         mandate: &Mandate,
         tokens: Tokens,
-    ) -> Result<Series, Error> {
+    ) -> Result<Series> {
+        let purse = self.purse();
         let (fees, key) = (self.fee_limit(ties, mandate), self.key_to_tag(ties));
-        let mut overlay =
-            Overlay::new(self.purse().coins().for_trade(), self.tied_fee(ties, fees)?);
+        let mut overlay = Overlay::new(purse.coins().for_trade(), self.tied_fee(ties, fees)?);
         let (lots, mut series) = (mandate.lots_for(tokens), Series::default());
         for lot in &lots {
-            let (funds, fee) = overlay.next(&self.purse())?;
-            let mut plan =
-                self.purse().plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
+            let (funds, fee) = overlay.next(&purse)?;
+            let mut plan = purse.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
             if series.steps().is_empty() {
-                self.listings().check_line(ties.order, &plan.funded.psbt.unsigned_tx, tokens)?;
+                purse.check_line(ties.order, &plan.funded.psbt.unsigned_tx, tokens)?;
             }
-            self.purse().tag_plan(&mut plan, key.as_deref(), fee.key_coin)?;
-            series.push(&self.purse(), ledger, plan)?;
-            overlay.apply(&self.purse(), series.last().transaction());
+            purse.tag_plan(&mut plan, key.as_deref(), fee.key_coin)?;
+            series.push(&purse.gate(ledger), plan)?;
+            overlay.apply(&purse, series.last().transaction());
         }
         fees.check(series.fee() + lots.len() as u64 * self.fee_to_end_lot(mandate))?;
         Ok(series)

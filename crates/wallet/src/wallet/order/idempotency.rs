@@ -14,7 +14,7 @@ use kestrel_search::Gap;
 use serde::Serialize;
 
 use crate::api::Activity;
-use crate::base::{Binding, Error, PreviewKey, RunId, items};
+use crate::base::{Binding, Error, PreviewKey, Result, RunId, items};
 use crate::intents::{Fingerprint, short_hash};
 use crate::plans::KeyLine;
 use crate::storage::Record;
@@ -29,8 +29,8 @@ impl Wallet {
         &mut self,
         key: Option<&str>,
         request: &impl Serialize,
-        make: impl FnOnce(&mut Self) -> Result<u64, Error>,
-    ) -> Result<Activity, Error> {
+        make: impl FnOnce(&mut Self) -> Result<u64>,
+    ) -> Result<Activity> {
         if PreviewKey::binding_of(key).is_some() {
             return Err(Error::KeyReused);
         }
@@ -50,20 +50,12 @@ impl Wallet {
     }
 
     /// The item that this file has for an idempotency key.
-    pub fn served(
-        &self,
-        key: Option<&str>,
-        request: &impl Serialize,
-    ) -> Result<Option<u64>, Error> {
+    pub fn served(&self, key: Option<&str>, request: &impl Serialize) -> Result<Option<u64>> {
         key.map_or(Ok(None), |key| self.requests.find(key, fingerprint(request)))
     }
 
     /// The same before an order or its preview. It also refuses a new bare key that the file can't enforce.
-    pub fn recall(
-        &self,
-        key: Option<&str>,
-        request: &impl Serialize,
-    ) -> Result<Option<u64>, Error> {
+    pub fn recall(&self, key: Option<&str>, request: &impl Serialize) -> Result<Option<u64>> {
         let found = self.served(key, request)?;
         if let Some(key) = key.filter(|key| found.is_none() && is_bare(key)) {
             PreviewKey::canonical(key)?;
@@ -78,7 +70,7 @@ impl Wallet {
 
     /// A key whose tag turns up gets no item, since among all of a wallet's transactions a tag is too
     /// short to prove which is this order's.
-    fn require_no_tag_of(&self, key: &str) -> Result<(), Error> {
+    fn require_no_tag_of(&self, key: &str) -> Result<()> {
         let tagger = self.facts().tagger(key);
         let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
         let tagged =
@@ -97,7 +89,7 @@ impl Wallet {
         self.require_only_copy().is_ok()
     }
 
-    fn require_only_copy(&self) -> Result<(), Error> {
+    fn require_only_copy(&self) -> Result<()> {
         let cause = match self.sign_of_other_copy() {
             Some(sign) => sign,
             None if !self.copies.allows_bare_keys() => {
@@ -112,7 +104,7 @@ impl Wallet {
     }
 
     /// Refuses a new key that another run has given out, unless the chain enforces it.
-    pub fn require_verifiable_key(&self, key: &str, run: RunId) -> Result<(), Error> {
+    pub fn require_verifiable_key(&self, key: &str, run: RunId) -> Result<()> {
         let foreign = key.parse::<PreviewKey>().ok().filter(|key| !key.is_from(run));
         let Some(foreign) = foreign.filter(|_| !self.has_served(key)) else { return Ok(()) };
         let cause = match foreign.binding {
@@ -182,7 +174,7 @@ impl Wallet {
         &self,
         key: Option<&str>,
         subject: &impl Serialize,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<Vec<u64>> {
         let Some(line) = KeyLine::for_subject(&self.purse(), key, subject)? else {
             return Ok(Vec::new());
         };

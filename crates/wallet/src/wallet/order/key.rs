@@ -4,7 +4,7 @@ use bitcoin::OutPoint;
 use serde::Serialize;
 
 use crate::api::State;
-use crate::base::{Error, Ledger, PreviewKey, Side, per_kvb, spends};
+use crate::base::{Error, Ledger, PreviewKey, Result, Side, per_kvb, spends};
 use crate::facts::Known;
 use crate::intents::{Action, Batch, Order};
 use crate::plans::{Funding, KeyLine, Plan, Planner, refusal_of_failed_list};
@@ -12,7 +12,8 @@ use crate::wallet::Wallet;
 
 impl Order {
     /// The item that its key has already made, in this copy of the wallet or another.
-    pub(crate) fn item_of_key(&self, wallet: &Wallet) -> Result<Option<u64>, Error> {
+    pub(crate) fn item_of_key(&self, wallet: &Wallet) -> Result<Option<u64>> {
+        let purse = wallet.purse();
         let (key, action) = (self.key.as_deref(), self.action.tidied());
         // The key of an offer's second taking names no coin, but is a preview's, and so holds at any fee rate.
         if let (Action::Take(offer), Some(key)) = (&action, key)
@@ -33,11 +34,11 @@ impl Order {
         if let Some(batch) = self.batch_elsewhere(wallet)? {
             return Ok(batch.items().first().copied());
         }
-        let Some(line) = KeyLine::for_subject(&wallet.purse(), key, &action)? else {
+        let Some(line) = KeyLine::for_subject(&purse, key, &action)? else {
             return Ok(own);
         };
         let is_cancellation =
-            |it: &Known| !action.may_only_take_back() && wallet.facts().only_takes_back(it);
+            |it: &Known| !action.may_only_take_back() && purse.only_takes_back(it);
         let elsewhere = line.items_elsewhere(is_cancellation)?.first().copied();
         if let (Action::SendMany(_), Some(id)) = (&action, elsewhere)
             && wallet.batches.of(id).is_none()
@@ -47,13 +48,13 @@ impl Order {
             )
         {
             // The item would tell nothing of the payees in parts that this copy has never seen.
-            return Err(refusal_of_failed_list(&wallet.purse(), id));
+            return Err(refusal_of_failed_list(&purse, id));
         }
         Ok(elsewhere.or(own))
     }
 
     /// The list that another copy has placed with its key.
-    pub(super) fn batch_elsewhere(&self, wallet: &Wallet) -> Result<Option<Batch>, Error> {
+    pub(super) fn batch_elsewhere(&self, wallet: &Wallet) -> Result<Option<Batch>> {
         let action = self.action.tidied();
         let Action::SendMany(payees) = &action else { return Ok(None) };
         let line = KeyLine::for_subject(&wallet.purse(), self.key.as_deref(), &action)?;
@@ -68,28 +69,27 @@ impl Order {
         ledger: &dyn Ledger,
         time: u64,
         wanted: Option<OutPoint>,
-    ) -> Result<Funding<Plan>, Error> {
-        let (key, action, coin) =
-            (self.key.as_deref(), &self.action, self.key_coin(&wallet.purse())?);
+    ) -> Result<Funding<Plan>> {
+        let purse = wallet.purse();
+        let (key, action, coin) = (self.key.as_deref(), &self.action, self.key_coin(&purse)?);
         // Another coin would change what a split or a merge makes, and those pay nobody.
         let wanted = wanted.filter(|_| action.pays());
         let rate = self.fee_rate.map(per_kvb).transpose()?;
-        let mut plan =
-            Planner::new(wallet.purse(), ledger, rate, coin.or(wanted)).plan(time, action)?;
+        let mut plan = Planner::new(purse, ledger, rate, coin.or(wanted)).plan(time, action)?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.
         let named = match action.is_amendment() {
-            true => spends(tx).find(|from| wallet.facts().own_key(from).is_some()),
-            false => wallet.purse().coin_to_name(tx, wanted),
+            true => spends(tx).find(|from| purse.own_key(from).is_some()),
+            false => purse.coin_to_name(tx, wanted),
         };
         // Copies number their items differently, so the id does not tell which item was meant.
         let amended = PreviewKey::binding_of(key).filter(|_| action.is_amendment());
         if amended.is_some_and(|binding| {
-            (Some(binding.coin), binding.amended) != (named, wallet.purse().hash_amended(action))
+            (Some(binding.coin), binding.amended) != (named, purse.hash_amended(action))
         }) {
             return Err(Error::Changed("that item is not as it was in the preview".into()));
         }
-        wallet.purse().tag_plan(&mut plan, key, coin)?;
+        purse.tag_plan(&mut plan, key, coin)?;
         Ok(Funding { fee: plan.funded.fee, coin: named, order: plan })
     }
 
@@ -107,8 +107,8 @@ impl Wallet {
     pub(crate) fn fund_for_new_key<T>(
         &mut self,
         subject: &impl Serialize,
-        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
-    ) -> Result<Funding<T>, Error> {
+        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>>,
+    ) -> Result<Funding<T>> {
         let usual = fund(self, None)?;
         let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
         let spare =
@@ -124,8 +124,8 @@ impl Wallet {
     pub(crate) fn fund_anew<T>(
         &self,
         subject: &impl Serialize,
-        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
-    ) -> Result<Funding<T>, Error> {
+        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>>,
+    ) -> Result<Funding<T>> {
         let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
         self.purse()
             .coins_of_ended_orders(subject)
@@ -136,9 +136,10 @@ impl Wallet {
 
     /// The first of those that a swap on `side` can spend. An order whose key names no coin begins there.
     pub fn coin_of_ended_order(&self, side: Side, subject: &impl Serialize) -> Option<OutPoint> {
+        let purse = self.purse();
         let suits = |coin: &OutPoint| {
-            self.purse().can_swap(coin) && (side == Side::Sell || self.facts().is_base_coin(coin))
+            purse.can_swap(coin) && (side == Side::Sell || purse.is_base_coin(coin))
         };
-        self.purse().coins_of_ended_orders(subject).into_iter().find(suits)
+        purse.coins_of_ended_orders(subject).into_iter().find(suits)
     }
 }

@@ -18,10 +18,10 @@ pub use self::rehearsal::*;
 pub(crate) use self::swap::*;
 pub use self::ties::*;
 use crate::api::Payee;
-use crate::base::{Error, Ledger};
-use crate::facts::{Made, Moved};
-use crate::intents::{Action, Batch, Item, Order, Role};
-use crate::plans::{Checked, Permit, Plan, Series};
+use crate::base::{Ledger, Result};
+use crate::facts::Parent;
+use crate::intents::{Action, Batch, Item, Order, Presigned, Role};
+use crate::plans::{Pen, Permit, Plan, Series, Signed, SignedListing};
 use crate::storage::Record;
 use crate::wallet::Wallet;
 
@@ -47,38 +47,68 @@ impl Order {
 }
 
 impl Wallet {
-    /// Signs a plan that needs no preview, and gives its item.
+    pub(crate) fn pen<'a>(&'a self, _permit: Permit<'a>) -> Result<Pen<'a>> {
+        Ok(Pen { _permit, facts: self.facts(), signer: self.custody.signer()? })
+    }
+
+    /// Signs a series that needs no preview, and gives its items.
     pub(crate) fn carry_out(
         &mut self,
         permit: Permit,
         time: u64,
-        plan: Plan,
-    ) -> Result<u64, Error> {
-        let series = Series::of(&self.purse(), permit.ledger(), plan, None)?;
-        Ok(series.sign(&self.purse(), permit, self.custody.signer()?)?.record(self, time)[0])
+        series: Series,
+    ) -> Result<Vec<u64>> {
+        let signed = series.sign(&self.pen(permit)?)?;
+        let ids = self.enter_all(time, signed);
+        self.reconcile_with(permit, &ids, None);
+        Ok(ids)
     }
 
-    pub fn check_unlocked(&self) -> Result<(), Error> {
+    /// Records every step of a series, and gives their items.
+    pub(crate) fn enter_all(&mut self, time: u64, Signed(steps): Signed) -> Vec<u64> {
+        let enter = |(plan, signed, listing): (Plan, _, Option<_>)| {
+            let id = self.item_for(time, &plan.item);
+            self.enter(id, plan.role, signed);
+            listing.into_iter().for_each(|listing| self.enter_listing(id, listing));
+            self.record_effects(&plan, id);
+            id
+        };
+        steps.into_iter().map(enter).collect()
+    }
+
+    /// Gives an offer to its item.
+    pub(crate) fn enter_listing(&mut self, id: u64, (offer, ending): SignedListing) {
+        ending.into_iter().for_each(|ending| self.keep_ending(ending));
+        self.keys.owner(&offer.payout().script_pubkey).into_iter().for_each(|key| self.issue(key));
+        self.record(Record::Listed { id, outpoint: offer.outpoint, offer: Some(offer) });
+        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
+        self.announce_again(id);
+    }
+
+    fn keep_ending(&mut self, ending: Presigned) {
+        self.issue_paid_keys(&ending.tx);
+        self.record(Record::Ending(ending.into()));
+    }
+
+    /// Records what a plan means beyond its transaction, which item `id` has.
+    pub(crate) fn record_effects(&mut self, plan: &Plan, id: u64) {
+        if plan.is_sweep {
+            self.record(Record::Swept { id });
+        }
+        plan.stops.iter().for_each(|&id| self.record(Record::Abandoned { id }));
+    }
+
+    pub fn check_unlocked(&self) -> Result<()> {
         self.custody.signer().map(drop)
     }
 
-    /// Signs a checked transaction, records it with its item, and queues it for after the save.
-    pub(crate) fn commit(
-        &mut self,
-        (permit, time): (Permit, u64),
-        item: Item,
-        role: Role,
-        checked: &Checked,
-        made: Made,
-    ) -> Result<u64, Error> {
-        let tx = self.sign(permit, checked)?;
-        let id = self.item_for(time, &item);
-        let txid = self.enter(id, role, tx, made, checked.moved.clone());
-        if !checked.foreign.is_empty() {
-            let parents = checked.foreign.iter().map(|parent| parent.tx.clone()).collect();
+    /// Records a swap with its item, and the other side's unconfirmed parents.
+    pub(crate) fn enter_swap(&mut self, id: u64, signed: Presigned, foreign: Vec<Parent>) {
+        let txid = self.enter(id, Role::Deal, signed);
+        if !foreign.is_empty() {
+            let parents = foreign.into_iter().map(|parent| parent.tx).collect();
             self.record(Record::Descended { txid, parents });
         }
-        Ok(id)
     }
 
     /// The id of the item for a transaction that has just been signed.
@@ -94,14 +124,8 @@ impl Wallet {
     }
 
     /// Records a signed transaction with its item, and queues it for after the save.
-    pub(crate) fn enter(
-        &mut self,
-        id: u64,
-        role: Role,
-        tx: Transaction,
-        made: Made,
-        moved: Moved,
-    ) -> Txid {
+    pub(crate) fn enter(&mut self, id: u64, role: Role, signed: Presigned) -> Txid {
+        let Presigned { tx, made, moved } = signed;
         let txid = tx.compute_txid();
         self.issue_paid_keys(&tx);
         self.record(Record::Transaction { tx, made: Some(made) });
@@ -114,14 +138,10 @@ impl Wallet {
     }
 
     pub(crate) fn issue_paid_keys(&mut self, tx: &Transaction) {
-        for output in &tx.output {
-            if let Some(key) = self.keys.owner(&output.script_pubkey) {
-                self.issue(key);
-            }
-        }
+        Vec::from_iter(self.keys.paid_by(tx)).into_iter().for_each(|key| self.issue(key));
     }
 
-    pub fn fee_rate(&self, named: Option<f64>) -> Result<u64, Error> {
+    pub fn fee_rate(&self, named: Option<f64>) -> Result<u64> {
         self.facts().fee_rate(named)
     }
 
@@ -137,17 +157,13 @@ impl Wallet {
         self.record(Record::Batched(Batch { parts, cut_short: None }));
     }
 
-    pub(crate) fn sign(&self, permit: Permit, checked: &Checked) -> Result<Transaction, Error> {
-        checked.signed_by(permit, &self.keys, self.custody.signer()?)
-    }
-
-    pub(crate) fn permit<'a>(&mut self, ledger: &'a dyn Ledger) -> Result<Permit<'a>, Error> {
+    pub(crate) fn permit<'a>(&mut self, ledger: &'a dyn Ledger) -> Result<Permit<'a>> {
         self.follow(ledger);
         self.purse().permit(ledger)
     }
 
     /// The same for a caller that signs nothing itself, or not yet.
-    pub fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+    pub fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<()> {
         self.permit(ledger).map(drop)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::api::{Activity, Advice, Agreed, Preview, Units};
-use crate::base::{Asset, Error, Ledger, items, spends};
+use crate::base::{Asset, Error, Ledger, Result, items, spends};
 use crate::facts::{ancestry, txid_of};
 use crate::intents::{Action, Item, Order};
 use crate::plans::Series;
@@ -16,6 +16,7 @@ pub(crate) fn of_series(
     action: &Action,
     series: &Series,
 ) -> Preview {
+    let purse = wallet.purse();
     let (plan, fee) = (&series.first().plan, series.fee());
     // The later versions of a bumped list pay what their items already show.
     let shown =
@@ -27,7 +28,7 @@ pub(crate) fn of_series(
         fee_rate: plan.funded.rate as f64 / 1000.0,
         to: if let Item::New { to, .. } = &plan.item { to.clone() } else { None },
         advice: Advice::new(action.is_trade().then_some((tokens, coin)), plan.warnings.clone()),
-        carriers: wallet.facts().carriers_for(&action.addresses()),
+        carriers: purse.carriers_for(&action.addresses()),
         ..Preview::new(ledger.block(), tokens, coin, fee.into())
     };
     let with_fee = |paid: i128| Units(paid + i128::from(fee));
@@ -36,17 +37,15 @@ pub(crate) fn of_series(
             preview.total_fee = fees_kept(wallet, id, series).map(with_fee);
             preview.agreed.total_fee = preview.total_fee;
         }
-        (_, Action::Bump(id)) => {
-            preview.total_fee = wallet.purse().fees_with_children(*id).map(with_fee)
-        }
+        (_, Action::Bump(id)) => preview.total_fee = purse.fees_with_children(*id).map(with_fee),
         (_, Action::SendMany(payees)) => preview.payees.clone_from(payees),
         _ if series.first().listing.as_ref().is_some_and(|it| it.ending.is_some()) => {
-            preview.agreed.ending_fee = Some(wallet.purse().ending_fee().into())
+            preview.agreed.ending_fee = Some(purse.ending_fee().into())
         }
         _ => {}
     }
     preview.agreed.stops.clone_from(&plan.stops);
-    for order in wallet.listings().orders_ended_by(&plan.funded.psbt.unsigned_tx) {
+    for order in purse.orders_ended_by(&plan.funded.psbt.unsigned_tx) {
         preview.advice.warn(format!(
             "This takes away the coin that limit order {order} trades from, which ends any quote of \
              that order. Order again what you still want."
@@ -75,7 +74,7 @@ pub(super) fn of_repeat(
     ledger: &dyn Ledger,
     id: u64,
     order: &Order,
-) -> Result<Preview, Error> {
+) -> Result<Preview> {
     if sums_of(wallet, &wallet.activity(id)?).contains(&None) {
         return Err(Error::AlreadyPlaced(id));
     }
@@ -89,7 +88,7 @@ pub(super) fn of_repeat(
     })
 }
 
-pub(super) fn of_item(wallet: &Wallet, ledger: &dyn Ledger, id: u64) -> Result<Preview, Error> {
+pub(super) fn of_item(wallet: &Wallet, ledger: &dyn Ledger, id: u64) -> Result<Preview> {
     let item = wallet.activity(id)?;
     let [tokens, coin, fee] = sums_of(wallet, &item).map(Option::unwrap_or_default);
     Ok(Preview { to: item.to, ..Preview::new(ledger.block(), tokens, coin, fee) })
@@ -109,7 +108,7 @@ fn sums_of(wallet: &Wallet, first: &Activity) -> [Option<Units>; 3] {
 impl Agreed {
     /// Refuses an order that would now be worse for the trader than what was agreed. A sweep names no
     /// amount, so it must also pay no less than its preview did.
-    pub(crate) fn allows(&self, now: &Preview, is_sweep: bool) -> Result<(), Error> {
+    pub(crate) fn allows(&self, now: &Preview, is_sweep: bool) -> Result<()> {
         let changed = |what: &str, is: Units, was: Units, asset| {
             let (is, was) = (is.named(asset), was.named(asset));
             Err(Error::Changed(format!("{what} would now be {is}, and {was} was agreed")))

@@ -3,11 +3,10 @@
 use bitcoin::OutPoint;
 
 use crate::api::{Outcome, Placement, Preview, Units};
-use crate::base::{Error, Ledger, PreviewKey, Side, Terms};
+use crate::base::{Error, Ledger, PreviewKey, Result, Side, Terms};
 use crate::history::Relisting;
-use crate::intents::{Action, Item, Order, Quoting, Role};
-use crate::plans::{Funding, Permit, Plan, Recall, Series, Signed, SignedListing, SignedStep};
-use crate::storage::Record;
+use crate::intents::{Action, Order, Quoting, Role};
+use crate::plans::{Funding, Permit, Recall, Series, Signed};
 use crate::wallet::Wallet;
 use crate::wallet::order::preview;
 
@@ -46,7 +45,7 @@ impl<'a> Proposal<'a> {
         ledger: &'a dyn Ledger,
         time: u64,
         order: &'a Order,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let work = match &order.action {
             Action::Quote(quoting) => {
                 Work::Quotes(quoting, quoting.plan(wallet, (ledger, time), order.key.as_deref())?)
@@ -77,7 +76,7 @@ impl<'a> Proposal<'a> {
         }
     }
 
-    pub fn preview(&mut self) -> Result<Preview, Error> {
+    pub fn preview(&mut self) -> Result<Preview> {
         let Self { wallet, ledger, time, order, work } = self;
         let (ledger, key, action) = (*ledger, order.key.as_deref(), order.action.tidied());
         let (series, coin) = match &*work {
@@ -111,7 +110,7 @@ impl<'a> Proposal<'a> {
 
     /// Signs the order, or in a watch-only wallet saves it for its signer. `may_cross` is saved with it
     /// for the caller, which compares an offer with the book.
-    pub fn place(self, may_cross: bool) -> Result<Placement, Error> {
+    pub fn place(self, may_cross: bool) -> Result<Placement> {
         self.require_agreed()?;
         let Self { wallet, ledger, time, order, work } = self;
         let id = match work {
@@ -128,9 +127,8 @@ impl<'a> Proposal<'a> {
                 let Recall { parts, series, rate, preview } = *recall;
                 let permit = series.as_ref().map(|_| wallet.purse().permit(ledger)).transpose()?;
                 if let Some((series, permit)) = series.zip(permit) {
-                    series
-                        .sign(&wallet.purse(), permit, wallet.custody.signer()?)?
-                        .enter(wallet, time);
+                    let signed = series.sign(&wallet.pen(permit)?)?;
+                    wallet.enter_all(time, signed);
                 }
                 wallet.leave_to_owner(&preview.agreed.stops);
                 wallet.call_off(id, &parts);
@@ -145,14 +143,15 @@ impl<'a> Proposal<'a> {
                 let number = wallet.prepare(time, (order, may_cross), &series)?;
                 return wallet.unsigned_order(ledger, time, number).map(Placement::Unsigned);
             }
-            Work::New(series, _, permit) => series
-                .sign(&wallet.purse(), permit, wallet.custody.signer()?)?
-                .place(wallet, time, order),
+            Work::New(series, _, permit) => {
+                let signed = series.sign(&wallet.pen(permit)?)?;
+                wallet.enter_order(permit, time, order, signed)
+            }
         };
         Ok(Outcome::Placed(wallet.activity(id)?).into())
     }
 
-    fn require_agreed(&self) -> Result<(), Error> {
+    fn require_agreed(&self) -> Result<()> {
         let Self { wallet, ledger, order, .. } = self;
         match &self.work {
             Work::New(series, ..) | Work::Waiting(_, series) => {
@@ -175,7 +174,7 @@ impl<'a> Work<'a> {
         ledger: &dyn Ledger,
         time: u64,
         order: &Order,
-    ) -> Result<Option<Self>, Error> {
+    ) -> Result<Option<Self>> {
         let key = order.key.as_deref();
         wallet.waiting.require_same_action(key, &order.action)?;
         if let Some(id) = order.item_of_key(wallet)? {
@@ -200,13 +199,13 @@ impl<'a> Work<'a> {
         ledger: &'a dyn Ledger,
         time: u64,
         order: &Order,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let key = order.key.as_deref();
         let rate = wallet.fee_rate(order.fee_rate)?;
         match &order.action {
             &Action::Cancel(id) if wallet.limit_orders.contains(id) => {
                 let permit = wallet.permit(ledger);
-                let recall = wallet.purse().canceller().plan_recall(ledger, id, rate);
+                let recall = wallet.canceller().plan_recall(ledger, id, rate);
                 recall.series.as_ref().map(|_| permit).transpose()?;
                 return Ok(Self::Stop(id, recall.into()));
             }
@@ -233,7 +232,7 @@ impl<'a> Work<'a> {
             true => wallet.fund_anew(&order.action.tidied(), fund)?,
             false => fund(wallet, None)?,
         };
-        Ok(Self::New(Series::of(&wallet.purse(), ledger, plan, key)?, coin, permit))
+        Ok(Self::New(Series::of(&wallet.purse().gate(ledger), plan, key)?, coin, permit))
     }
 }
 
@@ -245,93 +244,10 @@ impl Order {
     }
 }
 
-impl Signed<'_> {
-    /// Records it as all that `order` does, whoever has signed it. It gives the first item.
-    pub(crate) fn place(self, wallet: &mut Wallet, time: u64, order: &Order) -> u64 {
-        let first = self.first();
-        let (stops, is_new) = (first.stops.clone(), first.opens_item());
-        let ended = wallet.listings().orders_ended_by(&first.funded.psbt.unsigned_tx);
-        let ids = self.record(wallet, time);
-        order.describe(wallet, &ids, is_new);
-        wallet.leave_to_owner(&stops);
-        ended.into_iter().for_each(|order| wallet.end_order(order));
-        let stands_for = |it: &u64| wallet.postings.get(*it).is_some_and(|it| it.item == ids[0]);
-        let quote = wallet.postings.of_item(ids[0]).filter(stands_for);
-        if let (Action::Cancel(_), Some(quote)) = (&order.action, quote) {
-            // The swap was the quote's last fill, and its failure must not bring that back.
-            wallet.end_quote(quote);
-        }
-        order.conclude(wallet, ids[0])
-    }
-}
-
-impl SignedListing {
-    /// Gives the offer to its item.
-    pub fn record(self, wallet: &mut Wallet, id: u64) {
-        let Self { offer, ending } = self;
-        if let Some(ending) = ending {
-            wallet.issue_paid_keys(&ending.tx);
-            wallet.record(Record::Ending(ending.into()));
-        }
-        let payee = wallet.keys.owner(&offer.payout().script_pubkey);
-        payee.into_iter().for_each(|key| wallet.issue(key));
-        wallet.record(Record::Listed { id, outpoint: offer.outpoint, offer: Some(offer) });
-        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
-        wallet.announce_again(id);
-    }
-}
-
-impl Signed<'_> {
-    pub fn first(&self) -> &Plan {
-        &self.steps[0].plan
-    }
-
-    /// Records every step and queues it for after the save. It gives their items.
-    fn enter(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
-        let enter = |SignedStep { plan, checked, tx, listing }| {
-            let made = checked.made(plan.funded.fee, plan.funded.change);
-            let id = wallet.item_for(time, &plan.item);
-            wallet.enter(id, plan.role, tx, made, checked.moved);
-            listing.into_iter().for_each(|listing| listing.record(wallet, id));
-            plan.record_effects(wallet, id);
-            id
-        };
-        self.steps.into_iter().map(enter).collect()
-    }
-
-    /// The same, and then answers the threats that this has left open.
-    pub fn record(self, wallet: &mut Wallet, time: u64) -> Vec<u64> {
-        let ordered =
-            Some(self.first()).filter(|it| it.role == Role::Cancel).map(|it| it.funded.rate);
-        let (permit, ids) = (self.permit, self.enter(wallet, time));
-        wallet.reconcile_with(permit, &ids, ordered);
-        ids
-    }
-}
-
-impl Plan {
-    /// Records what it means beyond its transaction, which item `id` has.
-    pub(crate) fn record_effects(&self, wallet: &mut Wallet, id: u64) {
-        if self.is_sweep {
-            wallet.record(Record::Swept { id });
-        }
-        self.stops.iter().for_each(|&id| wallet.record(Record::Abandoned { id }));
-    }
-
-    pub(crate) fn opens_item(&self) -> bool {
-        matches!(self.item, Item::New { .. })
-    }
-}
-
 impl Wallet {
     /// Previews an order or carries it out, for a caller that has no book to compare it with and no
     /// outside signer. `time` is in Unix seconds.
-    pub fn place(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        order: &Order,
-    ) -> Result<Outcome, Error> {
+    pub fn place(&mut self, ledger: &dyn Ledger, time: u64, order: &Order) -> Result<Outcome> {
         if let Action::Quote(_) = order.action {
             return Err(Error::BookUnknown);
         }
@@ -347,5 +263,31 @@ impl Wallet {
             Placement::Unsigned(_) => Err(Error::WatchOnly),
             Placement::Quotes(_) => unreachable!("quotes were refused above"),
         }
+    }
+
+    /// Records all that `order` does, whoever has signed it. It gives the first item.
+    pub(crate) fn enter_order(
+        &mut self,
+        permit: Permit,
+        time: u64,
+        order: &Order,
+        signed: Signed,
+    ) -> u64 {
+        let (first, ..) = &signed.0[0];
+        let (stops, is_new) = (first.stops.clone(), first.opens_item());
+        let ordered = (first.role == Role::Cancel).then_some(first.funded.rate);
+        let ended = self.listings().orders_ended_by(&first.funded.psbt.unsigned_tx);
+        let ids = self.enter_all(time, signed);
+        self.reconcile_with(permit, &ids, ordered);
+        order.describe(self, &ids, is_new);
+        self.leave_to_owner(&stops);
+        ended.into_iter().for_each(|order| self.end_order(order));
+        let stands_for = |it: &u64| self.postings.get(*it).is_some_and(|it| it.item == ids[0]);
+        let quote = self.postings.of_item(ids[0]).filter(stands_for);
+        if let (Action::Cancel(_), Some(quote)) = (&order.action, quote) {
+            // The swap was the quote's last fill, and its failure must not bring that back.
+            self.end_quote(quote);
+        }
+        order.conclude(self, ids[0])
     }
 }

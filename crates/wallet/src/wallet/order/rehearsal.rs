@@ -4,7 +4,7 @@ use bitcoin::OutPoint;
 use serde::Serialize;
 
 use crate::base::{
-    Error, Fee, INPUT_VBYTES, Ledger, MAX_SHARE_INPUTS, OUTPUT_VBYTES, PreviewKey, Terms,
+    Fee, INPUT_VBYTES, Ledger, MAX_SHARE_INPUTS, OUTPUT_VBYTES, PreviewKey, Result, Terms,
 };
 use crate::intents::Offer;
 use crate::keys::Branch;
@@ -43,7 +43,7 @@ impl Wallet {
         next: &Intent,
         rate: Option<f64>,
         key: Option<&str>,
-    ) -> Result<Cost, Error> {
+    ) -> Result<Cost> {
         let fee = Fee::at(self.fee_rate(rate)?);
         self.ready_to_sign(ledger)?;
         self.cost(ledger, earlier, next, Fee { key_coin: self.purse().key_coin(key)?, ..fee })
@@ -57,7 +57,7 @@ impl Wallet {
         rate: Option<f64>,
         given: Option<&str>,
         subject: &impl Serialize,
-    ) -> Result<(Cost, PreviewKey), Error> {
+    ) -> Result<(Cost, PreviewKey)> {
         let cost = if PreviewKey::binding_of(given).is_some() {
             self.rehearse(ledger, &[], first, rate, given)?
         } else {
@@ -79,7 +79,7 @@ impl Wallet {
         earlier: &[Intent],
         next: &Intent,
         fee: Fee,
-    ) -> Result<Cost, Error> {
+    ) -> Result<Cost> {
         let funds = self.purse().swap_funds(ledger)?;
         let run = |is_chained: bool| {
             let (mut funds, mut fee) = (funds.clone(), fee);
@@ -112,12 +112,13 @@ impl Wallet {
         funds: &mut Funds,
         (nth, intent): (u32, &Intent),
         fee: Fee,
-    ) -> Result<Cost, Error> {
+    ) -> Result<Cost> {
+        let purse = self.purse();
         let share;
         let deal = match intent {
             Intent::Take(offer) => Deal::Offer(offer),
             Intent::Live(terms) => {
-                share = self.purse().usual_share(terms.mirrored());
+                share = purse.usual_share(terms.mirrored());
                 Deal::Live(*terms, &share)
             }
         };
@@ -129,7 +130,7 @@ impl Wallet {
                 given.map(|it| it.tokens).sum::<u64>().saturating_sub(terms.tokens.0)
             }
         };
-        let (paid, change) = self.purse().fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
+        let (paid, change) = purse.fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
         check_relay(draft.vbytes() + OUTPUT_VBYTES, paid)?;
         deal.check_inputs(draft.inputs.len())?;
         funds.retain(|output| draft.spends().all(|from| from != output.outpoint));
@@ -146,7 +147,7 @@ impl Wallet {
             ));
         }
         let for_itself = paid - self.graph.owed_for_parents(draft.spends(), fee.rate);
-        let coin = self.purse().coin_to_name(&draft.unfunded(), fee.key_coin);
+        let coin = purse.coin_to_name(&draft.unfunded(), fee.key_coin);
         Ok(Cost { likely: paid, most: for_itself + self.graph.most_for_parents(fee.rate), coin })
     }
 }

@@ -5,12 +5,12 @@ use bitcoin::Psbt;
 use kestrel_messages::tags::is_tag;
 
 use crate::base::{
-    Error, Fee, Ledger, MAX_COIN, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS, Side, Terms, require,
-    spends, value_of,
+    Error, Fee, Ledger, MAX_COIN, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS, Result, Side, Terms,
+    require, spends, value_of,
 };
-use crate::facts::{Lineage, Made, read_parents};
-use crate::intents::{Item, Negotiation, Offer, Role};
-use crate::plans::{Checked, Draft, Funds, Gate, Permit, Share, Spendable};
+use crate::facts::{Lineage, read_parents};
+use crate::intents::{Item, Negotiation, Offer};
+use crate::plans::{Checked, Draft, Funds, Permit, Share, Spendable};
 use crate::storage::Record;
 use crate::wallet::{FeeLimit, Ties, Wallet};
 
@@ -31,7 +31,7 @@ impl Deal<'_> {
     }
 
     /// What the taker may spend. A maker must be shown where that came from.
-    fn funds(&self, wallet: &Wallet, ledger: &dyn Ledger) -> Result<Funds, Error> {
+    fn funds(&self, wallet: &Wallet, ledger: &dyn Ledger) -> Result<Funds> {
         match self {
             Self::Offer(_) => Ok(wallet.purse().coins().for_trade()),
             Self::Live(..) => wallet.purse().swap_funds(ledger),
@@ -47,15 +47,16 @@ impl Deal<'_> {
         funds: &Funds,
         replaces: Option<u64>,
         fee: Fee,
-    ) -> Result<Draft, Error> {
+    ) -> Result<Draft> {
+        let purse = wallet.purse();
         let mut draft = match *self {
-            Self::Offer(offer) if wallet.reader().purchase_of(offer).is_some() => {
+            Self::Offer(offer) if purse.purchase_of(offer).is_some() => {
                 return Err(Error::TAKEN_ALREADY);
             }
             Self::Offer(offer) => {
-                let mut draft = wallet.purse().draft_take(ledger, offer)?;
+                let mut draft = purse.draft_take(ledger, offer)?;
                 if let Some(id) = replaces {
-                    wallet.purse().spend(&mut draft, &wallet.purse().inputs_to_keep(id)?);
+                    purse.spend(&mut draft, &purse.inputs_to_keep(id)?);
                 }
                 draft
             }
@@ -64,22 +65,22 @@ impl Deal<'_> {
                 let given = if terms.side == Side::Sell { terms.tokens.0 } else { 0 };
                 let inputs = match replaces {
                     Some(id) => inputs_in_place_of(wallet, id, terms, &funds.tokens)?,
-                    None => wallet.purse().choose_tokens(&funds.tokens, given, fee.key_coin)?,
+                    None => purse.choose_tokens(&funds.tokens, given, fee.key_coin)?,
                 };
                 if terms.side == Side::Sell {
                     // A fork may have taken the tokens of an earlier version.
-                    wallet.purse().choose_tokens(&inputs, given, None)?;
+                    purse.choose_tokens(&inputs, given, None)?;
                 }
-                wallet.purse().draft_swap(terms, theirs, &inputs)
+                purse.draft_swap(terms, theirs, &inputs)
             }
         };
-        replaces.into_iter().try_for_each(|id| wallet.purse().keep_tag(&mut draft, id))?;
+        replaces.into_iter().try_for_each(|id| purse.keep_tag(&mut draft, id))?;
         Ok(draft)
     }
 
     /// Refuses a funded swap with so many `inputs`, if a maker would. It asks providers about all of the
     /// taker's in one query.
-    pub fn check_inputs(&self, inputs: usize) -> Result<(), Error> {
+    pub fn check_inputs(&self, inputs: usize) -> Result<()> {
         match self {
             Self::Live(_, theirs) if inputs - theirs.inputs.len() > MAX_QUERY_OUTPUTS => {
                 Err(Error::TooManyInputs)
@@ -89,7 +90,7 @@ impl Deal<'_> {
     }
 }
 
-fn check_share(terms: Terms, theirs: &Share, fee: Fee) -> Result<(), Error> {
+fn check_share(terms: Terms, theirs: &Share, fee: Fee) -> Result<()> {
     require(fee.rate >= theirs.least_fee_rate, "the other side wants a higher fee rate")?;
     // The taker pays for every byte.
     require(
@@ -115,7 +116,7 @@ fn inputs_in_place_of(
     id: u64,
     terms: Terms,
     free: &[Spendable],
-) -> Result<Vec<Spendable>, Error> {
+) -> Result<Vec<Spendable>> {
     let mut inputs = wallet.purse().inputs_to_keep(id)?;
     let earlier = wallet.activities.get(id)?.negotiation.as_deref();
     if terms.side == Side::Sell && earlier.is_some_and(|old| old.terms.tokens < terms.tokens) {
@@ -134,7 +135,8 @@ pub(crate) struct SwapProposal<'a> {
     deal: Deal<'a>,
     item: Item,
     checked: Checked,
-    made: Made,
+    /// What the taker pays, and whether the last output is its change.
+    paid: (u64, bool),
     /// The unconfirmed ancestors of the taker's inputs, if a maker must be shown them.
     parents: Vec<Vec<u8>>,
 }
@@ -146,7 +148,7 @@ impl<'a> SwapProposal<'a> {
         deal: Deal<'a>,
         ties: &Ties,
         fees: FeeLimit,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let (terms, least) = (deal.terms(), deal.terms().net());
         let permit = wallet.permit(ledger)?;
         if matches!(deal, Deal::Offer(offer) if wallet.reader().purchase_of(offer).is_some()) {
@@ -161,7 +163,7 @@ impl<'a> SwapProposal<'a> {
         wallet.purse().tag(&mut funded.psbt, wallet.key_to_tag(ties).as_deref(), fee.key_coin)?;
         deal.check_inputs(funded.psbt.inputs.len())?;
         fees.check(funded.fee)?;
-        let (gate, least) = (Gate::new(&wallet.purse(), ledger), least?.after_fee(funded.fee));
+        let (gate, least) = (wallet.purse().gate(ledger), least?.after_fee(funded.fee));
         let (checked, parents) = match deal {
             Deal::Offer(_) => (gate.check(funded.psbt, Vec::new(), |_| true, least)?, Vec::new()),
             Deal::Live(_, theirs) => {
@@ -177,9 +179,8 @@ impl<'a> SwapProposal<'a> {
                 (checked, parents)
             }
         };
-        let (item, made) =
-            (wallet.tied_item(ties, terms.kind()), checked.made(funded.fee, funded.change));
-        Ok(Self { wallet, permit, deal, item, checked, made, parents })
+        let (item, paid) = (wallet.tied_item(ties, terms.kind()), (funded.fee, funded.change));
+        Ok(Self { wallet, permit, deal, item, checked, paid, parents })
     }
 
     /// The unsigned swap, and the parents that go with it.
@@ -188,9 +189,11 @@ impl<'a> SwapProposal<'a> {
     }
 
     /// Signs and records it, and gives its item.
-    pub fn sign(self, time: u64) -> Result<u64, Error> {
-        let Self { wallet, permit, deal, item, checked, made, .. } = self;
-        let id = wallet.commit((permit, time), item, Role::Deal, &checked, made)?;
+    pub fn sign(self, time: u64) -> Result<u64> {
+        let Self { wallet, permit, deal, item, checked, paid, .. } = self;
+        let signed = checked.sign(&wallet.pen(permit)?, paid.0, paid.1)?;
+        let id = wallet.item_for(time, &item);
+        wallet.enter_swap(id, signed, checked.foreign);
         match deal {
             Deal::Offer(_) => drop(wallet.reconcile_with(permit, &[id], None)),
             Deal::Live(terms, _) => {

@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use kestrel_messages::Cause;
 
 use crate::api::{Activity, Kind, State, Units};
-use crate::base::{Error, Fee, Ledger, spends};
+use crate::base::{Error, Fee, Ledger, Result, spends};
 use crate::intents::{Item, Offer};
 use crate::wallet::{Deal, FeeLimit, SwapProposal, Wallet};
 
@@ -41,7 +41,7 @@ pub enum Fate {
 }
 
 impl Wallet {
-    pub fn fate(&self, id: u64) -> Result<Fate, Error> {
+    pub fn fate(&self, id: u64) -> Result<Fate> {
         let (txid, newest) = self.reader().newest_version(id)?;
         Ok(match (self.reader().assess(self.activities.get(id)?).0, self.verdicts.cause(txid)) {
             _ if newest.block.is_some() => Fate::Won,
@@ -79,29 +79,28 @@ impl Wallet {
         (time, ties): (u64, &Ties),
         offer: &Offer,
         fees: FeeLimit,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
         SwapProposal::new(self, ledger, Deal::Offer(offer), ties, fees)?.sign(time)
     }
 
     /// The coins that a replacement of an item's swap would spend. It refuses if there can be none.
-    pub fn coins_to_keep(&self, id: u64) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+    pub fn coins_to_keep(&self, id: u64) -> Result<Vec<(OutPoint, TxOut)>> {
         let kept = self.purse().inputs_to_keep(id)?.into_iter().map(|coin| coin.outpoint);
         Ok(kept.filter_map(|coin| Some((coin, self.graph.output(&coin)?.clone()))).collect())
     }
 
     /// A replacement has the coin that it is tied to among the inputs that it keeps.
-    pub(crate) fn tied_fee(&self, ties: &Ties, fees: FeeLimit) -> Result<Fee, Error> {
-        if ties.order.is_some_and(|order| !self.listings().is_working(order)) {
+    pub(crate) fn tied_fee(&self, ties: &Ties, fees: FeeLimit) -> Result<Fee> {
+        let purse = self.purse();
+        if ties.order.is_some_and(|order| !purse.is_working(order)) {
             return Err(Error::OrderHeld("it has been stopped"));
         }
-        let key_coin = match (self.purse().key_coin(ties.new_key())?, ties.parent()) {
+        let key_coin = match (purse.key_coin(ties.new_key())?, ties.parent()) {
             _ if let (Some(order), None) = (ties.order, ties.replaces) => {
-                Some(self.purse().line_coin(order)?)
+                Some(purse.line_coin(order)?)
             }
             (_, Some(txid)) => Some(self.change_of(txid)?),
-            (None, _) if ties.replaces.is_none() => {
-                ties.root.filter(|root| self.purse().can_swap(root))
-            }
+            (None, _) if ties.replaces.is_none() => ties.root.filter(|root| purse.can_swap(root)),
             (coin, _) => coin,
         };
         Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
@@ -109,16 +108,16 @@ impl Wallet {
 
     /// An item that a block has ended stays ended, since clients have been told so.
     pub(crate) fn tied_item(&self, ties: &Ties, kind: Kind) -> Item {
-        let is_open = |id: &u64| self.activities.get(*id).is_ok_and(|item| !item.has_ended);
+        let is_open = |id: &u64| self.activities.is(*id, |item| !item.has_ended);
         ties.replaces.filter(is_open).map_or(Item::New { kind, to: None }, Item::Old)
     }
 
     /// The swap that was last signed in an item.
-    pub fn newest_swap(&self, id: u64) -> Result<Txid, Error> {
+    pub fn newest_swap(&self, id: u64) -> Result<Txid> {
         Ok(self.reader().newest_version(id)?.0)
     }
 
-    fn change_of(&self, txid: Txid) -> Result<OutPoint, Error> {
+    fn change_of(&self, txid: Txid) -> Result<OutPoint> {
         let mut free = self.purse().coins().for_trade().coin.into_iter().map(|coin| coin.outpoint);
         free.find(|coin| coin.txid == txid).ok_or_else(no_change)
     }
@@ -139,7 +138,7 @@ impl Ties {
     }
 
     /// Refuses a swap that lacks its parent's change. Funding passes over a coin that it may not use.
-    pub(crate) fn check(&self, swap: &Transaction) -> Result<(), Error> {
+    pub(crate) fn check(&self, swap: &Transaction) -> Result<()> {
         let is_tied = self.parent().is_none_or(|txid| spends(swap).any(|from| from.txid == txid));
         is_tied.then_some(()).ok_or_else(no_change)
     }

@@ -12,7 +12,7 @@ use bitcoin::Psbt;
 
 pub(crate) use self::signatures::*;
 use crate::api::{Outcome, UnsignedOrder, UnsignedOrders};
-use crate::base::{Error, Ledger, MAX_UNSIGNED_ORDERS, spends};
+use crate::base::{Error, Ledger, MAX_UNSIGNED_ORDERS, Result, spends};
 use crate::intents::{Action, Order};
 use crate::plans::{Footing, Prepared, Series, subject_of};
 use crate::storage::Record;
@@ -36,7 +36,7 @@ impl Wallet {
         time: u64,
         (order, may_cross): (&Order, bool),
         series: &Series,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
         let [step] = series.steps() else { return Err(Error::WatchOnly) };
         let footing = Footing::of(&self.purse(), step.transaction());
         self.forget_carried_out();
@@ -70,11 +70,7 @@ impl Wallet {
         open.map(|(number, _)| number).collect()
     }
 
-    pub fn unsigned_orders(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-    ) -> Result<UnsignedOrders, Error> {
+    pub fn unsigned_orders(&mut self, ledger: &dyn Ledger, time: u64) -> Result<UnsignedOrders> {
         let numbers = self.unsigned_numbers();
         if !numbers.is_empty() {
             self.ready_to_sign(ledger)?;
@@ -88,20 +84,21 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
         number: u64,
-    ) -> Result<UnsignedOrder, Error> {
+    ) -> Result<UnsignedOrder> {
+        let purse = self.purse();
         let prepared = self.waiting.get(number)?;
         let psbts = prepared.psbts(&self.network).into_iter();
-        let psbts = psbts.map(|psbt| self.purse().with_key_origins(psbt).to_string()).collect();
+        let psbts = psbts.map(|psbt| purse.with_key_origins(psbt).to_string()).collect();
         let stale = match self.item_that_placed(prepared.transaction().compute_txid()) {
             Some(_) => prepared.require_unexpired(time).err(),
-            None => prepared.check_again(&self.purse(), ledger, time).err(),
+            None => prepared.check_again(&purse, ledger, time).err(),
         };
-        let carriers = self.facts().carriers_in(prepared.transaction());
+        let carriers = purse.carriers_in(prepared.transaction());
         Ok(prepared.describe(number, psbts, carriers, stale.map(|cause| cause.to_string())))
     }
 
     /// Forgets an unsigned order. That does not undo a signature which its signer has already made.
-    pub fn discard_unsigned(&mut self, number: u64) -> Result<(), Error> {
+    pub fn discard_unsigned(&mut self, number: u64) -> Result<()> {
         self.waiting.get(number)?;
         self.record(Record::Unprepared(number));
         Ok(())
@@ -113,7 +110,7 @@ impl Wallet {
         psbts: &[Psbt],
         named: Option<u64>,
         key: Option<&str>,
-    ) -> Result<Returned, Error> {
+    ) -> Result<Returned> {
         let keyed = key.map_or(&[][..], |key| self.waiting.with_key(key));
         let is_meant = |number: &u64| {
             named.is_none_or(|named| named == *number)
@@ -197,7 +194,7 @@ impl Wallet {
         time: u64,
         number: u64,
         psbts: &[Psbt],
-    ) -> Result<Outcome, Error> {
+    ) -> Result<Outcome> {
         let prepared = self.waiting.get(number)?.clone();
         let signatures = Signatures::verified(&self.keys, &prepared.psbts(&self.network), psbts)?;
         let permit = self.permit(ledger)?;
@@ -212,7 +209,8 @@ impl Wallet {
             None if let Some(id) = order.item_of_key(self)? => order.bind_key(self, id),
             None => {
                 let series = prepared.check_again(&self.purse(), ledger, time).map_err(stale)?;
-                series.sign(&self.purse(), permit, &signatures)?.place(self, time, &order)
+                let signed = series.sign(&signatures.pen(permit, self.facts()))?;
+                self.enter_order(permit, time, &order, signed)
             }
         };
         self.record(Record::Unprepared(number));

@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Txid;
-use kestrel_ledger::{Payload, Tokens};
+use kestrel_ledger::Tokens;
 
-use crate::base::Error;
-use crate::facts::{Made, Moved, amounts};
+use crate::base::{Result, has_payload, stated_amounts};
+use crate::facts::{Made, Moved};
 use crate::intents::Offer;
-use crate::plans::{Gate, Listing, Permit, Prepared, sign_inputs};
+use crate::plans::{Listing, Permit, Prepared};
 use crate::storage::Record;
 use crate::wallet::{Signatures, Wallet, is_bare};
 
@@ -27,7 +27,7 @@ impl Wallet {
         let id = rival.map_or_else(|| self.item_for(time, &plan.item), |(id, _)| id);
         self.link_unsigned(id, txid, plan.role);
         order.describe(self, &[id], plan.opens_item() && rival.is_none());
-        plan.record_effects(self, id);
+        self.record_effects(&plan, id);
         order.bind_key(self, id);
         true
     }
@@ -47,14 +47,17 @@ impl Wallet {
         id: u64,
         prepared: &Prepared,
         signatures: &Signatures,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         self.save_signed_transaction(permit, prepared, signatures)?;
         let signed = self.activities.get(id)?.offers.iter().filter(|(_, offer)| offer.is_some());
         let is_new = |offer: &Offer| signed.clone().all(|(lot, _)| *lot != offer.outpoint);
         let Some(offer) = prepared.offer.clone().filter(is_new) else { return Ok(()) };
         let outpoint = offer.outpoint;
-        match Listing::new(&Gate::new(&self.purse(), permit.ledger()), offer, prepared.ending()) {
-            Ok(listing) => listing.sign(&self.purse(), permit, signatures)?.record(self, id),
+        match Listing::new(&self.purse().gate(permit.ledger()), offer, prepared.ending()) {
+            Ok(listing) => {
+                let signed = listing.sign(&signatures.pen(permit, self.facts()))?;
+                self.enter_listing(id, signed)
+            }
             // The offer must not stand without its ending.
             Err(_) => self.record(Record::Listed { id, outpoint, offer: None }),
         }
@@ -67,7 +70,7 @@ impl Wallet {
         permit: Permit,
         prepared: &Prepared,
         signatures: &Signatures,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let (txid, funded) = (prepared.transaction().compute_txid(), prepared.plan().funded);
         let known = &self.graph.txs[&txid];
         if known.made.is_some() {
@@ -75,7 +78,7 @@ impl Wallet {
         }
         let prevouts = funded.psbt.inputs.iter().filter_map(|input| input.witness_utxo.clone());
         let made = Made { prevouts: prevouts.collect(), fee: funded.fee, change: funded.change };
-        let tx = sign_inputs(permit, &self.keys, signatures, &funded.psbt, &made.prevouts)?;
+        let tx = signatures.pen(permit, self.facts()).sign(&funded.psbt, &made.prevouts)?;
         if known.moved.is_none() {
             // Without its amounts, no balance could count it after a fork.
             let Some(moved) = self.moved_as_planned(txid) else { return Ok(()) };
@@ -92,13 +95,14 @@ impl Wallet {
     /// What such an order does, where no replay has shown it. The gate has passed it, so its payload
     /// holds, and spells out all the tokens that it spends.
     fn moved_as_planned(&self, txid: Txid) -> Option<Moved> {
-        let (known, mut known_amounts) = (&self.graph.txs[&txid], self.facts().amounts());
-        if Payload::from_transaction(&known.tx).is_err() {
+        let facts = self.facts();
+        let (known, mut known_amounts) = (&self.graph.txs[&txid], facts.amounts());
+        if !has_payload(&known.tx) {
             return Some(Moved::default());
         }
         let mut held = BTreeMap::new();
         for at in known.spends().chain(known.outpoints(txid)) {
-            let Some(key) = self.facts().own_key(&at) else { continue };
+            let Some(key) = facts.own_key(&at) else { continue };
             let or_claimed = match key.branch.is_coin() {
                 true => Some(Tokens::ZERO),
                 false => known_amounts.claimed(&at),
@@ -108,8 +112,8 @@ impl Wallet {
         held.retain(|_, tokens| *tokens > Tokens::ZERO);
         let moved = Moved::of(&known.tx, txid, &held, &held);
         let spent: u128 = moved.spent.iter().map(|(_, it)| u128::from(it.0)).sum();
-        let named = amounts(known).iter().map(|(_, it)| u128::from(it.0)).sum();
-        (spent == if self.facts().is_all_own(known) { named } else { 0 }).then_some(moved)
+        let named = stated_amounts(&known.tx).iter().map(|(_, it)| u128::from(it.0)).sum();
+        (spent == if facts.is_all_own(known) { named } else { 0 }).then_some(moved)
     }
 
     /// Whether a block has an order, and the wallet needs nothing more from its signer. An open offer

@@ -6,8 +6,10 @@ use bitcoin::secp256k1::{Message, schnorr};
 use bitcoin::sighash::SighashCache;
 use bitcoin::{Psbt, TapSighashType, Transaction, Txid, Witness, taproot};
 
-use crate::base::{Error, is_signed, spends};
+use crate::base::{Error, Result, is_signed, spends};
+use crate::facts::Facts;
 use crate::keys::{KeyId, Keychain, Sign, Unsigned};
+use crate::plans::{Pen, Permit};
 
 /// By transaction and input. They stand in for the wallet's keys for one order.
 pub(crate) struct Signatures(BTreeMap<(Txid, usize), taproot::Signature>);
@@ -15,11 +17,7 @@ pub(crate) struct Signatures(BTreeMap<(Txid, usize), taproot::Signature>);
 impl Signatures {
     /// A good signature for each of the wallet's inputs in the PSBTs that were `asked` for. Several of the
     /// `returned` ones may be of one transaction, as when each account has a signer of its own.
-    pub(super) fn verified(
-        keys: &Keychain,
-        asked: &[Psbt],
-        returned: &[Psbt],
-    ) -> Result<Self, Error> {
+    pub(super) fn verified(keys: &Keychain, asked: &[Psbt], returned: &[Psbt]) -> Result<Self> {
         returned.iter().try_for_each(|psbt| require_among(asked, psbt))?;
         let mut signatures = BTreeMap::new();
         for (psbt, number) in asked.iter().zip(1..) {
@@ -73,6 +71,10 @@ impl Signatures {
         }
         Ok(Self(signatures))
     }
+
+    pub fn pen<'a>(&'a self, _permit: Permit<'a>, facts: Facts<'a>) -> Pen<'a> {
+        Pen { _permit, facts, signer: self }
+    }
 }
 
 fn witness_of(input: &bitcoin::psbt::Input) -> Option<Witness> {
@@ -80,7 +82,7 @@ fn witness_of(input: &bitcoin::psbt::Input) -> Option<Witness> {
     finalised.or(input.tap_key_sig.as_ref().map(Witness::p2tr_key_spend))
 }
 
-fn require_among(asked: &[Psbt], returned: &Psbt) -> Result<(), Error> {
+fn require_among(asked: &[Psbt], returned: &Psbt) -> Result<()> {
     let tx = &returned.unsigned_tx;
     let is_akin =
         |psbt: &&Psbt| spends(&psbt.unsigned_tx).any(|own| spends(tx).any(|from| from == own));
@@ -120,14 +122,14 @@ fn difference(own: &Transaction, given: &Transaction) -> Option<String> {
 }
 
 impl Sign for Signatures {
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error> {
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>> {
         let txid = request.tx.compute_txid();
         let signature =
             |&(at, _): &(usize, KeyId)| self.0.get(&(txid, at)).copied().ok_or(Error::WatchOnly);
         request.inputs.iter().map(signature).collect()
     }
 
-    fn sign_message(&self, _: KeyId, _: &Message) -> Result<schnorr::Signature, Error> {
+    fn sign_message(&self, _: KeyId, _: &Message) -> Result<schnorr::Signature> {
         Err(Error::WatchOnly)
     }
 }

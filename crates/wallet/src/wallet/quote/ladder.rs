@@ -6,7 +6,9 @@
 use kestrel_ledger::Tokens;
 
 use crate::api::{Advice, Ladder, Preview, Rung, Rungs, Units};
-use crate::base::{Error, Ledger, MAX_QUOTES, Posting, PreviewKey, Terms, USUAL_QUOTE_S, amount};
+use crate::base::{
+    Error, Ledger, MAX_QUOTES, Posting, PreviewKey, Result, Terms, USUAL_QUOTE_S, amount,
+};
 use crate::history::Relisting;
 use crate::intents::{Part, Settings};
 use crate::storage::Record;
@@ -31,7 +33,7 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
         ladder: &Ladder,
-    ) -> Result<LadderPlan, Error> {
+    ) -> Result<LadderPlan> {
         let others =
             self.listings().quotes(time).filter(|quote| !self.postings.is_rung(quote.id)).count();
         if others + ladder.quotes.len() > MAX_QUOTES {
@@ -80,7 +82,8 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
         plan: &LadderPlan,
-    ) -> Result<Preview, Error> {
+    ) -> Result<Preview> {
+        let maker = self.maker();
         let (mut tokens, mut coin, mut warnings, mut fee_budget) = (0, 0, Vec::new(), None);
         for (_, settings) in &plan.rungs {
             let net = settings.quoted.rate.net()?;
@@ -88,17 +91,12 @@ impl Wallet {
         }
         for side in plan.sides() {
             let best = &side[0].1;
-            let mut alone = self.maker().describe_quote(
-                ledger,
-                best,
-                best.quota.tokens,
-                self.listings().spent_on_ladder(),
-            )?;
-            let others =
-                self.listings().quotes(time).filter(|quote| !self.postings.is_rung(quote.id));
+            let mut alone =
+                maker.describe_quote(ledger, best, best.quota.tokens, maker.spent_on_ladder())?;
+            let others = maker.quotes(time).filter(|quote| !self.postings.is_rung(quote.id));
             let others = others.map(|quote| quote.rate.part(quote.most));
             let all = others.chain(side.iter().map(|(_, rung)| rung.quoted.rate));
-            if self.maker().exceed_stock(best.quoted.rate.side, all) {
+            if maker.exceed_stock(best.quoted.rate.side, all) {
                 alone.advice.warn(SHARED_STOCK_WARNING.into());
             }
             alone.advice.warnings.retain(|warning| !warnings.contains(warning));
@@ -120,7 +118,7 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
         (ladder, key): (&Ladder, Option<&str>),
-    ) -> Result<Rungs, Error> {
+    ) -> Result<Rungs> {
         if PreviewKey::binding_of(key).is_some() {
             return Err(Error::KeyReused);
         }
@@ -165,7 +163,7 @@ impl Wallet {
 
 impl Maker<'_> {
     /// In the ladder's order.
-    fn rung_settings(&self, time: u64, ladder: &Ladder) -> Result<Vec<Settings>, Error> {
+    fn rung_settings(&self, time: u64, ladder: &Ladder) -> Result<Vec<Settings>> {
         let of_rung = |rung: &Rung| {
             let terms = Terms::new(rung.side, rung.tokens, rung.price)?;
             let least = Tokens(rung.least.map_or(Ok(1), |least| amount(least, u64::MAX))?);

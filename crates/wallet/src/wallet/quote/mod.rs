@@ -22,8 +22,8 @@ pub use self::share::*;
 pub use self::swap::*;
 use crate::api::{Advice, Preview, Requote, Units};
 use crate::base::{
-    Error, Ledger, MAX_CLUSTER, MAX_COIN, Net, Posting, QUOTE_SECONDS, Side, Terms, amount, coin,
-    per_kvb, rests_on,
+    Error, Ledger, MAX_CLUSTER, MAX_COIN, Net, Posting, QUOTE_SECONDS, Result, Side, Terms, amount,
+    coin, per_kvb, rests_on,
 };
 use crate::history::{Quote, seconds_left};
 use crate::intents::{Quota, Quoted, Settings};
@@ -50,12 +50,7 @@ rests_on!(Maker.purse: Purse);
 
 impl Wallet {
     /// Opens a quote, and gives its item.
-    pub fn quote(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        posting: &Posting,
-    ) -> Result<u64, Error> {
+    pub fn quote(&mut self, ledger: &dyn Ledger, time: u64, posting: &Posting) -> Result<u64> {
         self.quote_with_funds_for(ledger, time, posting, posting.terms.tokens)
     }
 
@@ -66,7 +61,7 @@ impl Wallet {
         time: u64,
         posting: &Posting,
         funded: Tokens,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
         let settings = self.plan_quote(ledger, time, posting, funded)?;
         self.check_unlocked()?;
         let quote = self.open_activity(Some(posting.terms.kind()), time, None);
@@ -76,7 +71,7 @@ impl Wallet {
     }
 
     /// Refuses a watch-only wallet. A preview needs no passphrase, but must refuse what its order would.
-    pub fn check_has_keys(&self) -> Result<(), Error> {
+    pub fn check_has_keys(&self) -> Result<()> {
         self.custody.vault().map(drop)
     }
 
@@ -93,7 +88,7 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
         posting: &Posting,
-    ) -> Result<Preview, Error> {
+    ) -> Result<Preview> {
         let settings = self.plan_quote(ledger, time, posting, posting.terms.tokens)?;
         let mut preview =
             self.maker().describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
@@ -121,7 +116,7 @@ impl Wallet {
         time: u64,
         id: u64,
         change: &Requote,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
         // Unlocking lists the old price again, so a maker must be able to back off before that.
         if !self.listings().only_backs_off(quote, &settings) {
@@ -147,7 +142,7 @@ impl Wallet {
         time: u64,
         id: u64,
         change: &Requote,
-    ) -> Result<Preview, Error> {
+    ) -> Result<Preview> {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
         let posted = self.postings.posted(quote)?;
         let left = self.listings().tally(posted, settings.quota).left();
@@ -171,7 +166,7 @@ impl Wallet {
         time: u64,
         posting: &Posting,
         funded: Tokens,
-    ) -> Result<Settings, Error> {
+    ) -> Result<Settings> {
         let (settings, terms) =
             (self.maker().settings_of(time, posting)?, posting.terms.part(funded));
         self.check_has_keys()?;
@@ -189,7 +184,7 @@ impl Wallet {
         time: u64,
         id: u64,
         change: &Requote,
-    ) -> Result<(u64, Settings), Error> {
+    ) -> Result<(u64, Settings)> {
         self.ready_to_sign(ledger)?;
         let quote = self.listings().quote_of(id)?;
         let posted = self.postings.posted(quote)?;
@@ -252,7 +247,7 @@ impl Wallet {
     }
 
     /// Refuses unless the wallet could give its side of `terms`, now or after the next block.
-    pub(crate) fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<(), Error> {
+    pub(crate) fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<()> {
         self.ready_to_sign(ledger)?;
         let coins = self.purse().coins();
         let [coin, tokens] = [coins.coin(), coins.tokens()]
@@ -296,7 +291,7 @@ impl Wallet {
 
     /// Ends the quote of item `id`. Unlike a cancellation, it leaves
     /// alone a swap that has just filled the rest of it.
-    pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
+    pub fn withdraw(&mut self, id: u64) -> Result<()> {
         let item = self.activities.get(id)?;
         match self.listings().quote_of(id) {
             Ok(quote) => self.end_quote(quote),
@@ -355,7 +350,7 @@ impl Maker<'_> {
         settings: &Settings,
         left: Tokens,
         spent: u64,
-    ) -> Result<Preview, Error> {
+    ) -> Result<Preview> {
         let Quoted { rate, least, .. } = settings.quoted;
         let Net { tokens, coin: paid } = rate.part(left).net()?;
         let (tokens, paid) = (Units(tokens), Units(paid));
@@ -380,7 +375,7 @@ impl Maker<'_> {
         })
     }
 
-    pub fn settings_of(&self, time: u64, posting: &Posting) -> Result<Settings, Error> {
+    pub fn settings_of(&self, time: u64, posting: &Posting) -> Result<Settings> {
         let Posting { terms, least, seconds, least_fee_rate, fee_budget } = *posting;
         Ok(Settings {
             quoted: self.quoted(terms, terms.tokens, least, expiry(time, seconds)?)?,
@@ -391,13 +386,7 @@ impl Maker<'_> {
         })
     }
 
-    pub fn quoted(
-        &self,
-        rate: Terms,
-        all: Tokens,
-        least: Tokens,
-        expires: u64,
-    ) -> Result<Quoted, Error> {
+    pub fn quoted(&self, rate: Terms, all: Tokens, least: Tokens, expires: u64) -> Result<Quoted> {
         // Takers refuse a rate that is stated for fewer tokens than are offered.
         let times = i128::from(all.0.div_ceil(rate.check()?.tokens.0));
         let scaled = |units: u64| Units(times.saturating_mul(units.into()));
@@ -416,7 +405,7 @@ impl Maker<'_> {
     }
 }
 
-fn expiry(time: u64, seconds: u32) -> Result<u64, Error> {
+fn expiry(time: u64, seconds: u32) -> Result<u64> {
     let longest = QUOTE_SECONDS.end();
     match QUOTE_SECONDS.contains(&seconds) {
         true => Ok(time + u64::from(seconds)),
@@ -424,7 +413,7 @@ fn expiry(time: u64, seconds: u32) -> Result<u64, Error> {
     }
 }
 
-pub(crate) fn budget(units: Units) -> Result<u64, Error> {
+pub(crate) fn budget(units: Units) -> Result<u64> {
     let budget = u64::try_from(units.0).ok().filter(|&budget| budget <= MAX_COIN);
     budget.ok_or_else(|| Error::BadAmount("the fee budget is out of range".into()))
 }

@@ -4,7 +4,7 @@
 use serde::Serialize;
 
 use crate::api::{Activity, Ladder, Outcome, Placement, Preview, Requote, Rungs};
-use crate::base::{Error, Ledger, PreviewKey};
+use crate::base::{Error, Ledger, PreviewKey, Result};
 use crate::history::Relisting;
 use crate::intents::Quoting;
 use crate::wallet::Wallet;
@@ -17,7 +17,7 @@ impl Quoting {
         wallet: &mut Wallet,
         (ledger, time): (&dyn Ledger, u64),
         key: Option<&str>,
-    ) -> Result<Option<Relisting>, Error> {
+    ) -> Result<Option<Relisting>> {
         if self.is_placed(wallet, key)? {
             return Ok(None);
         }
@@ -34,7 +34,7 @@ impl Quoting {
     }
 
     /// It refuses the key of another order.
-    fn is_placed(&self, wallet: &Wallet, key: Option<&str>) -> Result<bool, Error> {
+    fn is_placed(&self, wallet: &Wallet, key: Option<&str>) -> Result<bool> {
         // Any copy would carry out a key that names a coin, and a quote leaves that coin unspent.
         if PreviewKey::binding_of(key).is_some() {
             return Err(Error::KeyReused);
@@ -54,7 +54,7 @@ impl Quoting {
         &self,
         wallet: &mut Wallet,
         (ledger, time): (&dyn Ledger, u64),
-    ) -> Result<Preview, Error> {
+    ) -> Result<Preview> {
         match self {
             Self::Post(quote) => wallet.preview_quote(ledger, time, &quote.posting()?),
             Self::Change(id, change) => wallet.preview_requote(ledger, time, *id, change),
@@ -72,7 +72,7 @@ impl Quoting {
         wallet: &mut Wallet,
         (ledger, time): (&dyn Ledger, u64),
         key: Option<&str>,
-    ) -> Result<Vec<Activity>, Error> {
+    ) -> Result<Vec<Activity>> {
         let item = match self {
             Self::Post(quote) => {
                 let post = |wallet: &mut Wallet| wallet.quote(ledger, time, &quote.posting()?);

@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 
 use crate::api::Requote;
-use crate::base::{Error, Ledger, Terms};
+use crate::base::{Ledger, Result, Terms};
 use crate::history::Relisting;
 use crate::intents::{Quoted, Settings};
 use crate::wallet::Wallet;
@@ -20,7 +20,7 @@ impl Wallet {
         time: u64,
         id: u64,
         change: &Requote,
-    ) -> Result<Relisting, Error> {
+    ) -> Result<Relisting> {
         let (quote, Settings { quoted: Quoted { rate, .. }, quota, .. }) =
             self.plan_requote(ledger, time, id, change)?;
         let mut listed = self.listings().listed_without(|other| other == quote);

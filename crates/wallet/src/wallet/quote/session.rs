@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 
-use crate::base::Error;
+use crate::base::{Error, Result};
 use crate::history::{Tally, clamped, seconds_left};
 use crate::intents::{Negotiation, Part, Posted, QuoteSession};
 use crate::storage::Record;
@@ -12,7 +12,7 @@ use crate::wallet::Wallet;
 
 impl Wallet {
     /// Lists the open quote of item `id` again after a restart, and gives the item that stands for it.
-    pub fn resume(&mut self, time: u64, id: u64) -> Result<u64, Error> {
+    pub fn resume(&mut self, time: u64, id: u64) -> Result<u64> {
         let quote = self.listings().quote_of(id)?;
         let Posted { item, settings, .. } = *self.postings.posted(quote)?;
         if !self.activities.is_negotiating(item) || seconds_left(&settings, time) == 0 {

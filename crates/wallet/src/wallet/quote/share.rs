@@ -7,7 +7,8 @@ use bitcoin::{Amount, OutPoint, ScriptBuf};
 use kestrel_ledger::Tokens;
 
 use crate::base::{
-    Error, Fee, LONGEST_CHAIN, Ledger, MAX_CLUSTER, MAX_SHARE_INPUTS, Side, Terms, output, value_of,
+    Error, Fee, LONGEST_CHAIN, Ledger, MAX_CLUSTER, MAX_SHARE_INPUTS, Result, Side, Terms, output,
+    value_of,
 };
 use crate::facts::{Lineage, cluster};
 use crate::history::Room;
@@ -40,7 +41,7 @@ impl Wallet {
         time: u64,
         (quote, tokens): (u64, Tokens),
         reserved: &Reserved,
-    ) -> Result<Share, Error> {
+    ) -> Result<Share> {
         self.ready_to_sign(ledger)?;
         self.check_unlocked()?;
         let gone = || Error::WrongState(format!("item {quote} is no open quote for that amount"));
@@ -159,11 +160,7 @@ impl Wallet {
 impl Maker<'_> {
     /// The displaced outputs that nothing has spent. It refuses if one can't be spent just now, since the
     /// swap would then leave a slower taker's valid, with too little of the quote for it.
-    fn displaced_outputs(
-        &self,
-        reserved: &Reserved,
-        funds: &Funds,
-    ) -> Result<Vec<Spendable>, Error> {
+    fn displaced_outputs(&self, reserved: &Reserved, funds: &Funds) -> Result<Vec<Spendable>> {
         let unspent = reserved.displaced.iter().filter(|at| {
             self.graph.txs.get(&at.txid).is_some_and(|parent| !parent.dead)
                 && self.graph.spenders(at).all(|(_, spender)| spender.dead)
@@ -194,7 +191,7 @@ impl Maker<'_> {
         mut chosen: Vec<Spendable>,
         mut stock: Vec<Spendable>,
         is_on_takers_chain: impl Fn(&Spendable) -> bool,
-    ) -> Result<Vec<Spendable>, Error> {
+    ) -> Result<Vec<Spendable>> {
         let (needed, stake) = (self.network.cost_of(terms), self.stake(None));
         let worth = |output: &Spendable| output.worth(terms.side);
         let short = |chosen: &[Spendable]| needed.saturating_sub(chosen.iter().map(worth).sum());
@@ -224,7 +221,7 @@ impl Maker<'_> {
         }
     }
 
-    fn draft_share(&self, terms: Terms, inputs: &[Spendable]) -> Result<Draft, Error> {
+    fn draft_share(&self, terms: Terms, inputs: &[Spendable]) -> Result<Draft> {
         let (mut draft, dust) = (self.leg(terms, inputs), self.network.dust);
         let brought = inputs.iter().map(|input| input.value).sum::<u64>();
         let change = match terms.side {

@@ -12,12 +12,12 @@ use kestrel_ledger::Tokens;
 
 use crate::api::State;
 use crate::base::{
-    BUDGET_SHARE, BUDGET_SPLITS, Error, FILLS_PER_OUTPUT, Fee, INPUT_VBYTES, Ledger, OUTPUT_VBYTES,
-    STOCK_OUTPUTS, Side,
+    BUDGET_SHARE, BUDGET_SPLITS, FILLS_PER_OUTPUT, Fee, INPUT_VBYTES, Ledger, OUTPUT_VBYTES,
+    Result, STOCK_OUTPUTS, Side,
 };
 use crate::history::Quote;
 use crate::intents::{Offer, Part, Posted, Quoted};
-use crate::plans::{Funds, Plan};
+use crate::plans::{Funds, Plan, Series};
 use crate::storage::Record;
 use crate::wallet::{Maker, Wallet};
 
@@ -29,8 +29,10 @@ impl Wallet {
 
     /// The standing offers that buyers can take once their openings are mined.
     pub fn coming_offers(&self) -> Vec<Offer> {
-        let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let signed = items.filter(|it| it.state == Some(State::Signed) && !it.has_ended);
+        let signed = self
+            .activities
+            .under_way()
+            .filter(|it| it.state == Some(State::Signed) && !it.has_ended);
         let offers = signed.filter_map(|it| self.reader().listing(it)?.1.as_ref());
         offers.filter(|offer| self.graph.open.contains(&offer.outpoint.txid)).cloned().collect()
     }
@@ -59,7 +61,7 @@ impl Wallet {
 
     /// Splits the stock of the open quotes where it is in too few outputs, within their fee budgets.
     /// Gives the items that it made.
-    pub fn restock(&mut self, ledger: &dyn Ledger, time: u64) -> Result<Vec<u64>, Error> {
+    pub fn restock(&mut self, ledger: &dyn Ledger, time: u64) -> Result<Vec<u64>> {
         let quotes = self.listings().quotes(time).filter(|quote| self.postings.is_active(quote.id));
         let (quotes, mut items) = (quotes.collect::<Vec<_>>(), Vec::new());
         let permit = (!quotes.is_empty()).then(|| self.permit(ledger).ok()).flatten();
@@ -84,7 +86,8 @@ impl Wallet {
             let plan =
                 self.maker().plan_restock(side, &shared).or_else(|| own().find_map(for_stake));
             let Some((quote, plan)) = plan else { continue };
-            let id = self.carry_out(permit, time, plan)?;
+            let series = Series::of(&self.purse().gate(ledger), plan, None)?;
+            let id = self.carry_out(permit, time, series)?[0];
             self.record(Record::Attached { id, quote, part: Part::Split });
             self.restate();
             items.push(id);
@@ -95,7 +98,7 @@ impl Wallet {
 
 impl Maker<'_> {
     /// What a maker trades from, on chains of up to this length.
-    pub fn stock(&self, ledger: &dyn Ledger, longest: usize) -> Result<Funds, Error> {
+    pub fn stock(&self, ledger: &dyn Ledger, longest: usize) -> Result<Funds> {
         let funds = self.swap_funds_among(&self.coins_within(longest), ledger)?;
         Ok(self.without_blocked(funds))
     }

@@ -24,12 +24,12 @@ use kestrel_ledger::{Tokens, View};
 
 use crate::api::State;
 use crate::base::{
-    Error, Fee, Ledger, MAX_PAYLOAD_BYTES, MAX_RELAYED_FEE_KVB, OUTPUT_VBYTES, Side, Terms, coin,
-    is_signed, require, spends, value_of,
+    Error, Fee, Ledger, MAX_PAYLOAD_BYTES, MAX_RELAYED_FEE_KVB, OUTPUT_VBYTES, Result, Side, Terms,
+    coin, is_signed, require, spends, value_of,
 };
 use crate::facts::{Lineage, WithPending, attach_parents, detach_parents, read_parents};
 use crate::intents::{Negotiation, Part, Role};
-use crate::plans::{Checked, Funds, Gate, Share};
+use crate::plans::{Checked, Funds, Share};
 use crate::storage::Record;
 use crate::wallet::{Deal, SwapProposal, Ties, Wallet};
 
@@ -43,7 +43,7 @@ pub struct FeeLimit {
 }
 
 impl FeeLimit {
-    pub(crate) fn check(&self, fee: u64) -> Result<(), Error> {
+    pub(crate) fn check(&self, fee: u64) -> Result<()> {
         self.most.filter(|&most| fee > most).map_or(Ok(()), |most| {
             let (is, most) = (coin(fee), coin(most));
             Err(Error::Changed(format!("the fee would be {is}, and {most} was agreed")))
@@ -87,7 +87,7 @@ impl Wallet {
     pub fn sees_tokens_of(&self, ledger: &dyn Ledger, theirs: &Share) -> bool {
         let sum =
             |tokens: &mut dyn Iterator<Item = Tokens>| tokens.map(|it| u128::from(it.0)).sum();
-        let brought = || -> Result<u128, Error> {
+        let brought = || -> Result<u128> {
             let foreign = read_parents(&self.graph, theirs.outpoints(), &theirs.parents)?;
             let lineage = Lineage::of(&self.graph, theirs.outpoints(), &foreign);
             let view = WithPending::new(&self.purse(), ledger, &lineage)?;
@@ -106,7 +106,7 @@ impl Wallet {
         terms: Terms,
         theirs: &Share,
         fees: impl Into<FeeLimit>,
-    ) -> Result<(u64, Psbt), Error> {
+    ) -> Result<(u64, Psbt)> {
         self.propose_tied(ledger, (time, &Ties::default()), terms, theirs, fees.into())
     }
 
@@ -119,7 +119,7 @@ impl Wallet {
         terms: Terms,
         theirs: &Share,
         fees: FeeLimit,
-    ) -> Result<(u64, Psbt), Error> {
+    ) -> Result<(u64, Psbt)> {
         let activity = self.activities.get(id)?;
         let is_alike =
             |it: &Negotiation| (it.terms.side, it.terms.tokens) == (terms.side, terms.tokens);
@@ -143,7 +143,7 @@ impl Wallet {
         ties: &Ties,
         theirs: &Share,
         fees: FeeLimit,
-    ) -> Result<TakersInputs, Error> {
+    ) -> Result<TakersInputs> {
         let (terms, fee) = (theirs.terms.mirrored(), self.tied_fee(ties, fees)?);
         let (deal, funds) = (Deal::Live(terms, theirs), self.purse().swap_funds(ledger)?);
         let (mut draft, coin) = (deal.draft(self, ledger, &funds, ties.replaces, fee)?, funds.coin);
@@ -165,14 +165,14 @@ impl Wallet {
         ties: &Ties,
         terms: Terms,
         fees: FeeLimit,
-    ) -> Result<Option<OutPoint>, Error> {
-        let (theirs, fee) =
-            (self.purse().usual_share(terms.mirrored()), self.tied_fee(ties, fees)?);
-        let (deal, funds) = (Deal::Live(terms, &theirs), self.purse().swap_funds(ledger)?);
+    ) -> Result<Option<OutPoint>> {
+        let purse = self.purse();
+        let (theirs, fee) = (purse.usual_share(terms.mirrored()), self.tied_fee(ties, fees)?);
+        let (deal, funds) = (Deal::Live(terms, &theirs), purse.swap_funds(ledger)?);
         let mut draft = deal.draft(self, ledger, &funds, ties.replaces, fee)?;
-        self.purse().fund_coin(&mut draft, funds.coin, 0, fee)?;
+        purse.fund_coin(&mut draft, funds.coin, 0, fee)?;
         let own = draft.spends().filter(|from| !theirs.spends(from));
-        Ok(own.max_by_key(|from| self.reader().view().get(from.txid).map(|parent| parent.cluster)))
+        Ok(own.max_by_key(|from| purse.view().get(from.txid).map(|parent| parent.cluster)))
     }
 
     /// As the taker: spends a coin last until it is mined, because a maker says that others have filled
@@ -190,7 +190,7 @@ impl Wallet {
         terms: Terms,
         theirs: &Share,
         fees: FeeLimit,
-    ) -> Result<(u64, Psbt), Error> {
+    ) -> Result<(u64, Psbt)> {
         let proposal = SwapProposal::new(self, ledger, Deal::Live(terms, theirs), ties, fees)?;
         let (mut psbt, parents) = proposal.for_maker();
         let id = proposal.sign(time)?;
@@ -235,7 +235,7 @@ impl Wallet {
         time: u64,
         share: &Share,
         mut proposal: Psbt,
-    ) -> Result<Transaction, Error> {
+    ) -> Result<Transaction> {
         if let Some(signed) = self.accepted(&proposal) {
             return Ok(signed);
         }
@@ -252,7 +252,7 @@ impl Wallet {
         let is_behind = theirs.is_some_and(|block| ledger.contains(block) != Some(true));
         let parents = detach_parents(&mut proposal);
         let foreign = read_parents(&self.graph, spends(&proposal.unsigned_tx), &parents)?;
-        let checked = Gate::new(&self.purse(), ledger).check_signed(
+        let checked = self.purse().gate(ledger).check_signed(
             proposal,
             foreign,
             |it| share.spends(it),
@@ -266,7 +266,8 @@ impl Wallet {
             &checked.psbt().unsigned_tx,
             terms.tokens,
         )?;
-        let signed = self.sign(permit, &checked)?;
+        let fill = checked.sign(&self.pen(permit)?, 0, false)?;
+        let signed = fill.tx.clone();
         fully_signed(&signed, &checked.prevouts)?;
         let fee = value_of(&checked.prevouts) - value_of(&signed.output);
         let at = |rate| Fee::at(rate).of(signed.vsize() as u64);
@@ -274,7 +275,8 @@ impl Wallet {
         require(fee <= at(MAX_RELAYED_FEE_KVB), "its fee is higher than full nodes take")?;
 
         let item = self.listings().item_for_fill(self.postings.posted(quote)?, terms);
-        let id = self.commit((permit, time), item, Role::Deal, &checked, checked.made(0, false))?;
+        let id = self.item_for(time, &item);
+        self.enter_swap(id, fill, checked.foreign);
         // The quote shrinks in the same write as the signature, so no crash can fill it twice.
         self.record(Record::Attached { id, quote, part: Part::Fill });
         self.postings.note_filled(quote, ledger.block());
@@ -286,7 +288,7 @@ impl Wallet {
 
     /// The right totals are not enough. Paid in crumbs or to the wrong branch they are of little
     /// use, and a transaction that full nodes won't relay can be kept for later.
-    fn check_shape(&self, share: &Share, checked: &Checked) -> Result<(), Error> {
+    fn check_shape(&self, share: &Share, checked: &Checked) -> Result<()> {
         let tx = &checked.psbt().unsigned_tx;
         let spent = tx.input.iter().filter(|input| share.spends(&input.previous_output));
         let has_tag = |tag| {
@@ -297,11 +299,9 @@ impl Wallet {
             })
         };
         require(share.tag.is_none_or(has_tag), "it lacks the tag that this wallet asked for")?;
-        let tokens_on = |vout| checked.moved.created.iter().find(|(at, _)| *at == vout);
         let own =
             (0..).zip(&tx.output).filter(|(_, to)| self.keys.owner(&to.script_pubkey).is_some());
-        let paid =
-            own.map(|(vout, to)| (to.clone(), tokens_on(vout).map_or(Tokens::ZERO, |it| it.1)));
+        let paid = own.map(|(vout, to)| (to.clone(), checked.tokens_on(vout)));
         require(
             spent.count() == share.inputs.len() && paid.eq(share.outputs.iter().cloned()),
             "it does not have the inputs and outputs that this wallet asked for",
@@ -314,7 +314,7 @@ impl Wallet {
     }
 
     /// As the taker: takes the maker's signatures, so that this wallet can send the swap too.
-    pub fn complete(&mut self, id: u64, signed: Transaction) -> Result<(), Error> {
+    pub fn complete(&mut self, id: u64, signed: Transaction) -> Result<()> {
         let txid = signed.compute_txid();
         let proposed = self.activities.get(id)?.txs.contains(&(txid, Role::Deal));
         let made = self.graph.txs.get(&txid).and_then(|known| known.made.as_ref());
@@ -343,7 +343,7 @@ fn block_key() -> ProprietaryKey {
     ProprietaryKey { prefix: b"KST block".into(), subtype: 0, key: Vec::new() }
 }
 
-fn fully_signed(signed: &Transaction, prevouts: &[TxOut]) -> Result<(), Error> {
+fn fully_signed(signed: &Transaction, prevouts: &[TxOut]) -> Result<()> {
     let mut hasher = SighashCache::new(signed);
     let all = (0..signed.input.len()).all(|index| is_signed(&mut hasher, index, prevouts));
     require(all, "the other side's signature is missing or wrong")

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 use kestrel_ledger::{Owner, SpendProof};
 
-use crate::base::{Error, MAX_STAKE_PROOF_BYTES};
+use crate::base::{Error, MAX_STAKE_PROOF_BYTES, Result};
 use crate::intents::{Bond, Retraction, Voucher, shows_base_coin, vouched_digest};
 use crate::storage::Record;
 use crate::wallet::Wallet;
@@ -63,7 +63,7 @@ impl Wallet {
     }
 
     /// A bond by `coin`, or else by the output that providers are likeliest to know.
-    pub fn bond(&self, message: &[u8], coin: Option<OutPoint>) -> Result<Bond, Error> {
+    pub fn bond(&self, message: &[u8], coin: Option<OutPoint>) -> Result<Bond> {
         let likeliest = || {
             let funds = self.purse().coins().for_trade();
             let free = funds.coin.into_iter().chain(funds.tokens);

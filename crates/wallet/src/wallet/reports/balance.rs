@@ -7,7 +7,7 @@ use kestrel_search::Subject;
 use crate::api::{
     Balance, CoinBalance, Output, OutputState, Outputs, TokenBalance, Uncounted, Units,
 };
-use crate::base::{Asset, Error, Ledger};
+use crate::base::{Asset, Ledger, Result};
 use crate::facts::sum;
 use crate::plans::{Line, Spendable};
 use crate::wallet::Wallet;
@@ -31,7 +31,7 @@ impl Wallet {
         self.search.hindmost()
     }
 
-    pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
+    pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance> {
         self.follow(ledger);
         let coverage = self.facts().current(ledger)?;
         let block = ledger.block();
@@ -113,7 +113,7 @@ impl Wallet {
 
     /// What the wallet will hold once its unconfirmed transactions are mined: those with tokens
     /// first, and the largest first. What was mined after the last whole block counts as unconfirmed.
-    pub fn outputs(&mut self, ledger: &dyn Ledger) -> Result<Outputs, Error> {
+    pub fn outputs(&mut self, ledger: &dyn Ledger) -> Result<Outputs> {
         self.follow(ledger);
         self.facts().check_ready(ledger)?;
         let (coins, (block, incomplete)) =

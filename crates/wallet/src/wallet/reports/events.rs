@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::api::{Change, Cursor, Event, Summary};
-use crate::base::{EVENTS_AT_ONCE, Error, MAX_EVENTS};
+use crate::base::{EVENTS_AT_ONCE, MAX_EVENTS, Result};
 use crate::intents::MAX_BASE;
 use crate::storage::Record;
 use crate::wallet::Wallet;
@@ -42,7 +42,7 @@ impl Wallet {
 
     /// The place that a client names: a cursor, or 0 for before the first event. Any other number alone
     /// is refused, since a disk image that is put back gives the same numbers to other events.
-    pub fn resume_at(&self, place: &str) -> Result<Cursor, Error> {
+    pub fn resume_at(&self, place: &str) -> Result<Cursor> {
         let cursor =
             if place == "0" { self.activities.events.cursor_at(0) } else { place.parse() }?;
         self.activities.events.check_cursor(cursor).map(|()| cursor)
@@ -50,17 +50,17 @@ impl Wallet {
 
     /// The next few events after `cursor`. A reader that is far behind asks again, and so neither
     /// holds the wallet for long nor keeps its backlog in memory.
-    pub fn events_after(&self, cursor: Cursor) -> Result<Vec<Event>, Error> {
+    pub fn events_after(&self, cursor: Cursor) -> Result<Vec<Event>> {
         self.activities.events.check_cursor(cursor)?;
         self.read_events(cursor.number, EVENTS_AT_ONCE)
     }
 
     /// The events after number `after`, or all of them after 0.
-    pub fn events(&self, after: u64) -> Result<Vec<Event>, Error> {
+    pub fn events(&self, after: u64) -> Result<Vec<Event>> {
         self.read_events(after, MAX_EVENTS)
     }
 
-    fn read_events(&self, after: u64, most: usize) -> Result<Vec<Event>, Error> {
+    fn read_events(&self, after: u64, most: usize) -> Result<Vec<Event>> {
         let (log, mut summaries) = (&self.activities.events, BTreeMap::new());
         let events = (log.count_to(after)?..log.kept.len()).take(most).map(|at| {
             let (mut change, cursor) = (log.kept[at].0.clone(), log.cursor_after(at + 1));

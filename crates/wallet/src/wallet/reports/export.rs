@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 
 use crate::api::{Activity, Payee, State, Uncounted, Units};
-use crate::base::{Asset, Destination, Error, Ledger, utc};
+use crate::base::{Asset, Destination, Error, Ledger, Result, utc};
 use crate::wallet::{Report, Wallet};
 
 /// Programs read columns by their places too, so a new one goes at the end.
@@ -84,7 +84,7 @@ fn in_coin(units: Option<Units>) -> Option<String> {
 
 impl Wallet {
     /// A CSV has no place to say that it is old, so it needs what a balance needs.
-    pub fn current_csv(&self, ledger: &dyn Ledger) -> Result<String, Error> {
+    pub fn current_csv(&self, ledger: &dyn Ledger) -> Result<String> {
         (ledger.is_synced() && self.facts().is_at(ledger)).then_some(()).ok_or(Error::Unsynced)?;
         self.csv()
     }
@@ -93,9 +93,10 @@ impl Wallet {
     /// the history is whole. The amounts are what has moved on the chain, so the tokens sum to the token
     /// balance, and the coin less the fees to the coin balance. An unproved amount of tokens is left empty,
     /// and a last row then has the sum of all such amounts. Another takes away what no balance counts.
-    pub fn csv(&self) -> Result<String, Error> {
-        if let Some((from, why)) = self.reader().incomplete() {
-            let coverage = self.facts().coverage();
+    pub fn csv(&self) -> Result<String> {
+        let report = self.report();
+        if let Some((from, why)) = report.incomplete() {
+            let coverage = report.coverage();
             return Err(match coverage.gap.filter(|_| !coverage.is_rescanning) {
                 Some(_) => Error::WrongState(format!("the history is not whole. {why}")),
                 None => Error::Rescanning(self.scanned().min(from.saturating_sub(1))),
@@ -105,21 +106,21 @@ impl Wallet {
         items.sort_by_key(|item| item.traded_at.unwrap_or(item.time));
         let mut rows = Vec::new();
         for item in &items {
-            rows.push(Row::of(item, self.report().mined_fees(item.id)));
-            rows.extend(self.report().output_rows(item));
+            rows.push(Row::of(item, report.mined_fees(item.id)));
+            rows.extend(report.output_rows(item));
         }
         let legs = || items.iter().map(|item| item.moved(item.tokens));
         if legs().any(|leg| leg.is_none()) {
             // A restored wallet reads some amounts from the ledger.
-            let entries = self.facts().history_entries().ok_or(Error::Unsynced)?;
+            let entries = report.history_entries().ok_or(Error::Unsynced)?;
             let total: i128 = entries.values().map(|entry| i128::from(entry.amount.0)).sum();
             let rest = Units(total - legs().flatten().map(|leg| leg.0).sum::<i128>());
             rows.push(Row { tokens: in_tokens(Some(rest)), ..Row::without_item("unknown") });
         }
-        let Uncounted { tokens, coin } = self.facts().uncounted();
+        let Uncounted { tokens, coin } = report.uncounted();
         if (tokens, coin) != (Units(0), Units(0)) {
             // The uncounted tokens are the ledger's, which must be at the history's block.
-            self.facts().has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
+            report.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
             let (tokens, coin) = (in_tokens(Some(Units(-tokens.0))), in_coin(Some(Units(-coin.0))));
             rows.push(Row { tokens, coin, ..Row::without_item("uncounted") });
         }

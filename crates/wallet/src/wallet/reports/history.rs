@@ -6,7 +6,7 @@ use kestrel_ledger::Tokens;
 use crate::api::{
     self, Deposit, History, Kind, Listed, Purpose, Refused, RefusedPart, State, Units,
 };
-use crate::base::{Error, is_recovery};
+use crate::base::{Result, is_recovery};
 use crate::intents::{Activity, Labelled, Offer, Role, is_on_offer};
 use crate::keys::Branch;
 use crate::wallet::{Report, Wallet};
@@ -69,20 +69,21 @@ impl Wallet {
 
     /// The standing offers that buyers can take now, and that the trader wants listed.
     pub fn open_offers(&self) -> Vec<Offer> {
-        let unsettled =
-            self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let wanted = unsettled.filter(|it| it.state.is_some_and(is_on_offer) && !it.has_ended);
+        let wanted = self
+            .activities
+            .under_way()
+            .filter(|it| it.state.is_some_and(is_on_offer) && !it.has_ended);
         let offers =
             wanted.flat_map(|activity| &activity.offers).filter_map(|(_, offer)| offer.as_ref());
         offers.filter(|offer| self.entries.contains_key(&offer.outpoint)).cloned().collect()
     }
 
-    pub fn activity(&self, id: u64) -> Result<api::Activity, Error> {
+    pub fn activity(&self, id: u64) -> Result<api::Activity> {
         self.report().with_pause(id)
     }
 
     /// Several items, for less work than each would take alone.
-    pub fn items(&self, ids: impl IntoIterator<Item = u64>) -> Result<Vec<api::Activity>, Error> {
+    pub fn items(&self, ids: impl IntoIterator<Item = u64>) -> Result<Vec<api::Activity>> {
         let report = self.report();
         ids.into_iter().map(|id| report.with_pause(id)).collect()
     }
@@ -100,7 +101,7 @@ impl Report<'_> {
         }
     }
 
-    fn with_pause(&self, id: u64) -> Result<api::Activity, Error> {
+    fn with_pause(&self, id: u64) -> Result<api::Activity> {
         let (activity, item) = (self.activities.get(id)?, self.figures(id)?);
         let is_current = self.old_outcome(activity).is_none();
         let own = || {
@@ -138,7 +139,7 @@ impl Report<'_> {
     }
 
     /// An item without its `paused` and its `order`, which depend on many others.
-    pub fn figures(&self, id: u64) -> Result<api::Activity, Error> {
+    pub fn figures(&self, id: u64) -> Result<api::Activity> {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.state_of(activity);
         let block = txid.and_then(|txid| self.listed_block(state, txid));

@@ -80,7 +80,7 @@ impl Wallet {
 
     /// Makes a plain item an offer's, once a provider that was away has shown whose its inputs are.
     fn list_after_all(&mut self, id: u64, lot: OutPoint) {
-        let is_plain = self.activities.get(id).is_ok_and(|item| item.kind.is_none());
+        let is_plain = self.activities.is(id, |item| item.kind.is_none());
         let is_own = self.facts().is_all_own(&self.graph.txs[&lot.txid]);
         if is_plain && is_own && self.graph.spenders(&lot).all(|(_, it)| it.activity.is_none()) {
             self.record(Record::Linked { id, txid: lot.txid, role: Role::Split });

@@ -3,9 +3,9 @@
 
 use bitcoin::{Transaction, Txid};
 use kestrel_chain::{BlockId, Bundle, Leaf, TokenBlock};
-use kestrel_ledger::{Delta, Payload, SpendProof};
+use kestrel_ledger::{Delta, SpendProof};
 
-use crate::base::{Error, FINAL_DEPTH, Ledger, MAX_MORE_KEYS};
+use crate::base::{Error, FINAL_DEPTH, Ledger, MAX_MORE_KEYS, Result, has_payload};
 use crate::facts::{Moved, Seen};
 use crate::keys::{Branch, Extent, Keychain, OutputKey};
 use crate::storage::Record;
@@ -251,7 +251,7 @@ impl Wallet {
     /// Notes a mined transaction, in case it has a payload whose effect no replay has shown.
     pub(crate) fn note_unreplayed(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
-        if known.moved.is_none() && Payload::from_transaction(&known.tx).is_ok() {
+        if known.moved.is_none() && has_payload(&known.tx) {
             self.entries.save_from_now_on();
         }
     }
@@ -317,7 +317,7 @@ impl Wallet {
 
     /// Adds `count` keys to each chain, for an owner who was paid further out than the wallet looks.
     /// Follow it with a rescan.
-    pub fn look_further(&mut self, count: u32) -> Result<(), Error> {
+    pub fn look_further(&mut self, count: u32) -> Result<()> {
         if count > MAX_MORE_KEYS {
             return Err(Error::BadRequest(format!("add at most {MAX_MORE_KEYS} keys at a time")));
         }

@@ -1,8 +1,8 @@
 //! Taking back the amounts that rest on a withdrawn release.
 
 use bitcoin::Txid;
-use kestrel_ledger::Payload;
 
+use crate::base::has_payload;
 use crate::facts::Releases;
 use crate::storage::Record;
 use crate::wallet::Wallet;
@@ -20,7 +20,7 @@ impl Wallet {
             let known = &self.graph.txs[txid];
             self.provenance.may_rest_on(*txid, &releases.withdrawn)
                 && known.moved.is_some()
-                && Payload::from_transaction(&known.tx).is_ok()
+                && has_payload(&known.tx)
         };
         for txid in Vec::from_iter(self.graph.txs.keys().copied().filter(is_tainted)) {
             self.provenance
