@@ -9,7 +9,11 @@ A limit order's cancellation takes up to one transaction for each part. Each use
 | Plan each part alone, and add up | This was the first design. All parts chose the same coin, so the order overpaid or failed halfway |
 | Plan on a list of made-up coins, as a market order's preview does | It serves a sale's preview, whose swaps do not exist yet. It was not built for cancellations, which also depend on rivals, evictions and chain limits in the wallet's graph |
 | Undo each record | Not built. Every kind of record would need an inverse that stays right |
-| Carry the order out, and go back to a checkpoint | Chosen, in `atomic.rs`. The preview is the same code with blank signatures. It copies the wallet's transactions and items once, and that time was not measured |
+| Carry the order out, and go back to a checkpoint | The second design. Each preview copied the wallet's transactions and items, and the checkpoint once missed a field |
+| Plan each part beside the earlier ones | Chosen. The `Canceller` notes what those spend, evict and leave as change, which is all that a later part needs of the view |
+
+Replacements are planned first, so that no child rests on what they evict. If the chain has no room for a child of each lot, the first unmined opening is replaced, where it used to be the first without room.
+The cancellations that are kept for the other outcome are steps of the same series, so the preview's sum is of the very transactions that are signed. For eight lots the replacement pays 4,823 units, and the kept ones 2,848.
 
 ## Keeping the wish
 

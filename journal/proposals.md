@@ -54,8 +54,6 @@ A limit order used to dial all providers and ask about a made-up coin before it 
 
 ## What is left
 
-The cancellation of a limit order still signs part by part behind a checkpoint. Whether a part needs a cancellation is read from the view after the earlier ones, and a view needs recorded transactions.
-
 A market order's preview funds its swaps with made-up change and a made-up share, because no maker's exists yet, and so does not pass them through the gate. A list still finds by a rehearsal how much its first transaction must leave for the others.
 
 ## What changed for users

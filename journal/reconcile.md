@@ -21,7 +21,9 @@ An answer is the first of these that can be had: another copy's removed cancella
 
 One policy prices a new one, from an `Allowance` of a rate and a bound. It outbids if that fits the bound, and otherwise scales the rate down, pays the reserve, or pays the least rate. A live swap differs only in its allowance.
 
-Two planners remain for the owner's own cancellation, with one wrapper for the parts of a limit order, and one for all unasked ones.
+The owner's own cancellation goes through the same planner and the same policy. Its allowance has no bound, since the owner sees the fee first, and it never lowers the rate.
+
+A cancellation that providers refuse because another copy has its fee coin answers nothing, and is signed anew from another coin. Each try uses up one coin, and the last needs none, so lying providers can't make that go on. All tries spend the offer's output, so only one is paid.
 
 ## What was tried
 
@@ -31,6 +33,6 @@ Two planners remain for the owner's own cancellation, with one wrapper for the p
 | Read that rate from the transaction that the answer stands in for | [A bug](bugs/kept-cancellations-pay-the-replacements-rate.md) that no test saw. Cancelling eight unmined lots cost 104,624 units where 0.6.0 paid 7,360 |
 | Outbid the item's own lost cancellation, if that is cheap | Dropped, and no test missed it. A mempool that holds the lost one ends the item with it |
 | Save the wish when a live swap stalls, and let `reconcile` do the rest | Not built. A swap whose budget can't pay would then read `cancelling` and no longer be sent, where the manual promises that it stays open |
-| Save only the wish for the owner's cancellation too | Not built. Its preview must show the very transaction, and an outside signer must sign that one |
+| Save only the wish for the owner's cancellation too | Not built. Its preview must show the very transaction, and an outside signer must sign that one. So the order saves the wish together with its first answers |
 
 The paths are fewer, but the code is hardly shorter. Most of it chooses the inputs and the fee's coin, and every path already shared that.

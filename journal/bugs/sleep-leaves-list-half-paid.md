@@ -10,8 +10,6 @@ A node that was paused while it signed a list paid only the first parts, and the
 
 **Fix.** The node is asked once, and any failure undoes the whole list.
 
-**Cost.** Each list takes a checkpoint of the wallet in memory.
-
 **Lists that 0.5.0 cut short.** They are not completed, and must not be. That release told the owner that the other payees "were not signed", and has repeated it to every use of the key. The owner may since have paid them by another order,
 from another wallet, or in other amounts. A file in which that has happened can be the same, byte for byte, as one in which it has not. A repeat of the key gets `partly_placed`, which names the items and the payees that they pay, and says that the others need a new order.
 That report is true, and no list can be cut short any more.
