@@ -138,8 +138,7 @@ impl Known {
     }
 
     pub fn created(&self, vout: u32) -> Option<Tokens> {
-        let created = &self.moved.as_ref()?.created;
-        Some(tokens_at(&created, vout))
+        Some(tokens_at(&self.moved.as_ref()?.created, vout))
     }
 }
 
