@@ -107,7 +107,7 @@ fn a_cancellation_whose_coin_another_copy_has_taken_is_signed_anew_from_the_next
         wait(&mut world, &mut seller, 7);
         let mut copy = seller.copied(&world);
         copy.unlock();
-        (0..spare_coins).for_each(|_| _ = deposit(&mut world, &mut seller, 2 * COIN));
+        (0..spare_coins).for_each(|_| deposit(&mut world, &mut seller, 2 * COIN));
         copy.place(&mut world, rent());
         refused(&mut world, &mut seller, at(50.0, Action::Cancel(id)));
         seller.wallet.estimated([9; 32], 50_000);
