@@ -22,7 +22,10 @@ Each of these was in the first version. The first was found by reading the searc
 | The bisection's last step is a block, which both sides owed. If full nodes had pruned it, all three providers of the test were unproved after 45 s | The block counts against neither. A liar then stays unconvicted while nobody gives it, and the total stays unknown |
 | A monitor fetched as a leaf does. Relays that refused could add up to 30 s to each of the honest side's steps | A monitor asks a signer first, and another peer each 0.1 s |
 
-A deadline for each step would give a liar 30 of them. A deadline for the whole bisection would run out for the honest side while the liar stalls. So each side has 45 s in all, which run only while it owes something.
+A deadline for each step would give a liar 30 of them. A deadline for the whole bisection would run out for the honest side while the liar stalls. So each side's time runs only while it owes something.
+
+That was first 45 s for each root, against all rivals together. A second reader showed that a liar with a new false root every 2 s kept an honest provider owing fresh steps, and had it called unproved after 48 s.
+Times are now never added across bisections, and a bisection keeps to one root of each side. A side has 45 s for one step and 2 minutes for all. So a silent liar still costs 45 s, and one that dawdles up to three minutes.
 
 ## A root given in private
 

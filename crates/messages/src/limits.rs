@@ -23,7 +23,7 @@ pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
 /// The same time for a provider, and for anybody while the node itself has yet to show the root's block.
 pub(crate) const SIGNER_PATIENCE: Duration = Duration::from_millis(750);
 pub(crate) const UNSHOWN_PATIENCE: Duration = Duration::from_secs(2);
-/// A monitor gives anybody this long. A bisection has up to 30 rounds, and an honest provider only 45 s for all.
+/// A monitor gives anybody this long. A bisection has up to 30 rounds, and an honest provider only two minutes for all.
 pub(crate) const MONITOR_PATIENCE: Duration = Duration::from_millis(100);
 /// The other times grow by what the bytes take on a slow line, up to the second limit.
 pub(crate) const LINE_RATE: Rate = Rate { burst: 0, per_second: 100_000 };
@@ -70,6 +70,10 @@ pub(crate) const LEAST_FETCH_BYTES: usize = 2_000;
 
 /// A monitor reports a provider that has owed a root, or its opening, for this long.
 pub const PROOF_TIME: Duration = Duration::from_secs(45);
+/// The same for all the rounds of one bisection together, of which there are up to 30.
+pub(crate) const BISECTION_TIME: Duration = Duration::from_secs(120);
+/// A root is judged for this long, which is half the time for which its signer keeps it once it is replaced.
+pub(crate) const CASE_TIME: Duration = Duration::from_secs(300);
 /// A root that is not opened counts against its signer for this long, whatever that signs afterwards.
 pub const CHARGE_TIME: Duration = Duration::from_secs(600);
 /// One provider's roots that are judged at once.

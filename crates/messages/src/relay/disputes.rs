@@ -10,7 +10,9 @@ use kestrel_index::{Comparison, Name, Root, Source, compare};
 
 use super::{Signer, Situation};
 use crate::ProviderKey;
-use crate::limits::{CHARGE_TIME, CONVICTION_BLOCKS, OPEN_CASES, PROOF_TIME};
+use crate::limits::{
+    BISECTION_TIME, CASE_TIME, CHARGE_TIME, CONVICTION_BLOCKS, OPEN_CASES, PROOF_TIME,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
@@ -28,10 +30,42 @@ pub struct Findings {
 struct Case {
     root: Root,
     began_at: Duration,
-    /// The time for which it has owed some object. Its opponent's delays don't count.
-    owed_for: Duration,
-    /// Whether it did at the last review.
-    owes: bool,
+    /// Whether its peaks have come.
+    is_open: bool,
+    /// By the rival's key. Times are never added up across them, since liars can begin as many as they like.
+    bisections: BTreeMap<ProviderKey, Bisection>,
+}
+
+/// It keeps to one root of the rival's, so that no new root of either side begins it anew.
+struct Bisection {
+    rival: Root,
+    /// What the case's root owes in this round, and since when.
+    owed: Vec<Name>,
+    since: Duration,
+    /// The time for which it has owed anything in earlier rounds.
+    earlier: Duration,
+}
+
+impl Bisection {
+    fn owe(&mut self, names: Vec<Name>, now: Duration) {
+        if names != self.owed {
+            self.earlier += if self.owed.is_empty() { Duration::ZERO } else { now - self.since };
+            (self.owed, self.since) = (names, now);
+        }
+    }
+
+    fn due(&self) -> Option<Duration> {
+        let left = PROOF_TIME.min(BISECTION_TIME.saturating_sub(self.earlier));
+        (!self.owed.is_empty()).then_some(self.since + left)
+    }
+}
+
+impl Case {
+    /// When the first of its debts is overdue.
+    fn due(&self) -> Option<Duration> {
+        let peaks = (!self.is_open).then_some(self.began_at + PROOF_TIME);
+        self.bisections.values().filter_map(Bisection::due).chain(peaks).min()
+    }
 }
 
 #[derive(Default)]
@@ -50,7 +84,6 @@ pub(super) struct Disputes {
     convictions: BTreeMap<ProviderKey, u32>,
     /// The pairs of roots that have been compared to the end.
     agreed: BTreeSet<[Root; 2]>,
-    reviewed_at: Duration,
     /// What the driver was last told, and under which roster.
     told: (Findings, Vec<ProviderKey>),
 }
@@ -77,43 +110,30 @@ impl Disputes {
         self.is_monitor || !self.doubted.is_empty() || !self.convictions.is_empty()
     }
 
-    /// Who signed a root that the situation may have dropped by now.
-    fn signers(&self, root: Root) -> impl Iterator<Item = ProviderKey> {
-        let has_case = move |docket: &Docket| docket.cases.iter().any(|case| case.root == root);
-        self.dockets.iter().filter(move |(_, docket)| has_case(docket)).map(|(key, _)| *key)
-    }
-
     pub fn review(&mut self, situation: &Situation, source: &impl Source) -> Review {
         let (now, mut review) = (situation.now, Review::default());
-        let passed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
         self.convictions.retain(|_, last| situation.target <= *last);
-        let cases = self.dockets.values_mut().flat_map(|docket| &mut docket.cases);
-        cases.filter(|case| case.owes).for_each(|case| case.owed_for += passed);
-        let pending = loop {
+        loop {
             self.follow(situation);
             review.needs.clear();
-            match self.compare_all(situation, source, &mut review.needs) {
-                Ok(pending) => break pending,
-                Err(false_root) => self.convict(false_root, situation),
-            }
-        };
+            let Err(signers) = self.compare_all(situation, source, &mut review.needs) else {
+                break;
+            };
+            let last = situation.target.saturating_add(CONVICTION_BLOCKS);
+            self.convictions.extend(signers.into_iter().map(|key| (key, last)));
+        }
         let (mut deadlines, mut lacking) = (Vec::new(), Vec::new());
         let mut unproved = Vec::from_iter(self.convictions.keys().copied());
         for (key, docket) in &mut self.dockets {
-            docket.cases.retain_mut(|case| {
-                // Both sides name the block, and an honest one may have pruned it.
-                let is_owed = |name: &Name| !matches!(name, Name::Block(_));
-                case.owes =
-                    review.needs.iter().any(|(root, name)| *root == case.root && is_owed(name));
-                // An opponent that stalls keeps it open only for as long as both could take.
-                let time = if case.owes { CHARGE_TIME } else { 3 * PROOF_TIME };
-                let is_open =
-                    (case.owes || pending.contains(&case.root)) && now < case.began_at + time;
-                deadlines.extend(is_open.then_some(case.began_at + time));
-                is_open
+            docket.cases.retain(|case| {
+                // An honest provider drops a replaced root's tables, so no new debt may arise on an old one.
+                let is_overdue = case.due().is_some_and(|due| due <= now);
+                let ends_at = case.began_at + if is_overdue { CHARGE_TIME } else { CASE_TIME };
+                let goes_on = (!case.is_open || !case.bisections.is_empty()) && now < ends_at;
+                deadlines.extend(goes_on.then_some(ends_at));
+                goes_on
             });
-            let owing = docket.cases.iter().filter(|case| case.owes);
-            let due = owing.map(|case| now + PROOF_TIME.saturating_sub(case.owed_for));
+            let due = docket.cases.iter().filter_map(Case::due);
             let lacks = docket.lacks.map(|(since, _)| since + PROOF_TIME);
             for (due, overdue) in [(due.min(), &mut unproved), (lacks, &mut lacking)] {
                 match due {
@@ -158,54 +178,70 @@ impl Disputes {
                 && docket.cases.len() < OPEN_CASES
                 && docket.cases.iter().all(|case| case.root != root)
             {
-                let (began_at, owed_for) = (situation.now, Duration::ZERO);
-                docket.cases.push(Case { root, began_at, owed_for, owes: false });
+                let (began_at, bisections) = (situation.now, BTreeMap::new());
+                docket.cases.push(Case { root, began_at, is_open: false, bisections });
             }
         }
     }
 
-    /// Compares each case with every provider's newest root. Gives the roots of the comparisons that have yet to
-    /// end, or else a root that is false.
+    /// Compares each case with a root of every provider's. If a root is false, it gives that one's signers.
     fn compare_all(
         &mut self,
         situation: &Situation,
         source: &impl Source,
-        owed: &mut BTreeSet<(Root, Name)>,
-    ) -> Result<BTreeSet<Root>, Root> {
-        let cases = self.dockets.values().flat_map(|docket| &docket.cases);
-        let mut cases = BTreeSet::from_iter(cases.map(|case| case.root));
-        let providers = situation.providers.iter().filter(|_| !cases.is_empty());
-        let providers = providers.filter(|it| !self.convictions.contains_key(&it.key));
-        let mut rivals =
-            BTreeSet::from_iter(providers.filter_map(|it| Some(it.roots.first()?.root)));
-        self.agreed.retain(|pair| pair.iter().all(|it| cases.contains(it) || rivals.contains(it)));
-        let mut is_open = |root: &Root| {
-            let is_held = source(&Name::Peaks(*root)).is_some();
-            owed.extend((!is_held).then_some((*root, Name::Peaks(*root))));
+        needs: &mut BTreeSet<(Root, Name)>,
+    ) -> Result<(), Vec<ProviderKey>> {
+        let is_open = |root: Root, needs: &mut BTreeSet<_>| {
+            let is_held = source(&Name::Peaks(root)).is_some();
+            needs.extend((!is_held).then_some((root, Name::Peaks(root))));
             is_held
         };
-        cases.retain(&mut is_open);
-        rivals.retain(&mut is_open);
-        let pairs = cases.iter().flat_map(|&a| rivals.iter().map(move |&b| [a.min(b), a.max(b)]));
-        let mut pending = BTreeSet::new();
-        for pair in &BTreeSet::from_iter(pairs) - &self.agreed {
-            match compare(pair[0], pair[1], source) {
-                Comparison::Agreed => _ = self.agreed.insert(pair),
-                Comparison::False(root) => return Err(root),
-                Comparison::Needs(needs) => {
-                    pending.extend(pair);
-                    for (root, names) in pair.into_iter().zip(needs) {
-                        owed.extend(names.into_iter().map(|name| (root, name)));
+        let rivals = situation.providers.iter().filter(|_| !self.dockets.is_empty());
+        let rivals = rivals.filter(|it| !self.convictions.contains_key(&it.key));
+        let rivals = Vec::from_iter(rivals.map(|it| {
+            (it.key, it.roots.first().map(|it| it.root).filter(|&root| is_open(root, needs)))
+        }));
+        let mut outcomes = BTreeMap::new();
+        for (signer, docket) in &mut self.dockets {
+            for case in &mut docket.cases {
+                case.is_open |= is_open(case.root, needs);
+                let mut earlier = std::mem::take(&mut case.bisections);
+                for &(key, newest) in rivals.iter().filter(|_| case.is_open) {
+                    let (owed, since, time) = (Vec::new(), situation.now, Duration::ZERO);
+                    let new = newest.map(|rival| Bisection { rival, owed, since, earlier: time });
+                    let Some(mut bisection) = earlier.remove(&key).or(new) else { continue };
+                    let pair = [case.root.min(bisection.rival), case.root.max(bisection.rival)];
+                    let outcome =
+                        outcomes.entry(pair).or_insert_with(|| match self.agreed.contains(&pair) {
+                            true => Comparison::Agreed,
+                            false => compare(pair[0], pair[1], source),
+                        });
+                    match outcome {
+                        Comparison::Agreed => {}
+                        Comparison::False(root) => {
+                            let liar = if *root == case.root { *signer } else { key };
+                            // This case's other bisections keep their times.
+                            case.bisections.extend(earlier);
+                            return Err(situation.signers(*root).chain([liar]).collect());
+                        }
+                        Comparison::Needs(names) => {
+                            for (root, names) in pair.into_iter().zip(&*names) {
+                                needs.extend(names.iter().map(|name| (root, *name)));
+                            }
+                            // Both sides name the block, and an honest one may have pruned it.
+                            let own = names[usize::from(pair[1] == case.root)].iter().copied();
+                            bisection.owe(
+                                own.filter(|it| !matches!(it, Name::Block(_))).collect(),
+                                situation.now,
+                            );
+                            case.bisections.insert(key, bisection);
+                        }
                     }
                 }
             }
         }
-        Ok(pending)
-    }
-
-    fn convict(&mut self, false_root: Root, situation: &Situation) {
-        let signers = Vec::from_iter(situation.signers(false_root).chain(self.signers(false_root)));
-        let last = situation.target.saturating_add(CONVICTION_BLOCKS);
-        self.convictions.extend(signers.into_iter().map(|key| (key, last)));
+        let agreed = outcomes.into_iter().filter(|(_, it)| *it == Comparison::Agreed);
+        self.agreed = agreed.map(|(pair, _)| pair).collect();
+        Ok(())
     }
 }

@@ -1,10 +1,11 @@
 //! What a monitor, or a node whose wallet waits, finds of providers' roots.
 
-use kestrel_index::Name;
+use bitcoin::consensus::serialize;
+use kestrel_index::{BlockTable, Index, Name, Piece};
 use kestrel_messages::ProviderKey;
 use kestrel_messages::limits::{CHARGE_TIME, CONVICTION_BLOCKS};
 
-use crate::net::{Conduct, Net, SECOND, blocks, to_provider, to_relay};
+use crate::net::{Conduct, Net, Provider, SECOND, blocks, to_provider, to_relay};
 
 /// Three providers, a member of the first, and a monitor behind that.
 fn watched(length: u32) -> (Net, usize) {
@@ -91,14 +92,21 @@ fn a_later_good_root_does_not_clear_one_that_was_never_opened() {
 }
 
 #[test]
-fn a_liar_that_takes_a_few_seconds_for_each_step_is_unproved_before_the_last() {
-    let (mut net, monitor) = watched(300);
+fn a_liar_that_takes_its_time_over_each_step_is_unproved_after_two_minutes_and_its_opponent_never()
+{
+    let mut net = Net::new(blocks(2_000, 20), 3);
+    let monitor = net.add_monitor([]);
     net.lie(2, 5);
-    net.providers[2].delay = 19 * SECOND;
+    net.providers[2].delay = 40 * SECOND;
     (0..2).for_each(|honest| net.providers[honest].delay = 2 * SECOND);
-    assert_eq!(unproved_after(&mut net, monitor, 47), [2]);
-    assert_eq!(net.nodes[monitor].findings.convicted, [[0; 32]; 0]);
-    (0..150).for_each(|_| assert!(unproved_after(&mut net, monitor, 1).iter().all(|it| *it == 2)));
+    let seen = Vec::from_iter((0..300).map(|second| {
+        // The honest root moves on, which must not give the liar new time.
+        (0..2).for_each(|honest| _ = net.sign(honest, 1_999 - second / 30 % 2));
+        unproved_after(&mut net, monitor, 1)
+    }));
+    assert!(seen.iter().flatten().all(|it| *it == 2));
+    let first = seen.iter().position(|it| !it.is_empty()).unwrap();
+    assert!((119..=165).contains(&first), "{first}");
     assert_eq!(numbers(&net.nodes[monitor].findings.convicted), [2]);
 }
 
@@ -154,4 +162,36 @@ fn a_block_that_nobody_gives_counts_against_neither_side() {
     (0..40).for_each(|_| assert_eq!(unproved_after(&mut net, monitor, 10), [0; 0]));
     net.providers[0].withholds = None;
     assert_eq!(unproved_after(&mut net, monitor, 60), [2]);
+}
+
+/// Each false root makes the honest one owe one more step, which comes promptly.
+#[test]
+fn liars_with_ever_new_roots_make_no_honest_provider_unproved() {
+    sign_ever_new_lies(1, 2 * SECOND);
+    sign_ever_new_lies(13, SECOND / 4);
+}
+
+fn sign_ever_new_lies(liars: usize, delay: std::time::Duration) {
+    let mut net = Net::new(blocks(271, 300), liars + 1);
+    let table = |(height, block)| BlockTable::of_block(height, &serialize(block)).unwrap();
+    let tables = Vec::from_iter((0..).zip(&net.blocks).map(table));
+    net.providers[liars].delay = delay;
+    let monitor = net.add_monitor([]);
+    for lie in 0..300 {
+        let mut index = Index::default();
+        for (table, header) in &tables {
+            let mut entries = table.entries().to_vec();
+            if table.block().height == lie as u32 % 240 {
+                entries.remove(lie * 37 % 300);
+            }
+            let table = BlockTable::new(table.block(), entries).unwrap();
+            index.insert(Piece::of_table(&table, header.prev_blockhash));
+        }
+        net.providers[lie % liars] =
+            Provider { index, keeps_last_steps: true, ..Provider::default() };
+        net.sign(lie % liars, net.tip);
+        net.wait(delay);
+        let unproved = numbers(&net.nodes[monitor].findings.unproved);
+        assert!(!unproved.contains(&(liars as u8)), "after {:?}", net.now);
+    }
 }

@@ -55,6 +55,8 @@ pub struct Provider {
     pub only_caller: Option<usize>,
     /// It leaves a call that names such an object unanswered.
     pub withholds: Option<fn(&Name) -> bool>,
+    /// It gives no step that would end a bisection.
+    pub keeps_last_steps: bool,
     pub delay: Duration,
     pub calls: usize,
     pub bytes: usize,
@@ -288,6 +290,10 @@ impl Net {
                 let answer = wanted.answer(|name| match name {
                     Name::Block(block) => {
                         Some(serialize(&self.blocks[block.height as usize]).into())
+                    }
+                    Name::Step(_) if provider.keeps_last_steps => {
+                        let step = provider.index.object(name).unwrap();
+                        step.filter(|it| name.links(it).is_some_and(|next| !next.is_empty()))
                     }
                     _ => provider.index.object(name).unwrap(),
                 });
