@@ -30,12 +30,15 @@ The first version stopped at most answers, and lost one honest list among four e
 A liar can name the true rows and sit on them. Asking the next provider after each wait would let seven liars cost seven waits. Asking all after the first would send 14 copies just when lines are slow.
 So each overdue fetch lets one more be asked at once, which doubles their number with each wait.
 
+The first version waited up to 3 s for every current provider's swaps, since quick liars could hide the prices that a slow honest one has. One provider that was 6 s slow then took the modelled median of a purchase from 0.24 to 3.23 s.
+A preview now gives the rest 250 ms once most have answered, and says so if it goes without one. That gives up something: if most providers lie and the honest ones are slower, `--yes` prints that warning where it would have refused a far price.
+It concerns only a node that has fewer than 25 swaps in its own blocks, and anyone can already [move that median](bugs/N26.md) for a few fees.
+
 | Rejected on paper | Why |
 |---|---|
 | Name a listing by its entry and version, so that any newer copy serves | A liar could give a bad listing for that entry, and so pass off another provider's row as fetched. A hash can't be answered with anything else |
 | Have one provider send its listings whole at once | It costs 6 KB although the node mostly has them, and four times in 14 that provider is bad |
 | Ask for recent swaps during every catch-up | Each start would dial all providers, whether or not it trades |
-| Stop waiting for swaps once most have answered | Quick liars could then hide the prices that a slow honest provider has. So a slow provider still holds the first preview of a node that lacks recent swaps |
 | Keep the connections open while a trader reads | A provider would hold 12,500 idle callers at 1,250 orders a second. So an order that comes over 2 s after its preview costs a second handshake |
 
 ## Notes of taken offers

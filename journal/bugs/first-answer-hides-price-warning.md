@@ -9,4 +9,4 @@ So if only a liar answered in time, with no swap, no later preview warned of a b
 
 **Fix.** The answers are kept only if all providers gave one. Those of most providers serve for one block, and those of fewer for one preview, which says so if they prove no swap.
 
-**Cost.** Beside a silent provider that is current, such a node's first preview after each block waits up to 3 s. Every preview does while half of them are silent.
+**Cost.** Beside a silent provider that is current, such a node's first preview after each block waits 250 ms, and previews say for 3 s that they may lack swaps. Every preview waits 3 s while half of them are silent.

@@ -276,6 +276,8 @@ pub(crate) const ODD_PRICE_SHARE: f64 = 0.1;
 /// unit or a digit is a factor of 2, and a market that has moved by less should stop no script.
 pub(crate) const FAR_PRICE_FACTOR: f64 = 1.5;
 pub const LATEST_SWAPS: usize = 25;
+/// How long a preview waits for the other providers to name those, once most have.
+pub(crate) const SWAPS_GRACE: Duration = ms(250);
 /// The fee that a listing may give away by crossing is at no higher rate, since providers supply the estimate.
 pub(crate) const CROSSING_FEE_KVB: u64 = 10_000;
 /// How long an order waits for a search that an absence has left far behind.

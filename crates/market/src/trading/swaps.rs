@@ -1,11 +1,13 @@
 //! The prices of the latest swaps, against which a preview is weighed.
 //!
 //! A node that has started from a release lacks their blocks, and gets the swaps with their Merkle proofs.
-//! A liar can only leave some out, so the node asks every provider.
+//! A liar can only leave some out, so the node asks every provider, and a preview says so if it goes
+//! without the answer of a slow one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use kestrel_ledger::SpendProof;
 use kestrel_poll::{ProviderId, ProviderSet};
@@ -13,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gathering::{Gathering, Items};
 use super::{Effect, Turn};
-use crate::limits::{LATEST_SWAPS, MAX_NOTE_BYTES, VETTING_TIMEOUT};
+use crate::limits::{LATEST_SWAPS, MAX_NOTE_BYTES, SWAPS_GRACE, VETTING_TIMEOUT};
 use crate::message::{Call, decode};
 use crate::price::Prices;
 use crate::{Id, Trade};
@@ -55,10 +57,9 @@ impl SwapsWait {
             }
             let proven = older.prices(turn, lacks);
             turn.agenda.older_swaps = older;
-            match ready!(proven) {
-                Some(older) => prices.latest.extend(older),
-                None => prices.is_partial = true,
-            }
+            let Prices { latest, is_partial } = ready!(proven);
+            prices.latest.extend(latest);
+            prices.is_partial |= is_partial;
             prices.latest.truncate(LATEST_SWAPS);
         }
         Poll::Ready(prices)
@@ -75,6 +76,8 @@ pub(super) struct OlderSwaps {
     answered: ProviderSet,
     proofs: Proofs,
     open: Option<Gathering<Proofs>>,
+    /// Until when previews wait for the rest of that poll. It is set once most providers have answered.
+    grace: Option<Duration>,
 }
 
 impl OlderSwaps {
@@ -89,7 +92,7 @@ impl OlderSwaps {
         if self.open.is_none() && !stands {
             let (call, proofs) = ((&Call::Swaps(below), VETTING_TIMEOUT), self.proofs.clone());
             self.open = Some(Gathering::begin(turn, unheard, call, proofs));
-            self.asked_at = turn.height();
+            (self.asked_at, self.grace) = (turn.height(), None);
         }
     }
 
@@ -108,23 +111,30 @@ impl OlderSwaps {
         if is_of_most && !awaits_current && !open.is_fetching() || open.is_over(turn) {
             self.proofs = self.open.take().map(|open| open.items).unwrap_or_default();
         } else {
+            if is_of_most {
+                self.grace.get_or_insert(turn.now() + SWAPS_GRACE);
+            }
             open.fetch(turn);
         }
     }
 
-    /// The prices in those blocks, newest first. None if most providers are silent, and the others prove none.
-    fn prices(&mut self, turn: &mut Turn, heights: &Range<u32>) -> Poll<Option<Vec<f64>>> {
+    /// The prices in those blocks, newest first. They are partial while a current provider may yet answer,
+    /// and if most providers are silent and the others prove none.
+    fn prices(&mut self, turn: &mut Turn, heights: &Range<u32>) -> Poll<Prices> {
         self.poll(turn);
-        if self.open.is_some() {
-            return Poll::Pending;
-        }
-        let proofs = self.proofs.0.values().filter(|proof| heights.contains(&proof.height));
+        let proofs = match &self.open {
+            None => &self.proofs,
+            Some(open) if self.grace.is_some_and(|until| turn.has_reached(until)) => &open.items,
+            Some(_) => return Poll::Pending,
+        };
+        let proofs = proofs.0.values().filter(|proof| heights.contains(&proof.height));
         let trades = proofs.filter_map(|proof| {
             let trade = Trade::proven(proof, turn.ledger, turn.wallet.network())?;
             Some(((proof.height, proof.position), trade.price as f64 / trade.tokens.0 as f64))
         });
-        let prices = Vec::from_iter(BTreeMap::from_iter(trades).into_values().rev());
-        Poll::Ready((self.is_of_most() || !prices.is_empty()).then_some(prices))
+        let latest = Vec::from_iter(BTreeMap::from_iter(trades).into_values().rev());
+        let is_partial = self.open.is_some() || !self.is_of_most() && latest.is_empty();
+        Poll::Ready(Prices { latest, is_partial })
     }
 }
 

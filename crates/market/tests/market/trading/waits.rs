@@ -30,7 +30,9 @@ fn providers_are_asked_for_swaps_again_while_any_is_unheard() {
     floor.nodes[TAKER].providers = [&[Habit::Honest][..], &[Habit::Silent; 4]].concat();
     assert_eq!(preview(&mut floor), (true, vec![0, 1, 2, 3, 4], 3));
     floor.nodes[TAKER].providers[1..3].fill(Habit::Honest);
-    assert_eq!(preview(&mut floor), (false, vec![1, 2, 3, 4], 3));
+    assert_eq!(preview(&mut floor), (true, vec![1, 2, 3, 4], 1), "two may yet answer");
+    assert_eq!(preview(&mut floor), (true, vec![], 0));
+    floor.run(Duration::from_secs(2));
     assert_eq!(preview(&mut floor), (false, vec![], 0));
     floor.mine();
     floor.nodes[TAKER].current = ProviderSet::all(3);
