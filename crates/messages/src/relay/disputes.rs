@@ -82,8 +82,8 @@ pub(super) struct Disputes {
     dockets: BTreeMap<ProviderKey, Docket>,
     /// Each conviction's last height.
     convictions: BTreeMap<ProviderKey, u32>,
-    /// The pairs of roots that have been compared to the end.
-    agreed: BTreeSet<[Root; 2]>,
+    /// How each pair of roots stood at the last review. It is compared again only once something has come for it.
+    outcomes: BTreeMap<[Root; 2], Comparison>,
     /// What the driver was last told, and under which roster.
     told: (Findings, Vec<ProviderKey>),
 }
@@ -104,6 +104,10 @@ impl Disputes {
     /// Returns whether that is news.
     pub fn doubt(&mut self, providers: Vec<ProviderKey>) -> bool {
         std::mem::replace(&mut self.doubted, providers) != self.doubted
+    }
+
+    pub fn is_monitor(&self) -> bool {
+        self.is_monitor
     }
 
     pub fn is_busy(&self) -> bool {
@@ -211,11 +215,18 @@ impl Disputes {
                     let new = newest.map(|rival| Bisection { rival, owed, since, earlier: time });
                     let Some(mut bisection) = earlier.remove(&key).or(new) else { continue };
                     let pair = [case.root.min(bisection.rival), case.root.max(bisection.rival)];
-                    let outcome =
-                        outcomes.entry(pair).or_insert_with(|| match self.agreed.contains(&pair) {
-                            true => Comparison::Agreed,
-                            false => compare(pair[0], pair[1], source),
-                        });
+                    let outcome = outcomes.entry(pair).or_insert_with(|| {
+                        let has_come = |name: &Name| source(name).is_some();
+                        match self.outcomes.remove(&pair) {
+                            Some(Comparison::Needs(names))
+                                if names.iter().flatten().any(has_come) =>
+                            {
+                                None
+                            }
+                            earlier => earlier,
+                        }
+                        .unwrap_or_else(|| compare(pair[0], pair[1], source))
+                    });
                     match outcome {
                         Comparison::Agreed => {}
                         Comparison::False(root) => {
@@ -240,8 +251,7 @@ impl Disputes {
                 }
             }
         }
-        let agreed = outcomes.into_iter().filter(|(_, it)| *it == Comparison::Agreed);
-        self.agreed = agreed.map(|(pair, _)| pair).collect();
+        self.outcomes = outcomes;
         Ok(())
     }
 }

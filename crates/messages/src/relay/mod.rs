@@ -162,7 +162,11 @@ impl Relaying {
         actions.extend(self.fetcher.poll(&demands, situation).into_iter().map(Action::Ask));
         self.deadline =
             deadlines.into_iter().chain(self.fetcher.deadline()).chain(review.deadline).min();
-        let room = if situation.is_relay { RELAY_CACHE_BYTES } else { LEAF_CACHE_BYTES };
+        let room = if situation.is_relay || self.disputes.is_monitor() {
+            RELAY_CACHE_BYTES
+        } else {
+            LEAF_CACHE_BYTES
+        };
         self.cache.shrink_to(room, own_from);
         actions
     }
