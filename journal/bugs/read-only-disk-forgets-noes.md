@@ -9,6 +9,7 @@ The data folder went read-only, and the node then heard four of five providers r
 **Cause.** A new roster made the node read `votes.json` again. The node could neither replace nor rename that file, so the old record passed for a whole one.
 
 **Fixed.** The noes pass to a new roster in memory. A node that can't rename the file leaves a marker in the system's temporary folder, and its next start takes the record for incomplete.
+So does one whose very first record could not be written (`so_has_one_whose_very_first_record_could_not_be_written`).
 
 A start also tries to make a file in the data folder, and takes the record for incomplete if it can't (`a_record_in_a_folder_that_still_takes_no_writes_is_not_loaded_as_whole`). So a node whose disk is still broken confirms no uncertified block against the providers that it misses, with or without a marker.
 To refuse while it runs would add nothing, since its notes are then in memory.

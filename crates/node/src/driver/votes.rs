@@ -138,8 +138,8 @@ impl VoteFile {
                 tracing::warn!(%error, "cannot save the record of the votes");
                 let renamed =
                     self.disk.rename(FILE, OUTDATED).and_then(|()| self.disk.sync_names());
-                // The file is gone already if the write before this one failed too.
-                if renamed.is_err_and(|error| error.kind() != ErrorKind::NotFound) {
+                // There is no file to rename after a failure before this one, or if none was ever written.
+                if renamed.is_err() {
                     self.may_be_marked.store(true, Relaxed);
                     drop(self.marker.set());
                 }
@@ -177,6 +177,18 @@ mod tests {
             recall(&*disk, &roster, folder.path()) == VoteRecord::default()
         };
         assert_eq!([0..0, 0..u64::MAX, 0..0].map(is_whole_after), [true, false, true]);
+    }
+
+    #[test]
+    fn so_has_one_whose_very_first_record_could_not_be_written() {
+        let (disk, roster, file, folder) = folder();
+        disk.set_capacity(Some(0));
+        *lock(&file.waiting) = Some(VoteRecord { majority_work: 1, ..VoteRecord::default() });
+        file.flush();
+        disk.set_capacity(None);
+        assert_ne!(recall(&*disk, &roster, folder.path()), VoteRecord::default());
+        file.flush();
+        assert!(!file.marker.is_set());
     }
 
     /// The name that anyone can work out from the folder's path.
