@@ -26,9 +26,14 @@ A node's state is the highest delegation, and the highest roster and notice unde
 
 - The first draft compared an offered delegation's number even in a network with no roots. Anyone could then have replayed an old roster by attaching a made-up one. It was found by reading, and has a test.
 - The first upgrade made a new release key at once. Traders would then have checked the release that ships the new key against the old one, and refused it.
+- `keys replace` wrote over the old keys before any root had approved the new ones. If the approval never came, or traders still had the file from before the roots, nobody could sign for them again. It now keeps the old files.
+- It also took up a new key that a failed try had left on the disk, which a thief may have copied since.
+- A maintainer who forgot to raise the roster's number, and signed again, got a file with no delegation, which every node refused. Two delegations could also share a number.
+- A second reader removed eight checks in turn, and six went unnoticed. One of those let a relay bring a stolen key back by replaying an earlier delegation. Each now fails a test.
 
 ## What remains
 
 - The thief of the roster key can drop 6 of 14 providers until the roots answer. If those were the only honest ones, base-coin totals can be wrong meanwhile.
 - The commands make a delegation whenever two root keys lie beside the roster key, so that 0.6.0's commands keep working. A maintainer who leaves them there has gained nothing.
+- A provider that only the roster key has dropped stays approved, so that key's thief can bring it back.
 - Key files are not encrypted.

@@ -148,7 +148,16 @@ fn init(file: &Path, holders: &Holders, context: &Context) -> anyhow::Result<()>
     })
 }
 
+/// A key that an earlier try has left may have been stolen with the others.
+fn make_fresh_key(file: &Path) -> anyhow::Result<PublicKey> {
+    if file.try_exists()? {
+        fs::remove_file(file).with_context(|| format!("cannot remove {}", file.display()))?;
+    }
+    Ok((&make_key(file)?).into())
+}
+
 /// A new key is saved under another name until the files name it, so a command that fails can be repeated.
+/// The old one is kept, since nodes know no other until the root keys have approved.
 fn replace(
     which: Which,
     file: &Path,
@@ -165,23 +174,26 @@ fn replace(
     let (mut roster_key, mut renames) = (file.with_file_name(ROSTER_KEY_FILE), Vec::new());
     if which != Which::Release {
         roster_key = next(ROSTER_KEY_FILE);
-        keys.delegation.roster_key = (&make_key(&roster_key)?).into();
+        keys.delegation.roster_key = make_fresh_key(&roster_key)?;
         renames.push(ROSTER_KEY_FILE);
     }
     if which != Which::Roster {
-        keys.delegation.release_key = (&make_key(&next(RELEASE_KEY_FILE))?).into();
+        keys.delegation.release_key = make_fresh_key(&next(RELEASE_KEY_FILE))?;
         renames.push(RELEASE_KEY_FILE);
     }
     network.keys = Some(keys);
     let signed = signing::sign(&mut network, &roster_key, roots, true)?;
     signing::save(&signed, out)?;
     network.write(file)?;
+    let number = signed.notice.number;
     for name in &renames {
         let (from, to) = (next(name), file.with_file_name(name));
-        fs::rename(&from, &to)
+        let old = file.with_file_name(format!("{name}.before-{number}"));
+        let kept = if to.exists() { fs::rename(&to, old) } else { Ok(()) };
+        kept.and_then(|()| fs::rename(&from, &to))
             .with_context(|| format!("the new key is {}; move it yourself", from.display()))?;
     }
-    context.show(&json!({ "roster": signed.notice.number, "replaced": renames }), |_| {
+    context.show(&json!({ "roster": number, "replaced": renames }), |_| {
         format!(
             "Replaced {}. {}",
             renames.join(" and "),

@@ -109,7 +109,8 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }),
         Command::Sign { network: file, key, out, for_approval, roots } => {
             let mut network = Network::read(&file)?;
-            let signed = signing::sign(&mut network, &key, &roots, for_approval)?;
+            let earlier = RosterFile::read(&out).ok();
+            let signed = signing::sign_again(&mut network, &key, &roots, earlier, for_approval)?;
             signing::save(&signed, &out)?;
             if signed.approved.is_some() {
                 network.write(&file)?;
@@ -159,7 +160,7 @@ fn change(
     let newest = client.get::<ProvidersReply>("/v1/providers", &[])?.roster;
     ensure!(
         newest <= network.roster.number,
-        "{} is older than roster {newest}, which the node has; name the newest file with --network",
+        "{} is older than roster {newest}, which the node has; name the newest file with --network, or see `kestrel keys replace` if you never signed that roster",
         files.network.display()
     );
     let reply = client.post("/v1/roster", &signed);

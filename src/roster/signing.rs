@@ -37,10 +37,33 @@ pub fn sign(
         number.abs_diff(since) <= LONGEST_LEAP,
         "the roster's number leaps from {since} to {number}; raise it by less than {LONGEST_LEAP}"
     );
-    keys.delegation = keys.delegation.renewed(roster);
+    let renewed = keys.delegation.renewed(roster);
+    // Nodes keep whichever of two delegations with one number they hear first.
+    ensure!(
+        number > since || renewed == keys.delegation,
+        "the last delegation was made for roster {since}; give this roster a higher number"
+    );
+    keys.delegation = renewed;
     let mut approved = SignedDelegation::new(keys.delegation.clone());
     roots.iter().take(APPROVALS_NEEDED).for_each(|root| approved.approve(root, &id));
     Ok(RosterFile::new(signed, Some(approved)))
+}
+
+/// As [`sign`], in the place of an `earlier` file. If that has the network file's delegation, it may never have been
+/// published. So the new roster carries it too, or gets a new one if it still lacks approvals.
+pub fn sign_again(
+    network: &mut Network,
+    key_file: &Path,
+    roots: &Roots,
+    earlier: Option<RosterFile>,
+    renew: bool,
+) -> anyhow::Result<RosterFile> {
+    let is_current = |it: &SignedDelegation| Some(&it.delegation) == network.delegation();
+    let earlier = earlier.filter(|it| it.approved.as_ref().is_some_and(is_current));
+    let is_pending = earlier.as_ref().is_some_and(|it| missing_approvals(it, network) > 0);
+    let mut signed = sign(network, key_file, roots, renew || is_pending)?;
+    signed.approved = signed.approved.or(earlier.and_then(|it| it.approved));
+    Ok(signed)
 }
 
 /// Adds a root key's approval, and returns what it has approved, in words.

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use kestrel_network::{Network, Provider, Roster, RosterFile, Signed, generate_key, read_key};
+use kestrel_network::{
+    Keys, Network, Provider, Roster, RosterFile, Signed, SignedDelegation, generate_key, read_key,
+};
 use serde_json::Value;
 
 use crate::programs::free_address;
@@ -80,8 +82,11 @@ fn two_root_keys_end_the_theft_of_both_other_keys() {
     let options = "--network shipped.toml --key stolen.key --serial 9007199254740991";
     let forged = site.release("66.0.0", options);
     site.json("release publish 66.0.0 --data-dir t");
+    // What a node leaves when its disk refuses that notice.
+    let unsaved = site.path("t/unsaved-notice-9007199254740991");
     site.await_update("away", "66.0.0".into());
     drop(away);
+    fs::write(unsaved, "").unwrap();
 
     fs::remove_file(site.path("maintainer.key")).unwrap();
     site.json(&format!("keys replace both {HERE}"));
@@ -102,6 +107,7 @@ fn two_root_keys_end_the_theft_of_both_other_keys() {
     let sound = site.release("9.1.0", HERE);
     site.json("release publish 9.1.0 --data-dir t");
     assert_eq!(site.json(&format!("release verify {sound} --data-dir away"))["version"], "9.1.0");
+    assert_eq!(kestrel_node::unsaved_serial(&site.path("t")).unwrap(), None);
     assert_eq!(site.json("release key --data-dir t"), site.json(&format!("release key {HERE}")));
     assert_eq!(site.json(&format!("roster poll-window 3 {HERE} --data-dir t"))["roster"], 104);
 }
@@ -145,6 +151,23 @@ fn a_root_key_approves_only_the_roster_that_its_holder_is_shown() {
     let swapped = RosterFile::new(Signed::new(harmless, &edited.id(), &key).unwrap(), approved);
     swapped.write(&site.path("roster.toml")).unwrap();
     refuses(&mut site.command(approve), "damaged");
+
+    let last = Roster { number: u32::MAX, ..edited.roster.clone() };
+    let approved = SignedDelegation::new(edited.delegation().unwrap().renewed(&last));
+    let greedy = RosterFile::new(Signed::new(last, &edited.id(), &key).unwrap(), Some(approved));
+    greedy.write(&site.path("roster.toml")).unwrap();
+    refuses(&mut site.command(approve), "could use up");
+}
+
+#[test]
+fn no_key_counts_as_two_roots_or_as_a_root_beside_its_daily_job() {
+    let site = Site::with_roots();
+    let Keys { roots: [ann, bob, _], delegation } =
+        Network::read(&site.path("network.toml")).unwrap().keys.unwrap();
+    for third in [ann, delegation.roster_key, delegation.release_key] {
+        let init = format!("keys init {HERE} --root {ann} --root {bob} --root {third}");
+        refuses(&mut site.command(&init), "must differ");
+    }
 }
 
 #[test]
@@ -158,4 +181,43 @@ fn nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys() {
     assert_eq!(site.json(&format!("roster poll-window 3 {HERE} --data-dir p"))["roster"], 3);
     let package = site.release("9.1.0", HERE);
     assert_eq!(site.json(&format!("release verify {package} --data-dir p"))["version"], "9.1.0");
+}
+
+#[test]
+fn a_roster_that_is_signed_again_with_a_higher_number_keeps_its_delegation() {
+    let site = Site::with_roots();
+    let _provider = site.start("provider run --data-dir p", "provider.log");
+    site.status_of("p");
+    let sign = format!("roster sign {HERE} --key maintainer.key --out roster.toml");
+    let edit = |number, monitors: &[Provider]| {
+        let mut network = Network::read(&site.path("network.toml")).unwrap();
+        (network.roster.number, network.roster.monitors) = (number, monitors.into());
+        network.write(&site.path("network.toml")).unwrap();
+    };
+    let monitors = [stranger()];
+    edit(2, &monitors);
+    refuses(&mut site.command(&sign), "give this roster a higher number");
+    for number in [3, 4] {
+        edit(number, &monitors);
+        assert!(site.text(&sign).contains("Have two holders"));
+    }
+    site.approve("ann");
+    site.approve("bob");
+    edit(5, &monitors);
+    site.json(&sign);
+    assert_eq!(site.json("roster publish roster.toml --data-dir p")["roster"], 5);
+}
+
+#[test]
+fn a_replacement_keeps_the_old_keys_and_takes_none_that_a_failed_try_has_left() {
+    let site = Site::with_roots();
+    let read = |name: &str| read_key(&site.path(name)).unwrap();
+    refuses(&mut site.command(&format!("keys replace both {HERE} --out shipped.toml")), "exists");
+    let names = ["maintainer.key", "release.key"];
+    let before = names.map(|name| (name, read(name), read(&format!("{name}.new"))));
+    site.json(&format!("keys replace both {HERE}"));
+    for (name, old, left) in before {
+        assert_eq!(read(&format!("{name}.before-103")), old);
+        assert!(![old, left].contains(&read(name)));
+    }
 }

@@ -91,8 +91,8 @@ impl Delegation {
         self.since.saturating_add(ROSTERS_PER_DELEGATION)
     }
 
-    /// The roster key can only drop hosts, and must keep most of the providers. So its thief can neither
-    /// bring in a liar nor cut nodes off from the delegation that ends the theft.
+    /// The roster key can only choose among the approved hosts, and must keep most of the providers. So its thief
+    /// can neither bring in a stranger nor cut nodes off from the delegation that ends the theft.
     pub fn allows(&self, roster: &Roster) -> Result<(), DelegationError> {
         for (hosts, approved) in
             [(&roster.providers, &self.providers), (&roster.monitors, &self.monitors)]

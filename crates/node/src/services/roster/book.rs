@@ -464,6 +464,30 @@ mod tests {
     }
 
     #[test]
+    fn a_relay_brings_no_replaced_key_back_with_an_earlier_delegation() {
+        let (mut book, now) = (book_with_roots(), Duration::ZERO);
+        let newest = delegating(9, &[1, 2, 3], [70, 71], &[92, 93]);
+        book.merge(newest.clone(), now).unwrap();
+        for since in [5, 6, 9] {
+            let earlier = delegating(since, &[1, 2, 3], [MAINTAINER, RELEASE], &[91, 92]);
+            assert_eq!(book.merge(earlier.clone(), now), Ok(Notices::default()));
+            let raised = Notices { roster: new_roster(50, &[1, 2], MAINTAINER).roster, ..earlier };
+            let _ = book.merge(raised, now);
+            assert_eq!(book.notices(), &newest, "{since}");
+        }
+    }
+
+    #[test]
+    fn a_delegation_allows_neither_an_earlier_roster_nor_just_half_of_its_providers() {
+        let terms = terms(9, &[1, 2, 3, 4], [MAINTAINER, RELEASE]);
+        let early = DelegationError::Number { number: 8, first: 9, last: 109 };
+        assert_eq!(terms.allows(&roster(8, &[1, 2, 3])), Err(early));
+        assert_eq!(terms.allows(&roster(9, &[1, 2, 3])), Ok(()));
+        let half = DelegationError::Minority { kept: 2, approved: 4 };
+        assert_eq!(terms.allows(&roster(9, &[1, 2])), Err(half));
+    }
+
+    #[test]
     fn a_delegation_replays_no_roster_in_a_network_without_roots() {
         let mut book = book();
         book.merge(new_roster(7, &[2], MAINTAINER), Duration::ZERO).unwrap();
