@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::{Outage, Symptom};
 use crate::ProviderId;
 use crate::check::roster::Roster;
+use crate::check::watch::Watch;
 use crate::limits::{LINE_SILENCE, MAX_VERSION_CHARS, ROUND_DEADLINE, SOUNDING_SLACK};
 
 /// What a monitor knows of one provider, beyond its row in the table of providers.
@@ -39,6 +40,40 @@ struct Subject {
     connected_at: Option<Duration>,
     /// The last reason, other than a statement, to think that a node could hear it.
     doubted_at: Duration,
+    /// The latest statement of its that the monitor held at its last turn, leaving out those that came late.
+    sign: Option<Sign>,
+}
+
+#[derive(Clone, Copy)]
+struct Sign {
+    boot: u32,
+    time_ms: u64,
+    came_at: Duration,
+}
+
+impl Subject {
+    /// The sign that its latest statement follows closely, if it does. A dead provider's last words may reach the
+    /// monitor at any time, and show no more life than that sign did.
+    fn sign_before(&self, watch: &Watch) -> Option<Sign> {
+        let (claim, slack_ms) = (&watch.latest.as_ref()?.claim, SOUNDING_SLACK.as_millis() as u64);
+        self.sign.filter(|it| {
+            it.boot == claim.boot && claim.time_ms <= it.time_ms.saturating_add(slack_ms)
+        })
+    }
+
+    /// The last moment at which it may have signed its latest statement.
+    fn signed_by(&self, watch: &Watch) -> Duration {
+        let bound = self.sign_before(watch).map(|sign| sign.came_at + SOUNDING_SLACK);
+        watch.news_at.min(bound.unwrap_or(Duration::MAX))
+    }
+
+    fn note_sign(&mut self, watch: &Watch) {
+        let latest = watch.latest.as_ref().map(|it| &it.claim);
+        let came_at = watch.news_at;
+        let new = latest.map(|it| Sign { boot: it.boot, time_ms: it.time_ms, came_at });
+        self.sign =
+            self.sign_before(watch).filter(|sign| came_at > sign.came_at + SOUNDING_SLACK).or(new);
+    }
 }
 
 pub(super) struct Observer {
@@ -96,6 +131,10 @@ impl Observer {
 
     /// Counts one turn towards each provider's uptime.
     pub fn count_turn(&mut self, now: Duration, roster: &Roster) {
+        self.subjects
+            .iter_mut()
+            .zip(roster.iter())
+            .for_each(|(it, (_, watch))| it.note_sign(watch));
         if !self.is_online(now) {
             return;
         }
@@ -110,7 +149,7 @@ impl Observer {
     fn outage(&self, now: Duration, roster: &Roster, provider: ProviderId) -> Option<Outage> {
         let (watch, subject) = (&roster[provider], &self.subjects[usize::from(provider)]);
         // It may have answered nodes until the next nonce reached it.
-        let silent_from = watch.news_at.max(subject.doubted_at) + SOUNDING_SLACK;
+        let silent_from = subject.signed_by(watch).max(subject.doubted_at) + SOUNDING_SLACK;
         let seconds = Symptom::ALL.map(|symptom| {
             let since = match symptom {
                 Symptom::Unheard => Some(silent_from),

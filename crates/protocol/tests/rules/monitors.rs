@@ -10,7 +10,7 @@ use kestrel_protocol::Symptom::{Behind, Late, Replaying, Unheard};
 use kestrel_protocol::*;
 
 use crate::bench::{Bench, Script};
-use crate::world::{monitor_key, seen};
+use crate::world::{NETWORK, key, monitor_key, seen};
 
 pub const ROSTER: u8 = 14;
 
@@ -443,6 +443,20 @@ fn any_sign_of_the_provider_and_any_fault_of_the_monitor_start_the_time_afresh()
         assert_eq!(bench.reported_after(60).len(), 1);
         doubt(&mut bench);
         assert_eq!([0, 9, 6].map(|wait| bench.reported_after(wait).len()), [0, 0, 1], "{index}");
+    }
+}
+
+#[test]
+fn a_dead_providers_last_words_do_not_start_its_time_afresh_however_late_they_come() {
+    for (later_ms, seconds) in [(1_000, vec![54]), (3_500, Vec::new())] {
+        let mut bench = Bench::monitoring();
+        bench.change(0..1, hang);
+        let claim = bench.sign(0, None).claim;
+        let last = Claim { time_ms: claim.time_ms + later_ms, ..claim }.sign(&NETWORK, &key(0));
+        bench.wait(60);
+        bench.relay(1, Message::Statements(vec![last.into()]));
+        let reported = bench.reported_after(0).into_iter().map(|(_, seconds)| seconds[0]);
+        assert_eq!(Vec::from_iter(reported), seconds);
     }
 }
 
