@@ -50,6 +50,9 @@ pub struct Launch {
     /// Set for a node of the timed sample.
     #[serde(default)]
     pub circle: Option<Circle>,
+    /// The upload cap of a provider in a scaled fleet, if its members are not scaled.
+    #[serde(default)]
+    pub members_bytes_per_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

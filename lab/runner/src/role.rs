@@ -137,6 +137,9 @@ impl Role {
             run_proofs: stage.world.has_proofs,
             fronts: Fronts::default(),
             circle: circle(stage, timeline, host),
+            members_bytes_per_s: line
+                .upload_cap(host, timeline.homes.is_some())
+                .filter(|_| matches!(host, Host::Provider(_)) && !timeline.run.scale_members),
         };
         Self { host, launch, start, needs_backup: false, awaits_wallet: timeline.awaits_wallets() }
     }

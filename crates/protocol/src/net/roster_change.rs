@@ -57,7 +57,8 @@ impl Machine {
         self.sendings.change_roster(&mut self.out, &former);
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));
-        (self.asked_about, self.exchanges, self.published, self.briefer) = Default::default();
+        (self.asked_about, self.exchanges, self.published) = Default::default();
+        self.briefer.start_over();
         (self.alarms, self.inquiry) = Default::default();
         self.out.event(Event::ProvidersChanged);
     }

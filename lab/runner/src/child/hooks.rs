@@ -20,6 +20,7 @@ use kestrel_worker::Observer;
 use tokio::net::TcpStream;
 
 use super::Circle;
+use super::members::Members;
 use crate::control::{Notice, Tally};
 use crate::line::{Front, Line, Traffic};
 
@@ -132,6 +133,7 @@ pub enum Part {
     Server {
         provider: Option<ProviderId>,
         front: Option<Front>,
+        members: Option<Members>,
     },
 }
 
@@ -234,12 +236,20 @@ impl Tap for MeteredTap {
         if let (Input::Woke | Input::Stalled, Some(polled)) = (&input, self.polled) {
             super::tell(&Notice::Woke { after_ms: (now.elapsed - polled).as_millis() as u64 });
         }
+        if let Part::Server { members: Some(members), .. } = &mut self.part {
+            members.on_input(machine, &input);
+        }
         self.liar.handle(machine, now, input);
     }
 
     fn poll(&mut self, machine: &mut Machine, now: Now) -> Option<Output> {
         self.polled = Some(now.elapsed);
         let output = self.next_output(machine, now);
+        if let (Part::Server { members: Some(members), .. }, Some(output)) =
+            (&mut self.part, &output)
+        {
+            members.on_output(output);
+        }
         match &output {
             None => self.report(machine, now.elapsed),
             Some(Output::Answer { .. }) => _ = self.meter.callers_served.fetch_add(1, Relaxed),

@@ -5,6 +5,7 @@ mod circle;
 mod disk;
 mod feeder;
 mod hooks;
+mod members;
 mod prepare;
 mod proofs;
 mod switchboard;
@@ -34,6 +35,7 @@ use crate::line::{Line, Way};
 use crate::{process, product};
 use disk::FaultyDisk;
 use hooks::{Meter, MeteredTap, Part, ShiftedClock};
+use members::Members;
 use switchboard::Switchboard;
 
 /// Stack for the thread that reads orders.
@@ -113,9 +115,10 @@ pub fn run() -> Result<()> {
     {
         feeder::open(entrance, miner, front)?;
     }
+    let members = launch.members_bytes_per_s.zip(front.clone()).map(Members::new);
     let part = match &signer {
-        Some((id, _)) => Part::Server { provider: Some(*id), front },
-        None if monitor_key.is_some() => Part::Server { provider: None, front },
+        Some((id, _)) => Part::Server { provider: Some(*id), front, members },
+        None if monitor_key.is_some() => Part::Server { provider: None, front, members },
         None => Part::Node { circle: launch.circle, told: Default::default() },
     };
 

@@ -7,6 +7,7 @@
 //! The kernel answers a TCP dial, or ignores it, before any process hears of it. So a caller first sends the front
 //! a datagram for its SYN and one for its TLS hello, again and again as its kernel would, until each has got through.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::pin::Pin;
@@ -97,6 +98,8 @@ struct State {
     lanes: [Lane; 2],
     as_of: Instant,
     ignores_syns_until: Instant,
+    /// The addresses whose datagrams weigh one, beside the servers'.
+    members: BTreeSet<SocketAddr>,
     rng: SmallRng,
 }
 
@@ -109,7 +112,8 @@ pub struct Front {
 impl Front {
     pub fn new(fronts: Arc<Fronts>, seed: u64) -> Self {
         let (now, rng) = (Instant::now(), SmallRng::seed_from_u64(seed));
-        let state = State { lanes: Default::default(), as_of: now, ignores_syns_until: now, rng };
+        let (lanes, members) = Default::default();
+        let state = State { lanes, as_of: now, ignores_syns_until: now, members, rng };
         let front = Self { state: Arc::new(Mutex::new(state)), fronts };
         front.set_speed(None);
         front
@@ -160,6 +164,10 @@ impl Front {
         self.state().lanes[Way::In as usize].flood_per_s = f64::from(mbit) * 1e6 / 8.0;
     }
 
+    pub fn set_members(&self, members: BTreeSet<SocketAddr>) {
+        self.state().members = members;
+    }
+
     pub fn passage(&self, way: Way) -> Passage {
         self.state().lanes[way as usize].passage
     }
@@ -184,7 +192,8 @@ impl Front {
     }
 
     fn sift(&self, way: Way, batch: Batch) -> Option<Packets> {
-        let is_server = self.is_server(batch.remote);
+        let remote = SocketAddr::new(batch.remote.ip().to_canonical(), batch.remote.port());
+        let is_server = self.is_server(batch.remote) || self.state().members.contains(&remote);
         Packets::sift(None, batch, |len| self.offer(way, len + DATAGRAM_OVERHEAD_BYTES, is_server))
     }
 
