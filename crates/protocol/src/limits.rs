@@ -176,6 +176,9 @@ pub(crate) const GROUP_SLOT_BITS: u32 = 14;
 pub const COOKIE_EPOCH: Duration = secs(600);
 /// After a first burst, a provider with a free place invites one asker in this time.
 pub const INVITATION_INTERVAL: Duration = ms(250);
+/// On a thin line it invites one in the time of so many answers, and the burst shrinks to match.
+pub(crate) const ANSWERS_PER_INVITATION: u32 = 100;
+pub(crate) const LEAST_INVITATION_BURST: u32 = 4;
 /// The responder tells the machine of its questions at most this often, and of so many registrations each time.
 pub(crate) const TALLY_INTERVAL: Duration = ms(5);
 pub(crate) const REGISTRATIONS_PER_TALLY: usize = 64;

@@ -17,10 +17,11 @@ use rand_chacha::ChaCha8Rng;
 use super::shares::{CookieKey, GroupAllowances};
 use super::{Answer, Datagram, Invitees, Question, QuestionHash, Remarks, Signed, Tag};
 use crate::limits::{
-    ANSWER_BURST, COOKIE_PERCENT, DATAGRAM_BYTES, DATAGRAM_FRAMING_BYTES, INVITATION_INTERVAL,
-    LEAST_QUESTION_PLACES, LONGEST_BACKLOG, PROVEN_GROUP_PARTS, PROVIDER_MEMBERS,
-    PROVIDER_REFERRALS, QUESTION_BYTES, QUESTION_PLACES_FOR, REGISTRATIONS_PER_TALLY,
-    SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST, UNPROVEN_INTERVAL, USUAL_ANSWER_BYTES,
+    ANSWER_BURST, ANSWERS_PER_INVITATION, COOKIE_PERCENT, DATAGRAM_BYTES, DATAGRAM_FRAMING_BYTES,
+    INVITATION_INTERVAL, LEAST_INVITATION_BURST, LEAST_QUESTION_PLACES, LONGEST_BACKLOG,
+    PROVEN_GROUP_PARTS, PROVIDER_MEMBERS, PROVIDER_REFERRALS, QUESTION_BYTES, QUESTION_PLACES_FOR,
+    REGISTRATIONS_PER_TALLY, SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST, UNPROVEN_INTERVAL,
+    USUAL_ANSWER_BYTES,
 };
 use crate::{Allowance, Claim, OutageReport, Rules};
 
@@ -315,7 +316,12 @@ impl Responder {
         self.referred = (self.referred + PROVIDER_REFERRALS) % referrals.len().max(1);
         let (earlier, later) = referrals.split_at(self.referred);
         let usable = later.iter().chain(earlier).filter(|it| it.is_ipv4() || remote.is_ipv6());
+        // A thin line has fewer places to fill, and less room for the visits.
+        let interval =
+            INVITATION_INTERVAL.max(self.time_to_send(USUAL_ANSWER_BYTES) * ANSWERS_PER_INVITATION);
         let burst = 2 * PROVIDER_MEMBERS as u32;
+        let burst = ((INVITATION_INTERVAL * burst).div_duration_f32(interval) as u32)
+            .max(LEAST_INVITATION_BURST);
         let remarks = Remarks {
             roster_number: rules.roster_number,
             // Rounded down, so that the word never passes for newer than it is.
@@ -325,9 +331,7 @@ impl Responder {
             cookie: self.cookie_key.cookie(now, remote.ip()),
             referrals: usable.take(PROVIDER_REFERRALS).copied().collect(),
             // One free place must not draw a whole crowd.
-            invites: briefing
-                .invites
-                .filter(|_| self.invitations.take(now, 1, burst, INVITATION_INTERVAL)),
+            invites: briefing.invites.filter(|_| self.invitations.take(now, 1, burst, interval)),
             wants_relays: briefing.wants_relays,
             unfollowed: briefing.unfollowed,
         };

@@ -120,12 +120,13 @@ impl Machine {
         }
         let is_invited = remarks.invites == Some(Invitees::Anyone)
             || remarks.invites.is_some() && self.reach.profile().relays;
-        let is_member = self.peers.member_provider(provider).is_some();
+        let would_stay = self.peers.member_provider(provider).is_none()
+            && self.check.roster[provider].blamed.is_none();
         // Only headers show that providers are frozen, and relays may hide them.
         let lacked = statement.claim.dissents.iter().filter(|it| it.ground == Ground::Lacking);
         let mut named = lacked.map(|it| it.block()).chain(remarks.unfollowed);
         let has_headers = named.any(|block| self.tree.find(block).is_none());
-        if is_invited && !is_member || has_headers {
+        if is_invited && would_stay || has_headers {
             self.dialler.follow_up(provider, errand(sent.purpose));
         }
     }

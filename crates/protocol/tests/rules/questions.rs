@@ -375,3 +375,23 @@ fn a_provider_that_relays_bring_back_is_not_dialled_beside_its_next_datagram() {
         (Some(true), &[][..])
     );
 }
+
+#[test]
+fn a_node_with_relays_leaves_busy_providers_a_new_blocks_first_seconds() {
+    for (is_busy, dialled_in) in [(false, 4..=9), (true, 7..=11)] {
+        for seed in 0..8 {
+            let mut bench = behind_a_relay(seed, 0);
+            bench.providers.iter_mut().for_each(|it| it.busy = is_busy);
+            hear(&mut bench, 0..3, 1);
+            let (peer, block) = (bench.relay_link(), bench.block("a1"));
+            let message = Message::Tip { tip: block.id(), headers: vec![*block.header()] };
+            bench.give(Input::Received { peer, message });
+            bench.providers.iter_mut().for_each(|it| it.tip = "a1".into());
+            let seconds = (1..20).find(|_| {
+                hear(&mut bench, 0..3, 1);
+                !bench.dialled.is_empty()
+            });
+            assert!(seconds.is_some_and(|it| dialled_in.contains(&it)), "{is_busy}: {seconds:?}");
+        }
+    }
+}

@@ -257,6 +257,23 @@ fn a_free_place_draws_only_a_few_of_a_crowd() {
 }
 
 #[test]
+fn on_a_thin_line_it_draws_fewer() {
+    let mut host = Host::new();
+    host.provider.wait(1);
+    let briefing = host.provider.briefings.pop().unwrap();
+    let mut invited = 0;
+    for group in 0..100 {
+        host.provider.now += Duration::from_millis(100);
+        let at = host.provider.now;
+        host.responder.brief(Some(Briefing { rate: 10_000, at, ..briefing.clone() }));
+        host.ask(stranger(group, 1), None, false);
+        let Some(Datagram::Answer(answer)) = Datagram::decode(&host.sent()[0].1) else { panic!() };
+        invited += usize::from(answer.remarks.invites.is_some());
+    }
+    assert_eq!(invited, 4 + 3);
+}
+
+#[test]
 fn only_a_proven_address_is_called_back_and_listed() {
     let mut host = Host::new();
     let cookie = host.cookie_for(stranger(0, 1));

@@ -17,7 +17,7 @@ use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
     ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LATE_AFTER,
-    LEAST_PROBE_GAP, LONGEST_RETRY, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
+    LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::sendings::{Purpose, Way};
@@ -484,9 +484,7 @@ impl ProviderVisits {
                 .chosen()
                 .any(|(id, peer)| peer.provider() == Some(provider) && is_in_use(id, peer))
         };
-        // These visits only add to the suppliers that the node has.
-        let can_wait = matches!(errand, Errand::Join | Errand::Fetch)
-            && view.peers.chosen().any(|(_, peer)| peer.is_member() && peer.kind == Kind::Relay);
+        let can_wait = can_wait(view, errand);
         let usable = view.roster.iter().filter(|&(id, watch)| {
             (is_starved || watch.blamed.is_none())
                 && watch.is_heard(view.now)
@@ -507,6 +505,20 @@ impl ProviderVisits {
             self.visit(view, plan, provider, errand, Priority::Routine);
         }
     }
+}
+
+/// Whether a visit for this errand can be put off while its provider is busy.
+fn can_wait(view: &View, errand: Errand) -> bool {
+    let has_relay = view.peers.chosen().any(|(_, it)| it.is_member() && it.kind == Kind::Relay);
+    has_relay
+        && match (errand, view.needs) {
+            (Errand::Join | Errand::Fetch, _) => true,
+            // A provider gives a new block to hardly any visitor, and a crowd of them would slow its members.
+            (Errand::Rescue, Needs::Lite(progress)) => {
+                progress.stuck_since.is_some_and(|since| view.now < since + NEW_FOR)
+            }
+            _ => false,
+        }
 }
 
 fn has_just_asked(view: &View, provider: ProviderId) -> bool {
