@@ -21,7 +21,7 @@ fn report(scale: u32, steps: &str) -> Report {
 #[test]
 fn a_crowd_overflows_the_lines_of_a_scaled_fleet_and_not_those_of_a_plain_one() {
     let steps = "{ at_s = 1, do = 'kill', nodes = 'all', for_s = 4, event = 'main' }";
-    let [plain, scaled] = [1, 500].map(|scale| report(scale, steps).load.unwrap());
+    let [plain, scaled] = [1, 600].map(|scale| report(scale, steps).load.unwrap());
     assert!(plain.dropped_share == 0.0 && plain.offered_in_mbit < 5.0, "{plain}");
     assert!(plain.callers_served > 0 && plain.questions_answered >= 100, "{plain}");
     assert!(plain.calls["datagram_arrival"] >= 100, "{plain}");
