@@ -28,6 +28,8 @@ pub(crate) const MONITOR_PATIENCE: Duration = Duration::from_millis(100);
 /// The other times grow by what the bytes take on a slow line, up to the second limit.
 pub(crate) const LINE_RATE: Rate = Rate { burst: 0, per_second: 100_000 };
 pub(crate) const MAX_PATIENCE: Duration = Duration::from_secs(10);
+/// A call that has taken this long has timed out, since an honest relay replies within [`RELAYED_CALL_TIME`].
+pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(18);
 /// Relays are asked again for an object that they lacked after this time, which doubles three times.
 pub(crate) const RELAY_ROUND: Duration = Duration::from_secs(1);
 /// For older objects, a node that has relays turns to providers after a random time between these.

@@ -257,6 +257,8 @@ pub enum Command {
     Annex { block: BlockId, annex: Annex },
     /// Replaces the last ones. A new roster voids them.
     Findings(crate::Findings),
+    /// Gives a monitor the peaks of the providers' newest roots, in place of the last ones.
+    Peaks(Vec<(kestrel_index::Root, Bytes)>),
 }
 
 #[derive(Clone, Debug)]

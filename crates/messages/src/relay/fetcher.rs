@@ -14,7 +14,7 @@ use super::accounts::Account;
 use crate::limits::{
     BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
     MONITOR_PATIENCE, RARE_CALLS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES,
-    SIGNER_PATIENCE, UNSHOWN_PATIENCE,
+    SIGNER_PATIENCE, SILENT_AFTER, UNSHOWN_PATIENCE,
 };
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
@@ -83,6 +83,8 @@ pub(super) struct Fetcher {
     open: BTreeMap<u64, Open>,
     /// Relays that have sent something false. They come back only on a new connection.
     forgers: BTreeSet<u64>,
+    /// Lasting peers whose last call has timed out. They are still asked, but nothing waits long for them.
+    silent: Vec<Recipient>,
     /// It had no lasting peer at the last poll.
     is_alone: bool,
     last_request: u64,
@@ -114,6 +116,8 @@ impl Fetcher {
 
     pub fn end(&mut self, request: u64, now: Duration) -> Option<Open> {
         let open = self.open.remove(&request)?;
+        self.silent.retain(|it| *it != open.to);
+        self.silent.extend((now >= open.sent_at + SILENT_AFTER).then_some(open.to));
         if matches!(open.to, Recipient::Relay(_)) && now < open.sent_at + RELAY_ROUND {
             for fetch in self.fetches.values_mut() {
                 let asked = fetch.asked.iter_mut().filter(|it| it.request == request);
@@ -139,6 +143,7 @@ impl Fetcher {
     pub fn poll(&mut self, demands: &Demands, situation: &Situation) -> Vec<Request> {
         let now = situation.now;
         self.forgers.retain(|it| situation.sources.contains(&Recipient::Relay(*it)));
+        self.silent.retain(|it| situation.sources.contains(it));
         // A node with no peers may have had no line either.
         let is_back =
             std::mem::replace(&mut self.is_alone, situation.sources.is_empty()) && !self.is_alone;
@@ -202,13 +207,18 @@ impl Fetcher {
                 let repeats = earlier.map_or(0, |it| it.repeats + 1);
                 fetch.asked.push(Asked { to, route, request: id, again_at: None, repeats });
             });
-            self.wake_at(now + turn.patience(to));
+            self.wake_at(now + self.patience(to, &turn));
         }
         let request = |(id, _)| {
             let Open { to, wanted, .. } = &self.open[&id];
             Request { id, to: *to, query: Query::Objects(wanted.clone()) }
         };
         batches.into_iter().map(request).collect()
+    }
+
+    fn patience(&self, to: Recipient, turn: &Turn) -> Duration {
+        let patience = turn.patience(to);
+        if self.silent.contains(&to) { patience.min(RELAY_PATIENCE) } else { patience }
     }
 
     fn wake_at(&mut self, at: Duration) {
@@ -295,7 +305,7 @@ impl Fetcher {
                     _ => is_same_root && open.wanted.route <= turn.claimant.route(),
                 }
         };
-        self.open.values().filter(will_do).map(|it| it.sent_at + turn.patience(it.to)).max()
+        self.open.values().filter(will_do).map(|it| it.sent_at + self.patience(it.to, turn)).max()
     }
 
     /// Whether this relay has just been asked for another claimant, and was free to fetch as far.

@@ -14,6 +14,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kestrel_index::{Name, Root};
 
 use self::accounts::{Account, Accounts};
@@ -48,6 +49,8 @@ pub enum Action {
     Ask(Request),
     /// They have changed, or the roster has.
     Found(Findings),
+    /// A monitor has other peaks of the providers' newest roots to hand over than before.
+    Opened(Vec<(Root, Bytes)>),
 }
 
 struct Call {
@@ -67,6 +70,8 @@ pub struct Relaying {
     fetcher: Fetcher,
     accounts: Accounts,
     disputes: Disputes,
+    /// The roots of the last [`Action::Opened`].
+    opened: Vec<Root>,
     replies: Vec<Action>,
     deadline: Option<Duration>,
 }
@@ -134,6 +139,14 @@ impl Relaying {
     pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
         let (mut demands, mut deadlines) = (Demands::new(), Vec::new());
         self.accounts.forget_paid(situation.now);
+        for (root, bytes) in &situation.supplied_peaks {
+            let name = Name::Peaks(*root);
+            if self.cache.get(&name).is_none()
+                && let Some(peaks) = Checked::new(&name, bytes.clone())
+            {
+                self.cache.keep(name, peaks);
+            }
+        }
         let mut calls = std::mem::take(&mut self.calls);
         calls.sort_by_key(|call| call.caller == Caller::Own);
         // What the node is working with itself must stay, or it would fetch the same objects for ever.
@@ -159,6 +172,7 @@ impl Relaying {
             demands.entry((name, root, Claimant::Own)).or_insert(demand);
         }
         actions.extend(review.findings.map(Action::Found));
+        actions.extend(self.newly_opened(situation).map(Action::Opened));
         actions.extend(self.fetcher.poll(&demands, situation).into_iter().map(Action::Ask));
         self.deadline =
             deadlines.into_iter().chain(self.fetcher.deadline()).chain(review.deadline).min();
@@ -169,6 +183,15 @@ impl Relaying {
         };
         self.cache.shrink_to(room, own_from);
         actions
+    }
+
+    fn newly_opened(&mut self, situation: &Situation) -> Option<Vec<(Root, Bytes)>> {
+        self.disputes.is_monitor().then_some(())?;
+        let newest = situation.providers.iter().filter_map(|it| Some(it.roots.first()?.root));
+        let peaks = |root| Some((root, self.cache.get(&Name::Peaks(root))?.bytes));
+        let peaks = Vec::from_iter(BTreeMap::from_iter(newest.filter_map(peaks)));
+        let before = std::mem::replace(&mut self.opened, peaks.iter().map(|it| it.0).collect());
+        (before != self.opened).then_some(peaks)
     }
 
     /// Every poll goes through all the calls that wait, so they must be few. The origin with the most gives way.

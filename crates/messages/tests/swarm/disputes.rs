@@ -4,6 +4,7 @@ use bitcoin::consensus::serialize;
 use kestrel_index::{BlockTable, Index, Name, Piece};
 use kestrel_messages::ProviderKey;
 use kestrel_messages::limits::{CHARGE_TIME, CONVICTION_BLOCKS};
+use kestrel_messages::relay::Caller::Own;
 
 use crate::net::{Conduct, Net, Provider, SECOND, blocks, to_provider, to_relay};
 
@@ -194,4 +195,16 @@ fn sign_ever_new_lies(liars: usize, delay: std::time::Duration) {
         let unproved = numbers(&net.nodes[monitor].findings.unproved);
         assert!(!unproved.contains(&(liars as u8)), "after {:?}", net.now);
     }
+}
+
+#[test]
+fn a_root_that_is_opened_only_to_a_monitor_is_opened_by_the_peaks_that_the_monitor_hands_over() {
+    let (mut net, monitor) = watched(40);
+    let own = net.providers[2].index.root(1, net.block(39)).unwrap();
+    (net.providers[2].roots, net.providers[2].only_caller) = (vec![own], Some(monitor));
+    (0..2).for_each(|it| net.providers[it].withholds = Some(|it| *it.heights().start() == 1));
+    let (leaf, wanted) = (net.add_leaf([]), kestrel_messages::Wanted::peaks(own));
+    assert_eq!(net.ask(leaf, Own, wanted.clone()).0, 0);
+    net.nodes[leaf].supplied = net.nodes[monitor].opened.clone();
+    assert_eq!(net.ask(leaf, Own, wanted).0, 1);
 }

@@ -5,9 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kestrel_index::Root;
 
-use super::{IndexFaults, MonitorId};
+use super::{IndexFaults, MonitorId, MonitorMessage};
 use crate::limits::{INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, SILENCE, UNPROVED_FOR};
 use crate::timing::Alarm;
 use crate::{Annexed, Event, Machine, ProviderId, ProviderSet, Statement};
@@ -41,6 +42,8 @@ pub(crate) struct Inquiry {
     faults: IndexFaults,
     /// The root that a provider has given to a monitor, which need not be the one that it gives this node.
     supplied: Vec<(ProviderId, MonitorId, Root)>,
+    /// On a monitor, the peaks of the providers' newest roots. Elsewhere, those of the supplied ones.
+    pub peaks: Vec<(Root, Bytes)>,
 }
 
 impl Inquiry {
@@ -122,9 +125,12 @@ impl Machine {
     }
 
     /// The newest statement of each of these providers, for a node that has asked this monitor.
-    pub(super) fn statements_of(&self, providers: ProviderSet) -> Vec<Arc<Statement>> {
+    pub(super) fn supply(&self, providers: ProviderSet) -> MonitorMessage {
         let asked = self.check.roster.iter().filter(|(it, _)| providers.contains(*it));
-        asked.filter_map(|(_, watch)| watch.latest.clone()).collect()
+        let statements = Vec::from_iter(asked.filter_map(|(_, watch)| watch.latest.clone()));
+        let is_asked = |root: Root| statements.iter().any(|it| it.claim.root() == Some(root));
+        let peaks = self.inquiry.peaks.iter().filter(|it| is_asked(it.0)).cloned().collect();
+        MonitorMessage::Statements(statements, peaks)
     }
 
     pub(super) fn awaited_roots(&self) -> ProviderSet {
@@ -132,7 +138,12 @@ impl Machine {
     }
 
     /// They count only for their roots. A monitor may have chosen old ones.
-    pub(super) fn on_supplied(&mut self, monitor: MonitorId, statements: &[Arc<Statement>]) {
+    pub(super) fn on_supplied(
+        &mut self,
+        monitor: MonitorId,
+        statements: &[Arc<Statement>],
+        peaks: &[(Root, Bytes)],
+    ) {
         for statement in statements {
             let provider = statement.claim.provider;
             if let Some(root) = statement.claim.root_near(&self.target)
@@ -141,6 +152,14 @@ impl Machine {
             {
                 self.inquiry.supplied.retain(|it| (it.0, it.1) != (provider, monitor));
                 self.inquiry.supplied.push((provider, monitor, root));
+                let Inquiry { supplied, peaks: held, .. } = &mut self.inquiry;
+                let given = peaks.iter().find(|it| it.0 == root && root.decode(&it.1).is_some());
+                held.extend(
+                    given
+                        .filter(|it| !held.contains(it))
+                        .map(|it| (root, Bytes::copy_from_slice(&it.1))),
+                );
+                held.retain(|(root, _)| supplied.iter().any(|it| it.2 == *root));
                 self.out.event(Event::ProvidersChanged);
             }
         }

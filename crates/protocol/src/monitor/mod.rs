@@ -218,7 +218,7 @@ impl Machine {
             Message::Monitor(MonitorMessage::GetStatements(providers))
                 if self.effort.take(now, peer, SIGNATURE_EFFORT) =>
             {
-                let reply = MonitorMessage::Statements(self.statements_of(providers));
+                let reply = self.supply(providers);
                 self.out.send(id, Message::Monitor(reply));
                 return self.peers.update(id, |peer| peer.phase = Phase::Visitor);
             }

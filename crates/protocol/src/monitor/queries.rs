@@ -159,8 +159,9 @@ impl Machine {
                 self.on_monitors_report(monitor, query.dialled_at, report);
             }
             Input::Received {
-                message: Message::Monitor(MonitorMessage::Statements(all)), ..
-            } => self.on_supplied(monitor, &all),
+                message: Message::Monitor(MonitorMessage::Statements(all, peaks)),
+                ..
+            } => self.on_supplied(monitor, &all, &peaks),
             _ => {}
         }
         false

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_index::Root;
+use kestrel_index::{BlockTable, Index, Name, Piece};
 use kestrel_protocol::Presence::{Expected, Lapsed, Present, Stuck};
 use kestrel_protocol::Symptom::{Behind, Late, Replaying, Unheard};
 use kestrel_protocol::*;
@@ -617,11 +617,16 @@ fn a_wallet_that_waits_for_a_root_asks_the_monitors_ever_less_often_and_stops_wi
 #[test]
 fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was_given_another() {
     let mut monitor = Bench::monitoring();
-    let root = Root { first: 0, block: monitor.block("a1").id(), hash: [1; 32] };
+    let (block, mut index) = (monitor.block("a1").id(), Index::default());
+    index.insert(Piece::of_table(&BlockTable::new(block, Vec::new()).unwrap(), block.hash));
+    let root = index.root(block.height, block).unwrap();
+    let true_peaks = vec![(root, index.object(&Name::Peaks(root)).unwrap().unwrap())];
+    monitor.give(Input::Command(Command::Peaks(true_peaks.clone())));
     monitor.change(0..2, |script| script.annex = Some(Annex::new(None, Some(root), false)));
     monitor.wait(2);
     monitor.call_monitor(MonitorMessage::GetStatements(set(&[0, 1])));
-    let Some(Message::Monitor(MonitorMessage::Statements(mut all))) = monitor.sent.pop() else {
+    let Some(Message::Monitor(MonitorMessage::Statements(mut all, peaks))) = monitor.sent.pop()
+    else {
         panic!("the monitor gave no statements");
     };
     Arc::make_mut(&mut all[1]).claim.time_ms += 1;
@@ -631,10 +636,11 @@ fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was
     bench.wait(48);
     let asked = Message::Monitor(MonitorMessage::GetStatements(set(&[0, 1])));
     let &(peer, _) = bench.sent_to_monitors.iter().rfind(|(_, it)| *it == asked).unwrap();
-    let message = Message::Monitor(MonitorMessage::Statements(all));
+    let message = Message::Monitor(MonitorMessage::Statements(all, peaks));
     bench.give(Input::Received { peer, message });
     let annexes = bench.machine.frontier().annexes;
     assert_eq!([&annexes[0].supplied[..], &annexes[1].supplied], [&[root][..], &[]]);
+    assert_eq!(bench.machine.frontier().supplied_peaks, true_peaks);
 }
 
 #[test]

@@ -81,6 +81,7 @@ impl Outlook<'_> {
             providers: self.roster.iter().zip(annexes).map(signer).collect(),
             sources: sources.iter().filter_map(source).collect(),
             is_first_upstream: self.frontier.is_first_upstream,
+            supplied_peaks: self.frontier.supplied_peaks.clone(),
             expects_relay: self.frontier.expects_relay,
         }
     }
