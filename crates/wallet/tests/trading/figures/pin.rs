@@ -40,8 +40,11 @@ fn a_restore_waits_for_no_provider_to_index_the_pinned_blocks() {
         line.pin = has_pin.then_some(pin);
         pass(&mut line, &world, &mut trader, ALL, 20);
         assert_eq!(is_current(&world, &mut trader), has_pin);
-        assert_eq!(trader.balance(&world).coin.unheard_providers == 0, has_pin);
-        assert_eq!(line.whole_blocks(), 0);
+        assert_eq!((line.whole_blocks(), trader.balance(&world).coin.unheard_providers), (0, 1));
+        line.providers[2] = Provider::honest();
+        pass(&mut line, &world, &mut trader, ALL, 2);
+        assert!(is_current(&world, &mut trader));
+        assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
     }
 }
 
@@ -77,6 +80,7 @@ fn misled(is_older: bool) -> (World, Trader, Line) {
     assert_eq!(total(&world, &mut trader), Some(0));
     trader.save();
     trader.restart(&world);
+    assert_eq!(trader.balance(&world).coin.unheard_providers, 1, "the total is called unsure");
     line.begin_anew();
     (world, trader, line)
 }
