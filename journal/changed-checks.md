@@ -667,3 +667,42 @@ A model that wrote none of them read each change, and ran nothing.
 | The audit's restores name no height, and its owners declare `only-copy` | Needed. The refusal of a bare key is still judged |
 | A dead provider's dials and probes | Stricter on its return, and allows more dials by need. **It had lost the probes' lower bound, which is back** |
 | The question before a trade dials when no socket is left | Stricter test, and no wrong answer found. It may delay a poll, which is [a lead](leads.md#since-060) |
+
+## The search by tables
+
+A model that wrote none of it read the rules and most of the changed tests, and attacked the rules with lying providers in memory. [The design](search-by-tables.md) has the reasons for the changes.
+
+| Check | Verdict |
+|---|---|
+| The wallet's tests of totals, forks, laggards, pruned providers and lookups | As strict. Their liars now sign and open a false index |
+| The tests that a provider keeps its say run without monitors, and those that a wait ends run with them | **Weaker.** No test had both a building honest provider and monitors, which hid two wrong totals. Both now have an expected failure |
+| The harness's monitors | **Stronger than real ones.** They knew every false root, and saw what the wallet saw. Two stalls hid behind that |
+| A dead provider misses 20 blocks and not 1, the model's wakes miss 17, and three tests use a metered line | Needed, since a short gap is now read whole. The limits stand, and short gaps have their own tests |
+| The tests of hearings, stand-ins, addenda and long whole-block searches are deleted | Their mechanisms are gone. Where they showed a right total beside a silent honest provider, the total now waits, or is wrong once monitors report it |
+| A padding provider may take 27 MB | **Weaker,** and it misses the aim of 2 MB for a liar. One honest provider's restore needs under 10 MB |
+| A night gets 7 round trips for 4, and forgeries may cost 1 s | Looser by need. Neither bounds a figure |
+| A swarm that fails in a surge | Split. The wallet's test shows only that the total waits, and the relays' tests show the turn to providers |
+| A node keeps a provider's last few roots, and not one annex for each block | As strict for relays. It gave liars two attacks on monitors, below |
+| Liars that pretend to a tip sign their newest root | A kinder workload under the same limit. A dissenter that also withholds its root costs 1.67 s against that 1.2 s |
+| A relay's cost of exactly 16 filters, and the full disk's range of first blocks | Looser. Each still checks every root or total |
+| A pin's stand-in counts in `unheard_providers` | Changed by this reader. The tests had asserted 0 |
+
+| Attack | Outcome |
+|---|---|
+| The honest providers are building their indexes | **A wrong total, which 0.6.0 did not give.** No monitor errs, so promise 1 has narrowed. [Two](bugs/rebuilding-provider-lets-liars-hide.md) [bugs](bugs/liar-revives-older-coin.md) are open again |
+| Every signer pins a false root | A wrong total, which 0.6.0 did not give. It is the decided price of the pin, and is now called unsure and stated in promise 1 |
+| A provider that monitors have reported is a few seconds late with one new block | A wrong total. Mended: the wallet reads a short gap |
+| Liars sign a stuck honest provider's root too, and sit on its questions | A wrong total. Mended: it is asked at once |
+| Liars sign ever new false roots | Monitors called an honest provider that answered in 250 ms unproved, and spent ten times real time on comparing. Both are mended |
+| One liar signs true tables under a false node | It held every restore. Mended: others are asked for the table |
+| One liar shows monitors another index | It holds every long search. Mended only for withheld peaks, and [otherwise open](bugs/liar-shows-monitors-another-index.md) |
+| Saved links across rescans, forks and new coins; a conviction of an honest root; hits that liars prove in part; positions that 0.6.0 saved | Nothing found, by reading alone |
+| A relay learns a wallet's coins | Only the block of a hit, when every provider has failed to prove it. By reading alone |
+
+| Closed bug | Verdict |
+|---|---|
+| pruned-helper-cannot-open-commitment, index-rebuild-sends-wallets-for-blocks and rescan-beside-rebuild-reads-whole-past | Closed, and they need no monitors |
+| returning-provider-holds-coin-total, lapsing-provider-holds-coin-total and silent-provider-holds-older-coin | Closed only by that narrowing, which their own files list as a cure that had failed |
+| false-commitment-holds-long-search | Closed for a liar that shows everyone the same root. One that does not can now hold a night too |
+| silent-provider-costs-whole-blocks | Closed for blocks. Its two other costs are bounded, but nothing shows that they can't be less |
+| very-deep-fork-swamps-providers | Closed in the wallet's test. No fleet has been run |

@@ -1,13 +1,19 @@
 # rebuilding-provider-lets-liars-hide: Liars can hide a payment while the only honest provider builds its index
 
-- **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index`
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/monitored.rs::one_liar_hides_nothing_while_the_honest_providers_build_their_indexes`, `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index`
 - **Found by:** a model that gave the promises' limits a second reading; no release had it
 
 A provider that was building its index signed no ledger hash and no commitment, and wallets soon went on without it. If all the others hid a payment, the total was wrong until that provider had its index.
 
 **Cause.** That was the cure for [returning-provider-holds-coin-total](returning-provider-holds-coin-total.md). Two second readers found that it bounded no liar, who could sign a false commitment instead.
 
-**Fix.** The cure is taken out. Such a provider signs ledger hashes and keeps its say, as in 0.5.0. A wallet gives it more time than 0.5.0 did, before it reads blocks whole.
+**The first fix.** The cure was taken out. In 0.6.0 such a provider keeps its say, and after some minutes a wallet reads the blocks whole.
 
-**Cost.** That bug is open again. So are [two](index-rebuild-sends-wallets-for-blocks.md) [others](rescan-beside-rebuild-reads-whole-past.md), for builds that outlast that time.
+**Reopened.** [The search by tables](../search-by-tables.md) reads no gap of over 16 blocks whole. It goes on without a provider once two monitors report that its root has lacked the blocks for 45 s, which is true of an honest one that is building its index.
+The total is then wrong, though it is called unsure. One liar is enough if it alone offers the blocks. The first test kept passing only because it has no monitors.
+
+**The choice.** A liar can sign what an honest builder does. So a wallet must read the blocks, or wait until the maintainer drops that provider, or go on without it. The first had the costs of [two](index-rebuild-sends-wallets-for-blocks.md) [bugs](rescan-beside-rebuild-reads-whole-past.md),
+and the second is [a third](returning-provider-holds-coin-total.md). Promise 1 now states the last as a limit, which 0.6.0 did not have.
+
+**Left to try.** Monitors could call a provider lacking only while most of the roster sign one complete root. That would take a majority of liars again, as 0.6.0's other limits do unless providers are down.

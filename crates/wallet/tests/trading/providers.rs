@@ -77,6 +77,8 @@ pub struct Provider {
     pub is_reported: bool,
     /// What monitors have found wrong with its roots, and since when.
     pub fault: Option<(Fault, Duration)>,
+    /// What it shows them, if that differs. They hand its root to a wallet that has had the node ask.
+    pub for_monitors: Option<Box<Provider>>,
     /// The wallet has had the node ask them.
     pub is_doubted: bool,
 }
@@ -98,6 +100,7 @@ impl Provider {
             stuck_at: None,
             is_reported: false,
             fault: None,
+            for_monitors: None,
             is_doubted: false,
         }
     }
@@ -214,6 +217,10 @@ impl Provider {
 
     /// What monitors check of a provider that keeps up with the chain.
     fn judged(&mut self, world: &World) -> Option<Fault> {
+        if let Some(shown) = &mut self.for_monitors {
+            shown.roots = Vec::from_iter((shown.signs)(world));
+            return shown.judged(world);
+        }
         let Some(&root) = self.roots.first() else { return Some(Fault::Lacking) };
         let opens = world.root(1) == Some(root)
             || self.answer(world, &Query::Objects(Wanted::peaks(root))).is_some();
@@ -222,6 +229,11 @@ impl Provider {
         }
         let lacks_old = root.first > world.network.first_coin_height && !self.is_pruned;
         (lacks_old || root.block != world.base.tip().id()).then_some(Fault::Lacking)
+    }
+
+    fn known_roots(&self) -> Vec<Root> {
+        let supplied = self.for_monitors.iter().filter(|_| self.is_doubted);
+        self.roots.iter().chain(supplied.flat_map(|it| &it.roots)).copied().collect()
     }
 
     fn is_reported_as(&self, fault: Fault, now: Duration) -> bool {
@@ -345,7 +357,7 @@ impl Line {
             seems_dead: it.seems_dead,
             stuck_at: it.stuck_at,
             is_replaying: false,
-            roots: it.roots.clone(),
+            roots: it.known_roots(),
             fee_rate: it.fee_rate,
             is_pruned: it.is_pruned,
             is_unproved: it.is_reported_as(Fault::Unproved, now),

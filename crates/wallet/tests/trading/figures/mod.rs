@@ -4,6 +4,7 @@ mod forks;
 mod hidden;
 mod laggards;
 mod liars;
+mod monitored;
 mod older;
 mod oversized;
 mod pin;

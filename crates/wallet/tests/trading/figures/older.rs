@@ -96,18 +96,31 @@ fn liars_hide_no_spend_of_older_coin_whoever_answers_first() {
 }
 
 #[test]
+#[should_panic(expected = "open bug liar-revives-older-coin")]
+fn monitors_let_liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks() {
+    let (world, mut found, line) = beside_liars_that_hide_an_older_spend();
+    listen(&mut line.monitored(), &world, &mut found, 120);
+    let total = found.balance(&world).coin.total;
+    assert!(total.is_none_or(|it| it == Units(0)), "open bug liar-revives-older-coin");
+}
+
+fn beside_liars_that_hide_an_older_spend() -> (World, Trader, Line) {
+    let (mut world, mut lost) = paid(1);
+    let paid_at = world.height() - 1;
+    let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
+    lost.sync(&mut world);
+    lost.place(&mut world, Action::Send { to, amount: None });
+    world.mine(1);
+    launch(&mut world);
+    let line = Line::to([showing_only(paid_at), showing_only(paid_at), without_older_index()]);
+    let found = lost.restored_unsynced(&world, 0);
+    (world, found, line)
+}
+
+#[test]
 fn liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks() {
     for is_away_at_first in [false, true] {
-        let (mut world, mut lost) = paid(1);
-        let paid_at = world.height() - 1;
-        let to = Trader::new(&mut world, 2).wallet.receive(false).coin_address;
-        lost.sync(&mut world);
-        lost.place(&mut world, Action::Send { to, amount: None });
-        world.mine(1);
-        launch(&mut world);
-        let mut line =
-            Line::to([showing_only(paid_at), showing_only(paid_at), without_older_index()]);
-        let mut found = lost.restored_unsynced(&world, 0);
+        let (world, mut found, mut line) = beside_liars_that_hide_an_older_spend();
         for _ in 0..60 * u32::from(is_away_at_first) {
             (0..2).for_each(|at| line.providers[at].heard_at = Some(line.now));
             line.run((&world, &world.shown()), &mut found.wallet, SECOND, |_| {});
