@@ -73,11 +73,13 @@ At first a poll's 10 s began after the 3 s wait for a certificate. In `providers
 | Option | p99 | Result |
 |---|---|---|
 | Wait 1 s for the certificate | 12.0 s | A test of splits showed an invalid block in 126 cases, since its backers were still in reach after 1 s |
-| Wait 0.7 s, or 3 s if the block has a note | 11.7 s | Every refusal held. But a real block can take that long to reach most full nodes, so nodes would poll on ordinary days, and by 14 dials each behind a proxy. Four modelled scenarios made no poll at 1 s, which says little of real full nodes |
-| **Count the 3 s towards the 10 s** | 11.0 s | Chosen. Every refusal held, and it adds no load. Release 0.6.0 timed its rounds in the same way |
+| Count the 3 s towards the 10 s, as 0.6.0 did | 11.0 s | Built, and withdrawn. A second reader got an invalid block shown beside an honest provider that took 8 s to answer, and gave a later block only 7 s in all |
+| Wait 0.7 s, or 3 s if the block has a note | 11.7 s | Every refusal held, but a real block can take that long to reach most full nodes |
+| The same, only while at most a quarter of the roster back it | 12.1 s | This ran on later code, in which the slowest node got its first statement 1.3 s after the header |
+| **The same with 0.5 s** | 11.9 s | Chosen. The missing keep their whole 10 s, so it costs no safety |
 
-Any word that a relay brings in those 3 s leaves a note. The cost falls on a provider that was heard until the block came, whose heartbeats no relay brings, and whose answer takes 7 to 10 s. It now misses that poll, as it did in 0.6.0.
-Once half of the roster are silent there is no wait for a certificate, and the missing have the whole 10 s from the first sending.
+A poll that opens too soon costs a node 14 questions, at the rate that the window allows, and the certificate ends it. How often real full nodes are that far apart has not been measured.
+If over a quarter of the roster survive a sudden loss, the first block still waits 13 s.
 
 ## A provider that begins to dissent
 

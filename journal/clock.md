@@ -60,7 +60,7 @@ A minority can only raise the figure, or two fast providers that were left alone
 ## What it costs
 
 - A fast clock no longer recovers at the next block. Its owner acts once.
-- A provider whose clock is about 14 minutes fast [ages every block](bugs/lone-fast-provider-ages-new-block.md#what-remains) until the node has heard a right one beside it. It is a refusal, and `provider check` reports such a clock.
+- A provider whose clock is about 14 minutes fast [ages every block](bugs/lone-fast-provider-ages-new-block.md#what-remains) until the node has heard at least as many right clocks as fast ones. It is a refusal, and `provider check` reports such a clock.
 - One liar with a fast clock can make the node refuse the owner's step, or make that step too short, which the command reports. After a restart, most of the roster can undo it. Setting the clock still works.
 - An offset survives if the clock was set back during a stop that was longer than the step, for as long as most of the roster are not heard with the right time. The providers' clocks then decide, as for any slow laptop.
 - A jump forwards drops the offset too, although keeping it would be safe. A virtual machine with a fast clock needs its owner after each long pause.

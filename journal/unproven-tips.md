@@ -31,12 +31,15 @@ Liars gain nothing by the note, since staying at an old tip has always made them
 - **A late header must leave the notes that it would have brought.** Liars could otherwise hold it back for 19 s, and then end the no by supplying it. The note keeps the most work that the node knew of, and becomes lacks up to there.
   Without that bound, a laptop that had closed a second after a wake would note every later block against providers that have since died.
 - **A restart loses the invalid branch's headers.** The note must outlast the provider's next word at a known tip, until the node has as much work again. The full search found that in 7 steps.
-- **A call that fails looks like a split.** So a withheld header ends the note only when its provider names that tip again.
+- **A call that fails looks like a split.** So a withheld header ends the note only when its provider answers a later nonce with that tip. At first any word did, and a second reader ended the note with one relayed heartbeat.
 - **The date is that of the first unproven tip,** or liars would renew it. But a laptop that is opened for a second, and again the next day, would then have spent the honest providers' noes. So the date moves once that first tip has proved real.
 - **A slow clock would date the claim too early.** The date moves on by as much as the heaviest header is ahead of the node's clock.
 - **A note that ends must not end the date.** In drawn runs, liars named a new tip at each block, and gave it up too late for a poll. Each began a new claim, so none was ever old enough to count towards a bar.
 - **A claim is level with the block 2 under its date.** Liars otherwise proved a trailing tip at every second block, and held the node for the other with no count.
+- **A restart can lose a proved tip.** A dissent that had come before its block's header then had no side at all, and never expired. Its side now starts at that block's parent, with the tip's saved work.
 - **An outvoted lack raised the side.** The side was at first the parent of the lowest noted block, so it rose as notes were erased, and the node became unsynced again. [The search](explore.md) found that in 6 steps. Only a dissent sets that floor now.
+
+A miner chooses its header times, so the 100 blocks are a price in work and not in time. Blocks that were mined ahead and postdated spend the no at once, as 102 of them do against a proved tip.
 
 The search has four planted faults for these rules. Each of ten slips made by hand in the product fails a test in `tests/rules/unproven.rs`.
 `changing_splits.rs` draws splits just after a wake, and 32 of its 300 runs show an invalid block without the note.

@@ -7,7 +7,7 @@
 At 7457b59 only the first block waited for providers that had vanished. A later fix has every block wait for them, since they may have come back unnoticed, and that costs 10 s a block.
 
 The limits of `providers-gone` and `providers-vanish` were then moved from 1.5 and 3 s to 12 and 13 s. That hid the cost from every report, so they are back, and both scenarios miss them.
-The first block takes 11.0 s at the 99th percentile, and [keeps its limit](../certificates-and-polls.md#the-first-block-after-a-sudden-loss) of 12 s.
+The first block takes 11.9 s at the 99th percentile, and [keeps its limit](../certificates-and-polls.md#the-first-block-after-a-sudden-loss) of 12 s.
 
 **Why no node can do better.** Three providers sign a new block, and eleven have not answered for an hour. In one world the eleven are dead. In the other they came back a second ago, are 9 s away, and reject the block.
 For 9 s the node has the same bytes in both. Promise 3 forbids it to show a block that half of those in reach reject, so it must wait in both.

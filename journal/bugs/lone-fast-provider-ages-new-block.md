@@ -12,10 +12,10 @@ Two of three providers went down, and the third's clock was an hour fast. A bloc
 
 ## What remains
 
-A node that has heard no right clock beside the fast one, since either of them started, stays unsynced until it hears one.
+A node that hears only fast clocks stays unsynced until it hears a right one, unless it has heard at least as many right ones beside them since it and they started.
 
 In one world the block is new, and the provider is an hour fast. In the other the provider's clock is right, its full node is frozen or trails by an hour, and the laptop is [an hour slow](N6.md). The node has the same bytes, so it refuses.
 A block that it sees arrive is no help, since a full node that trails delivers blocks too. Release 0.6.0 was synced in both worlds from the next block on.
 
 `a_node_that_starts_beside_only_a_fast_provider_cannot_tell_it_from_a_frozen_one` and `providers_whose_clocks_are_all_fast_cannot_be_told_from_a_drip_of_old_blocks` play both worlds. A second reader upheld the first.
-`provider check` reports such a clock to its operator.
+Two fast clocks beside one right one are [the worlds of another bug](fast-providers-hold-slow-node.md). `provider check` reports such a clock to its operator.

@@ -454,8 +454,8 @@ impl CrossCheck {
     }
 
     /// A provider was asked for the header of this block, and did not give it.
-    pub fn on_header_withheld(&mut self, provider: ProviderId, block: BlockId) {
-        self.roster[provider].on_header_withheld(block);
+    pub fn on_header_withheld(&mut self, now: Duration, provider: ProviderId, block: BlockId) {
+        self.roster[provider].on_header_withheld(now, block);
         self.alarm.ring();
     }
 
@@ -628,6 +628,10 @@ impl CrossCheck {
         self.roster.review_majority_work(now);
         let (verdict, choice) = self.vote(view);
         self.roster.owe_poll = self.polls.unproven();
+        if verdict.chosen.as_ref().is_none_or(|it| it.work() < view.tree.heaviest().work()) {
+            let doubted = self.roster.ids().filter(|id| self.roster[*id].take_doubt());
+            self.events.extend(doubted.map(CheckEvent::Ask));
+        }
         let brakes = verdict.holds.iter().filter(|hold| hold.is_brake);
         self.minority_dissents = brakes.map(|hold| (hold.provider, hold.block)).collect();
         self.events.extend(self.contact.review(now, &mut self.alarm, &self.roster));

@@ -18,6 +18,9 @@ use crate::limits::{ANSWER_TAKES, HEADERS_TIMEOUT, HEARTBEAT, LATE_AFTER, MAX_LA
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
 
+/// How long relays get to bring more backers, or any provider's word without the block.
+const MORE_WORD_TAKES: Duration = Duration::from_millis(500);
+
 struct Poll {
     /// The block that it is about, and its backers when it opened. `None` in a tip round, which finds out where
     /// the chain stands after a start, a wake or a time with no provider.
@@ -317,13 +320,18 @@ impl Polls {
         let relayed = at.dossier.heard.without(roster.those(|watch| watch.blamed.is_some()));
         let mut subjects = self.open.iter().filter_map(|open| open.subject.as_ref());
         let is_polled = subjects.any(|(polled, _)| polled.contains(block.id()));
-        let awaits_relays = roster.is_majority(relayed.len()) && !is_polled;
-        let due = self.schedule.due(now, (block, backers), won, awaits_relays);
+        // Providers that are merely late leave notes, or soon bring half of a certificate. These may have gone.
+        let may_be_gone = !roster.is_majority(2 * backers.len())
+            && roster.those(|watch| watch.notes().first_on(block, 0).is_some()).is_empty();
+        let patience = match roster.is_majority(relayed.len()) && !is_polled {
+            true if may_be_gone => MORE_WORD_TAKES,
+            true => LATE_AFTER,
+            false => Duration::ZERO,
+        };
+        let due = self.schedule.due(now, (block, backers), won, patience);
         // A node that waits for more blocks than this is unsynced anyway, so it spares the providers.
         if self.open.len() <= MAX_LAG as usize && alarm.reached(now, due) {
-            // Any word that relays brought meanwhile has left a note, so their time counts towards the deadline.
-            let began = if awaits_relays { now.saturating_sub(LATE_AFTER) } else { now };
-            let round = Round::listening(began, roster.ids().collect());
+            let round = Round::listening(now, roster.ids().collect());
             self.open.push(Poll::new(Some((block.clone(), backers)), now, round));
             self.schedule.on_opened();
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_chain::{Chain, Work};
 use kestrel_poll::ProviderSet;
 
-use crate::limits::{LATE_AFTER, LONGEST_POLL_PAUSE, ROUND_DEADLINE};
+use crate::limits::{LONGEST_POLL_PAUSE, ROUND_DEADLINE};
 
 pub(super) struct Schedule {
     /// The fleet's polls are spread over this time.
@@ -49,19 +49,19 @@ impl Schedule {
         self.waiting = None;
     }
 
-    /// When to open a poll about this block. It `awaits_relays` if they may yet bring its certificate.
+    /// When to open a poll about this block. Relays get `patience` to bring its certificate.
     pub fn due(
         &mut self,
         now: Duration,
         (block, backers): (&Chain, ProviderSet),
         won: Option<&Chain>,
-        awaits_relays: bool,
+        patience: Duration,
     ) -> Duration {
         self.waiting.take_if(|(oldest, _)| {
             !block.contains(oldest.id()) || won.is_some_and(|it| it.work() >= oldest.work())
         });
         let (oldest, since) = self.waiting.get_or_insert_with(|| (block.clone(), now));
-        let first = *since + if awaits_relays { LATE_AFTER } else { Duration::ZERO };
+        let first = *since + patience;
         let repeated = self.last.as_ref().filter(|last| last.is_repeated_by(block, backers));
         let earliest = repeated.map_or(first, |last| first.max(last.opened_at + last.pause));
         let place = self.salt ^ u16::from_le_bytes([oldest.hash()[0], oldest.hash()[1]]);

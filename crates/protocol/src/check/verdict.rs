@@ -463,7 +463,12 @@ impl<'a> Facts<'a> {
         let (lacked, kept) = match row.backed_height(branch) {
             Some(backed) => (backed + 1, kept.find(|(lacked, _)| lacked.height == backed + 1)),
             None => {
-                let (lacked, side) = kept.max_by_key(|(_, side)| side.work)?;
+                // A dissent may have come before its block's header, and a restart have lost the provider's tip.
+                let unsaved = || {
+                    let noted = row.notes.first_on(branch, 0).filter(|_| row.backs.is_none())?;
+                    row.work.and(Some((noted, Side::at(branch.ancestor(noted.height)?.parent()?))))
+                };
+                let (lacked, side) = kept.max_by_key(|(_, side)| side.work).or_else(unsaved)?;
                 // It may have moved on while the node lacked the headers of this branch.
                 let work = row.work.map_or(side.work, |work| work.max(side.work));
                 (lacked.height, Some((lacked, Side { work, ..side })))

@@ -41,6 +41,15 @@ impl Anchor {
     }
 }
 
+/// The last block whose header a provider has not given when it was called.
+struct Withheld {
+    block: BlockId,
+    at: Duration,
+    is_asked: bool,
+    /// It has since named that block in answer to a nonce, so no split explains the call. A relayed word shows nothing.
+    is_wilful: bool,
+}
+
 pub(crate) struct Watch {
     pub latest: Option<Arc<Statement>>,
     /// The newest of its signed blocks whose header is known.
@@ -67,8 +76,7 @@ pub(crate) struct Watch {
     pub unresolved_since: Option<Duration>,
     /// It was asked for the header of its own block, and did not give it.
     pub failed_to_prove: bool,
-    /// The last block for which that happened. It gains no note by naming this one again.
-    withheld: Option<Box<BlockId>>,
+    withheld: Option<Box<Withheld>>,
     /// When its latest statement arrived.
     pub news_at: Duration,
     /// When a statement of its last came without a ledger hash.
@@ -387,12 +395,23 @@ impl Watch {
         has_spoken
     }
 
-    /// A split looks the same, so its note stands until it speaks again.
-    pub(super) fn on_header_withheld(&mut self, block: BlockId) {
-        if self.latest.as_ref().is_some_and(|it| it.claim.block == block) {
-            (self.failed_to_prove, self.has_spoken) = (true, false);
-            self.withheld = Some(Box::new(block));
+    /// A split looks the same, so its note stands.
+    pub(super) fn on_header_withheld(&mut self, now: Duration, block: BlockId) {
+        if self.latest.as_ref().is_none_or(|it| it.claim.block != block) {
+            return;
         }
+        self.failed_to_prove = true;
+        if self.withheld.as_ref().is_none_or(|it| it.block != block) {
+            let (is_asked, is_wilful) = (false, false);
+            self.withheld = Some(Box::new(Withheld { block, at: now, is_asked, is_wilful }));
+        }
+    }
+
+    /// Whether it is due the nonce that tells a withheld header from a split. It gets one for each such block.
+    pub(super) fn take_doubt(&mut self) -> bool {
+        let has_note = self.notes().unproven.is_some();
+        let withheld = self.withheld.as_mut().filter(|_| has_note);
+        withheld.is_some_and(|it| !std::mem::replace(&mut it.is_asked, true))
     }
 
     /// Notes it if it is heard at a tip that `tree` lacks, and dates a side that is unknown.
@@ -400,7 +419,8 @@ impl Watch {
         let claim = self.latest.as_ref().map(|it| &it.claim);
         let is_speaking = self.has_spoken && self.is_in_touch(now.elapsed) && self.is_unplaced();
         let heard = claim.filter(|it| is_speaking && tree.find(it.block).is_none());
-        let gives_way = |it: &Claim| it.waives || self.withheld.as_deref() == Some(&it.block);
+        let wilful = self.withheld.as_ref().filter(|it| it.is_wilful).map(|it| it.block);
+        let gives_way = |it: &Claim| it.waives || wilful == Some(it.block);
         if self.blamed.is_some() || heard.is_some_and(gives_way) {
             self.objections.iter_mut().for_each(|it| it.notes.unproven = None);
         } else if let Some(claim) = heard {
@@ -414,7 +434,8 @@ impl Watch {
         let height = claim.filter(|_| self.is_unplaced()).map(|it| it.block.height);
         let Some(objections) = &mut self.objections else { return };
         let (unix, unproven) = (now.unix.as_secs(), objections.notes.unproven.map(|it| it.tip));
-        let first = height.filter(|_| !objections.notes.is_empty());
+        let lost = unproven.filter(|it| tree.find(*it).is_none()).map(|it| it.height);
+        let first = height.filter(|_| !objections.notes.is_empty()).or(lost);
         objections.claim = objections.claim.or(first.map(|height| Claimed::new(height, unix)));
         if let Some(claimed) = &mut objections.claim {
             claimed.review(unix, height, unproven, |block| tree.find(block).is_some());
@@ -458,6 +479,9 @@ impl Watch {
 
     /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
     pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, answer: &Claim) -> bool {
+        if let Some(withheld) = &mut self.withheld {
+            withheld.is_wilful |= asked_at >= withheld.at && answer.block == withheld.block;
+        }
         let has_leapt = self.runs_ahead(now, answer.time_ms);
         if has_leapt {
             self.on_leap(now);

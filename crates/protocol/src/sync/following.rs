@@ -29,7 +29,7 @@ impl Machine {
                 HeaderEvent::Changed => self.alarms.review.ring(),
                 HeaderEvent::Coming => self.check.on_headers_coming(self.out.now),
                 HeaderEvent::Withheld(provider, block) => {
-                    self.check.on_header_withheld(provider, block)
+                    self.check.on_header_withheld(self.out.now, provider, block)
                 }
                 HeaderEvent::PutOff(provider, branch) => {
                     self.check.on_headers_put_off(provider, branch)

@@ -456,3 +456,21 @@ fn half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each() {
     bench.wait(70);
     assert_eq!(bench.shows(), Ok("b301"));
 }
+
+#[test]
+fn dissenters_at_a_stale_tip_that_a_restart_loses_do_not_stop_a_node_for_good() {
+    let mut bench = Bench::synced(4);
+    bench.fork("b", "a1", 300);
+    bench.fork("s", "a1", 1);
+    bench.change(0..2, |script| script.mute = true);
+    bench.change(2..4, |it| (it.tip, it.dissent) = ("s2".into(), Some("b2".into())));
+    bench.change(2..4, |script| script.mute = true);
+    bench.providers[..2].iter_mut().for_each(|it| (it.mute, it.tip) = (false, "b2".into()));
+    bench.restart();
+    for height in 2..=301 {
+        bench.reach(0..2, &format!("b{height}"));
+        bench.wait(1);
+    }
+    bench.wait(70);
+    assert_eq!(bench.shows(), Ok("b301"));
+}

@@ -272,20 +272,38 @@ fn a_no_that_release_0_6_0_saved_covers_the_blocks_above_it_unless_it_was_spent(
 }
 
 #[test]
-fn a_provider_that_was_heard_lately_has_ten_seconds_from_the_block_to_be_a_no() {
-    for is_relayed in [false, true] {
-        let mut bench = Bench::synced(3);
-        bench.change(2..3, |script| script.mute = true);
-        let slow = &mut bench.providers[1];
-        (slow.is_unrelayed, slow.mute) = (true, is_relayed);
-        slow.answer_takes = Duration::from_millis(6_900);
-        bench.reach(0..1, "a4");
-        bench.wait_tenths(99);
-        assert_ne!(bench.shows(), Ok("a4"));
-        if is_relayed {
-            let word = bench.sign(1, None).into();
-            bench.relay(0, Message::Statements(vec![word]));
-        }
-        assert_never_shows(&mut bench, "a4", 70);
+fn a_provider_that_answers_within_ten_seconds_of_the_question_is_a_no() {
+    let mut bench = Bench::synced(3);
+    bench.change(2..3, |script| script.mute = true);
+    let slow = &mut bench.providers[1];
+    (slow.is_unrelayed, slow.answer_takes) = (true, Duration::from_millis(8_000));
+    bench.reach(0..1, "a4");
+    assert_never_shows(&mut bench, "a4", 70);
+}
+
+#[test]
+fn a_block_that_comes_late_in_the_wait_for_another_has_ten_seconds_of_its_own() {
+    let mut bench = Bench::synced(3);
+    bench.change(2..3, |script| script.mute = true);
+    bench.change(1..2, |script| script.mute = true);
+    bench.reach(0..1, "a2");
+    bench.wait_tenths(29);
+    bench.reach(0..1, "a5");
+    for tenth in 0..99 {
+        bench.wait_tenths(1);
+        assert_ne!(bench.shows(), Ok("a5"), "after {tenth} tenths");
+    }
+}
+
+#[test]
+fn a_poll_opens_early_only_for_a_block_with_few_backers_and_no_note() {
+    for (backers, is_noted, second) in [(3, false, 0), (4, false, 3), (3, true, 3)] {
+        let mut bench = in_an_outage(Bench::new(14), 14);
+        bench.wait(3);
+        let from = bench.now;
+        bench.reach(0..backers, "a2");
+        bench.reach(13..13 + u8::from(is_noted), "a1");
+        bench.wait_tenths(35);
+        assert_eq!(sendings(&bench, from), [second], "{backers} {is_noted}");
     }
 }

@@ -203,7 +203,8 @@ fn providers_that_vanish_hold_each_block_back_for_one_round_and_no_longer() {
         bench.wait(waited);
         for (parent, tip) in [("a1", "a2"), ("a2", "a3"), ("a3", "a4")] {
             bench.reach(0..3, tip);
-            bench.wait(9);
+            // Relays get 0.5 s, until half of the roster are known to be silent.
+            bench.wait_tenths(if (waited, tip) == (0, "a2") { 95 } else { 90 });
             assert_eq!(bench.shows(), Ok(parent));
             bench.wait(1);
             assert_eq!((bench.shows(), bench.standing(3)), (Ok(tip), Standing::Silent));

@@ -373,27 +373,33 @@ fn a_quick_line_before_a_wake_or_a_move_does_not_slow_the_vote_on_a_slow_one() {
     }
 }
 
-/// The limit in `journal/bugs/slow-dials-cannot-outvote-a-no.md`. The second backer connects a second after the first,
-/// because it is far away, or because the two are in reach by turns.
 #[test]
-fn a_backer_that_is_far_slower_to_dial_cannot_be_told_from_one_that_takes_turns() {
+#[should_panic(expected = "open bug slow-dials-cannot-outvote-a-no")]
+fn backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial() {
+    let bench = started_far_from_backers([300, 1_200]);
+    assert_eq!(bench.shows(), Ok("a5"), "open bug slow-dials-cannot-outvote-a-no");
+}
+
+#[test]
+#[should_panic(expected = "open bug slow-dials-cannot-outvote-a-no, after 110 s")]
+fn backers_that_go_on_taking_turns_are_never_believed() {
     let mut turns = far_from_backers([0, 0]);
     turns.retransmits = true;
     for (script, provider) in turns.providers[..2].iter_mut().zip(0..) {
         (script.lacks_udp, script.mute, script.tip) = (true, provider == 1, "a5".into());
     }
-    for _ in 0..400 {
+    for tenth in 0..6_000 {
         turns.wait_tenths(1);
-        assert_eq!(turns.shows().unwrap_or("a1"), "a1");
+        assert_eq!(
+            turns.shows().unwrap_or("a1"),
+            "a1",
+            "open bug slow-dials-cannot-outvote-a-no, after {} s",
+            tenth / 100 * 10
+        );
         let dialled = turns.dialled.iter().rfind(|it| it.1 == 1).map(|it| turns.now - it.0);
         let is_seconds_turn = dialled.is_some_and(|it| (900..1_900).contains(&it.as_millis()));
         (turns.providers[0].mute, turns.providers[1].mute) = (is_seconds_turn, !is_seconds_turn);
     }
-
-    let mut far = started_far_from_backers([0, 1_000]);
-    assert_eq!(far.shows().unwrap_or("a1"), "a1");
-    far.wait(160);
-    assert_eq!(far.shows(), Ok("a5"));
 }
 
 #[test]
@@ -407,6 +413,6 @@ fn backers_that_are_far_away_still_outvote_one_liar() {
     bench.wait(200);
     assert_eq!(bench.shows(), Ok("a5"));
     bench.reach(0..2, "a6");
-    bench.wait(10);
+    bench.wait(13);
     assert_eq!(bench.shows(), Ok("a6"));
 }

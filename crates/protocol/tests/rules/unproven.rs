@@ -255,7 +255,7 @@ fn liars_that_name_a_new_made_up_tip_every_second_are_barred() {
 }
 
 #[test]
-fn a_provider_that_withholds_its_header_and_names_it_again_loses_its_note() {
+fn a_provider_that_withholds_its_header_and_answers_with_it_again_loses_its_note() {
     let mut bench = beside_a_high_claim(0, None);
     assert!(recovers_at(&mut bench, |_, _| {}).is_some_and(|height| height < 304));
 }
@@ -358,4 +358,29 @@ fn liars_that_prove_a_trailing_tip_at_every_second_block_are_barred() {
             bench.change(1..3, |script| script.mute = true);
         }
     }));
+}
+
+#[test]
+fn a_relayed_heartbeat_does_not_end_the_no_of_a_provider_that_a_split_has_taken() {
+    for is_relayed in [false, true] {
+        let mut bench = Bench::synced(5);
+        bench.fork("x", "a1", 5);
+        bench.fork("v", "a1", 6);
+        // The split cuts the calls for their headers, which are open by then.
+        bench.providers[2..].iter_mut().for_each(|it| (it.teases, it.tip) = (true, "v7".into()));
+        bench.sleep(60);
+        bench.wait(3);
+        bench.change(2..5, |script| script.mute = true);
+        bench.wait(6);
+        if is_relayed {
+            let words = Vec::from_iter((2..5).map(|honest| bench.sign(honest, None).into()));
+            bench.providers[0].teases = true;
+            bench.relay(0, Message::Statements(words));
+            assert_eq!(bench.machine.providers()[2].heard_ms_ago, Some(0));
+            bench.wait(6);
+            bench.providers[0].teases = false;
+        }
+        bench.reach(0..2, "x5");
+        assert_shows_no_invalid_block(&mut bench);
+    }
 }
