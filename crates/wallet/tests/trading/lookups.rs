@@ -8,10 +8,11 @@ use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Ledger, Origin};
 
 use crate::providers::{Line, Provider, ROUND_TRIP};
+use crate::reach::script_at;
 use crate::restoring::veteran;
 use crate::trader::{COIN, Trader, market, send};
 use crate::truth::Truth;
-use crate::world::{Shown, World};
+use crate::world::{RING_KEYS, Shown, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -348,4 +349,23 @@ fn providers_that_are_swamped_get_no_more_calls_once_three_have_failed_and_relay
         let calls = line.count(is_opening);
         assert!(asked <= 6 && (3..=27).contains(&calls), "{delay:?}: {calls} calls to {asked}");
     }
+}
+
+/// What a restore finds outside the rings, in blocks that all lie in merged tables.
+fn found_past_the_ring(world: &mut World, lost: &Trader) -> Units {
+    world.mine(60);
+    let mut found = lost.restored_unsynced(world, 0);
+    found.sync(world);
+    found.balance(world).uncounted.coin
+}
+
+#[test]
+fn a_table_is_searched_again_for_the_keys_that_its_own_payments_lead_to() {
+    let (mut world, lost, _) = market();
+    world.mine(30);
+    for step in (0..4).rev() {
+        world.pay(&script_at(&lost, 0, RING_KEYS - 1 + 35 * step), 1_000, 0);
+        world.mine(1);
+    }
+    assert_eq!(found_past_the_ring(&mut world, &lost), Units(3_000));
 }

@@ -343,3 +343,23 @@ fn outlasts_an_odd_root(is_pruned: bool) -> bool {
     pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
     is_current(&world, &mut trader)
 }
+
+#[test]
+fn a_table_that_was_searched_only_for_its_later_blocks_says_nothing_of_the_earlier() {
+    let (mut world, mut trader, _) = crate::trader::market();
+    world.mine(30);
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(5);
+    for liar in [Provider::hiding, Provider::honest] {
+        trader.skip(&world);
+        let mut line = Line::to([liar(), liar(), failing()]);
+        line.is_metered = true;
+        line.run((&world, &world.shown()), &mut trader.wallet, 50 * SECOND, |_| {});
+        assert_eq!(is_coin_right(&mut trader, &world), Some(false));
+        world.mine(60);
+    }
+    trader.skip(&world);
+    let mut line = Line::to([(); 3].map(|()| Provider::honest()));
+    pass(&mut line, &world, &mut trader, ALL, 2);
+    assert!(is_current(&world, &mut trader));
+}
