@@ -224,6 +224,9 @@ impl Searcher {
         if job.side == Side::Later && provider.roots.first() == Some(&job.root) {
             signer.parts_at = outcome.parts_at;
         }
+        if job.side == Side::Later && outcome.next > *job.heights.start() {
+            signer.own_height = signer.own_height.max(Some(outcome.next - 1));
+        }
         let has_next =
             job.root.heights().contains(&outcome.next) && outcome.parts_at != Some(outcome.next);
         match outcome.hindrance.unwrap_or(Wait::on_ledger().into()) {

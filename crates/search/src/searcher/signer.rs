@@ -9,7 +9,7 @@ use super::turn::Turn;
 use super::{Wait, doubled};
 use crate::limits::{
     CONVICTION_BLOCKS, DEAD_PROVIDER_GRACE, IDLE_SEARCH, LAGGARD_PATIENCE, ROOT_ALLOWANCE,
-    SEARCH_GRACE, SILENT_PATIENCE,
+    SEARCH_GRACE, SHORT_GAP_BLOCKS, SILENT_PATIENCE,
 };
 use crate::{Provider, Say};
 
@@ -32,6 +32,8 @@ pub(super) struct Track {
     pub wait: Option<Wait>,
     /// It has had no root for the next block.
     rootless: Since,
+    /// Its own roots trail by so few blocks that the wallet can read those itself.
+    is_near: bool,
     /// It runs while the figures wait for a provider that is stuck.
     pub patience: Patience,
 }
@@ -42,6 +44,8 @@ pub(super) struct Signer {
     pub later: Track,
     /// Its newest root has another block at this height than the ledger.
     pub parts_at: Option<u32>,
+    /// How far it has come by its own roots, and not by blocks that the wallet has read in their place.
+    pub own_height: Option<u32>,
     /// It has been short of the ledger's block.
     behind: Since,
     /// It has kept that block from being whole.
@@ -76,7 +80,7 @@ impl Track {
 
     /// Whether monitors have ended the wait for what the provider lacks now.
     pub fn is_excused(&self, provider: &Provider) -> bool {
-        provider.is_unproved || provider.is_lacking && self.rootless.0.is_some()
+        !self.is_near && (provider.is_unproved || provider.is_lacking && self.rootless.0.is_some())
     }
 
     pub fn has_failed(&self) -> bool {
@@ -165,6 +169,12 @@ impl Signer {
         // With a gap there is no total to guard, so nothing waits for a provider that may close it.
         let is_void =
             provider.is_blamed || progress.is_revisiting(key) && progress.lost_below().is_some();
+        let cursor = turn.cursor(key);
+        // A root is not searched if it comes after its blocks have been read.
+        let signed = provider.roots.first().filter(|_| !provider.is_unproved);
+        let own = self.own_height.unwrap_or(cursor).max(signed.map_or(0, |root| root.block.height));
+        self.own_height = Some(own.min(cursor));
+        self.later.is_near = turn.tip().saturating_sub(own.min(cursor)) <= SHORT_GAP_BLOCKS;
         let is_excused = self.later.is_excused(provider);
         // A restore may begin long after a provider has got stuck, so that one's time runs from when it is needed.
         let has_blocks = last.is_some_and(|last| progress.whole() < last)
@@ -175,7 +185,7 @@ impl Signer {
         let grace = self.behind_since(provider, turn).map(|since| since + SEARCH_GRACE);
         match provider.presence {
             _ if is_void => None,
-            // It keeps a moment for each new block, for as long as its roots open.
+            // It gets a moment in which its root may open after all.
             Presence::Present | Presence::Expected if is_excused => {
                 alarms.extend(grace);
                 grace.is_none_or(|end| turn.now < end).then_some(Say::New)
