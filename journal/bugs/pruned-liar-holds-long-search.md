@@ -11,4 +11,12 @@ No figure is wrong, the wallet signs, and `kestrel balance` names the provider. 
 
 **Why no timer ends it.** An honest pruned provider that this wallet can't call sends the same, and it may be the only honest one. The others' larger table says nothing of whether it is true.
 
-**Left to try.** Providers could rebuild and keep the tables of each other's lowest peaks. Or a wallet could send its request through a monitor, which would report a provider that ignores it, and would learn what that provider learns.
+| Cure | Why it was not built |
+|---|---|
+| A pruned root must begin where a complete root's peak does | Each merge swallows such an edge. Just after one of 122,880 blocks, a pruned provider would vouch for nothing older, though it has those blocks. That narrows promise 1 more than a timer |
+| Every provider keeps all tables of 1,920 blocks and more, and a pruned root begins at one | It triples the index on disk, and a pruned provider still loses its say on up to an era that it has |
+| Providers rebuild the tables of each other's lowest peaks | It takes hours, and a liar moves its first block sooner |
+| The wallet takes such a table whole, by a bisection's steps from relays | A liar chooses seven tables of 180 MB |
+
+**Left to try.** A wallet could send its request through a monitor, which would pass the answer back or report the provider. The liar must then answer or be excused. The monitor would learn what that provider learns,
+and it needs a ration, lest callers make an honest provider look silent.
