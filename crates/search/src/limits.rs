@@ -53,6 +53,8 @@ pub(crate) const OPEN_BLOCKS: usize = 16;
 /// Calls that one provider is to answer at once.
 pub(crate) const OPEN_ERRANDS: usize = 8;
 /// A provider that takes longer over an answer is no longer the only one asked.
+pub(crate) const SECOND_ASK: Duration = Duration::from_secs(1);
+/// One that takes this long is overdue, and a further one is asked.
 pub(crate) const SLOW_ANSWER: Duration = Duration::from_secs(3);
 /// Once this many have failed to open one table, the wallet takes the blocks' own tables from relays instead.
 pub(crate) const SWAMPED_PROVIDERS: usize = 3;

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use super::{Wait, doubled};
 use crate::ProviderKey;
-use crate::limits::{OPEN_ERRANDS, SEARCH_BACKOFF, SLOW_ANSWER, SWAMPED_PROVIDERS, UNTRIED_DELAY};
+use crate::limits::{
+    OPEN_ERRANDS, SEARCH_BACKOFF, SECOND_ASK, SLOW_ANSWER, SWAMPED_PROVIDERS, UNTRIED_DELAY,
+};
 
 /// `T` names what an errand is for.
 pub(super) struct Errands<T> {
@@ -54,18 +56,28 @@ impl Try {
 
 impl<T: Ord> Errands<T> {
     /// Keeps an errand for this poll. `open` counts the calls that a provider has yet to answer.
+    /// The figures wait only so long for those of the `able` that are `timed`.
     pub fn want(
         &mut self,
         task: T,
-        able: &[ProviderKey],
+        (able, timed): (&[ProviderKey], &[ProviderKey]),
         open: impl Fn(&ProviderKey) -> usize,
         now: Duration,
     ) -> Next {
         let new = Errand { since: now, tries: BTreeMap::new(), is_wanted: true };
-        let Errand { tries, is_wanted, .. } = self.errands.entry(task).or_insert(new);
+        let Errand { since, tries, is_wanted } = self.errands.entry(task).or_insert(new);
         *is_wanted = true;
-        if let Some(awaited) = tries.values().find(|it| it.is_awaited(now)) {
-            return Next::Wait(Some(awaited.asked_at + SLOW_ANSWER));
+        // Liars that are asked before it must not use up a provider's time.
+        let untried = timed.iter().find(|key| !tries.contains_key(*key));
+        if let Some(key) = untried.filter(|_| now >= *since + SECOND_ASK) {
+            tries.insert(*key, Try { asked_at: now, ..Try::default() });
+            return Next::Ask(*key);
+        }
+        let patience = if tries.len() == 1 { SECOND_ASK } else { SLOW_ANSWER };
+        let open_tries = tries.values().filter(|it| it.rests_until.is_none());
+        if let Some(due) = open_tries.map(|it| it.asked_at + patience).max().filter(|&it| now < it)
+        {
+            return Next::Wait(Some(due));
         }
         for (key, slow) in tries.iter().filter(|(_, it)| it.rests_until.is_none()) {
             let delay = self.delays.entry(*key).or_default();

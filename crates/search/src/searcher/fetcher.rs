@@ -14,7 +14,7 @@ use super::objects::Objects;
 use super::pool::Pool;
 use super::reading::Reading;
 use super::turn::Turn;
-use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS, SLOW_ANSWER};
+use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS};
 use crate::proofs::Proofs;
 use crate::query::{Answer, Query, Recipient, Request};
 use crate::{Provider, ProviderKey};
@@ -165,26 +165,27 @@ impl Fetcher {
         &mut self,
         task: Task,
         able: &[ProviderKey],
-        query: impl FnOnce() -> Query,
+        query: impl Fn() -> Query,
         turn: &Turn,
     ) -> Wait {
         if !turn.is_wanted {
             return Wait::on_ledger();
         }
-        let open =
-            |key: &_| self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key)).count();
-        match self.errands.want(task, able, open, turn.now) {
-            Next::Ask(provider) => {
-                let call = Call { task, query: query(), asked_at: turn.now, pages: 0 };
-                self.calls.ask(
-                    Recipient::Provider(provider),
-                    call.query.clone(),
-                    Purpose::Errand(call),
-                );
-                self.calls.waits_until(turn.now + SLOW_ANSWER, turn.now);
+        let stuck = turn.providers().filter(|it| it.stuck_at.is_some() && it.heard_at.is_some());
+        let timed = Vec::from_iter(stuck.map(|it| it.key).filter(|key| able.contains(key)));
+        let until = loop {
+            let open =
+                |key: &_| self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key)).count();
+            match self.errands.want(task, (able, &timed), open, turn.now) {
+                Next::Ask(provider) => {
+                    let call = Call { task, query: query(), asked_at: turn.now, pages: 0 };
+                    let to = Recipient::Provider(provider);
+                    self.calls.ask(to, call.query.clone(), Purpose::Errand(call));
+                }
+                Next::Wait(until) => break until,
             }
-            Next::Wait(until) => _ = self.calls.waits_until(until.unwrap_or_default(), turn.now),
-        }
+        };
+        self.calls.waits_until(until.unwrap_or_default(), turn.now);
         let height = match task {
             Task::Opening(table) => table.range.first(),
             Task::Proofs(height) => height,

@@ -1,9 +1,9 @@
 //! The search of the blocks since the genesis, and whom its figures and signing wait for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_index::Name;
+use kestrel_index::{Name, Root};
 use kestrel_poll::Presence;
 
 use super::Searcher;
@@ -44,6 +44,7 @@ impl Searcher {
             signers,
         });
         let waits = self.run_jobs(jobs, turn, |_, _| {});
+        self.anticipate_fork(turn);
         for provider in turn.providers() {
             let is_done = turn.cursor(&provider.key) >= turn.goal()
                 || turn.progress().lacks_next(&provider.key);
@@ -68,6 +69,22 @@ impl Searcher {
             self.fold(floor, turn);
         }
         self.doubt(&witnesses, turn);
+    }
+
+    /// Fetches the tables of the blocks that will replace the ledger's, while the ledger is on its way there.
+    fn anticipate_fork(&mut self, turn: &Turn) {
+        let allowed = turn.providers().filter(|it| self.signers[&it.key].rests_until() <= turn.now);
+        let newest = allowed.filter_map(|provider| provider.roots.first().copied());
+        let is_ahead = |root: &Root| root.block.height == turn.goal() && turn.goal() > turn.tip();
+        for root in BTreeSet::from_iter(newest.filter(is_ahead)) {
+            let objects = &mut self.fetcher.objects;
+            let links = peaks(root, objects, turn.now).unwrap_or_default().into_iter().rev();
+            let blocks = links.take_while(|link| link.range.is_block());
+            let new = blocks.take_while(|it| turn.ledger.contains(it.last_block()) != Some(true));
+            for link in new.filter(|link| link.range.last() <= turn.tip()) {
+                _ = objects.get(link.name(), root, turn.now);
+            }
+        }
     }
 
     /// Moves a provider by what needs no table: the blocks that it lacks or has regained, and those read whole.

@@ -177,7 +177,7 @@ impl<'a> Reader<'a> {
         }
         let Some(request) = self.reading().request() else { return self.prove(is_next, turn) };
         let (task, signers) = (Task::Opening(self.table), self.signers(turn));
-        let wait = self.fetcher.run(task, &signers, || Query::Opening(request), turn);
+        let wait = self.fetcher.run(task, &signers, || Query::Opening(request.clone()), turn);
         match self.fetcher.errands.has_tried(&task, &signers, turn.now) {
             true => Err(Hindrance::Unopened(wait, self.link.range)),
             false => Err(wait.into()),
