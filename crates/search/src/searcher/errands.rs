@@ -30,6 +30,8 @@ struct Errand {
 #[derive(Default)]
 struct Try {
     asked_at: Duration,
+    /// Until then nobody else is asked, while its call is open.
+    alone_until: Duration,
     /// When the provider may be asked again, unless its call is open.
     rests_until: Option<Duration>,
     failures: u32,
@@ -70,18 +72,19 @@ impl<T: Ord> Errands<T> {
         // Liars that are asked before it must not use up a provider's time.
         let untried = timed.iter().find(|key| !tries.contains_key(*key));
         if let Some(key) = untried.filter(|_| now >= *since + SECOND_ASK) {
-            tries.insert(*key, Try { asked_at: now, ..Try::default() });
+            tries.insert(
+                *key,
+                Try { asked_at: now, alone_until: now + SLOW_ANSWER, ..Try::default() },
+            );
             return Next::Ask(*key);
         }
-        let patience = if tries.len() == 1 { SECOND_ASK } else { SLOW_ANSWER };
         let open_tries = tries.values().filter(|it| it.rests_until.is_none());
-        if let Some(due) = open_tries.map(|it| it.asked_at + patience).max().filter(|&it| now < it)
-        {
+        if let Some(due) = open_tries.map(|it| it.alone_until).max().filter(|&due| now < due) {
             return Next::Wait(Some(due));
         }
         for (key, slow) in tries.iter().filter(|(_, it)| it.rests_until.is_none()) {
             let delay = self.delays.entry(*key).or_default();
-            *delay = (now - slow.asked_at).max(*delay);
+            *delay = (now - slow.asked_at).max(SLOW_ANSWER).max(*delay);
         }
         let turn = *self.turn.get_or_insert(now.subsec_micros() as usize);
         let is_free = |key: &ProviderKey| {
@@ -96,12 +99,17 @@ impl<T: Ord> Errands<T> {
         match able.iter().enumerate().filter(|(_, key)| is_free(key)).min_by_key(rank) {
             Some((_, key)) if open(key) >= OPEN_ERRANDS => Next::Wait(None),
             Some((_, key)) => {
+                // On a slow line every provider is slow, and a second would only add to that.
+                let usual = self.delays.get(key).map_or(SECOND_ASK, |&delay| 3 * delay);
+                let patience = if tries.is_empty() { usual } else { SLOW_ANSWER };
                 let attempt = tries.entry(*key).or_default();
+                attempt.alone_until = now + patience.clamp(SECOND_ASK, SLOW_ANSWER);
                 (attempt.asked_at, attempt.rests_until) = (now, None);
                 Next::Ask(*key)
             }
             None => {
-                let rests = tries.values().filter_map(|it| it.rests_until);
+                let rests =
+                    tries.values().map(|it| it.rests_until.unwrap_or(it.asked_at + SLOW_ANSWER));
                 Next::Wait(rests.filter(|&until| until > now).min())
             }
         }

@@ -172,9 +172,10 @@ impl Signer {
         let cursor = turn.cursor(key);
         // A root is not searched if it comes after its blocks have been read.
         let signed = provider.roots.first().filter(|_| !provider.is_unproved);
-        let own = self.own_height.unwrap_or(cursor).max(signed.map_or(0, |root| root.block.height));
-        self.own_height = Some(own.min(cursor));
-        self.later.is_near = turn.tip().saturating_sub(own.min(cursor)) <= SHORT_GAP_BLOCKS;
+        let searched = self.own_height.map_or(cursor, |own| own.min(cursor));
+        let own = searched.max(signed.map_or(0, |root| root.block.height.min(cursor)));
+        self.own_height = Some(searched);
+        self.later.is_near = turn.tip().saturating_sub(own) <= SHORT_GAP_BLOCKS;
         let is_excused = self.later.is_excused(provider);
         // A restore may begin long after a provider has got stuck, so that one's time runs from when it is needed.
         let has_blocks = last.is_some_and(|last| progress.whole() < last)
