@@ -32,6 +32,7 @@ struct Try {
     asked_at: Duration,
     /// Until then nobody else is asked, while its call is open.
     alone_until: Duration,
+    overdue_at: Duration,
     /// When the provider may be asked again, unless its call is open.
     rests_until: Option<Duration>,
     failures: u32,
@@ -52,7 +53,7 @@ impl<T> Default for Errands<T> {
 
 impl Try {
     fn is_awaited(&self, now: Duration) -> bool {
-        self.rests_until.is_none() && now < self.asked_at + SLOW_ANSWER
+        self.rests_until.is_none() && now < self.overdue_at
     }
 }
 
@@ -72,14 +73,17 @@ impl<T: Ord> Errands<T> {
         // Liars that are asked before it must not use up a provider's time.
         let untried = timed.iter().find(|key| !tries.contains_key(*key));
         if let Some(key) = untried.filter(|_| now >= *since + SECOND_ASK) {
+            let due = now + SLOW_ANSWER;
             tries.insert(
                 *key,
-                Try { asked_at: now, alone_until: now + SLOW_ANSWER, ..Try::default() },
+                Try { asked_at: now, alone_until: due, overdue_at: due, ..Try::default() },
             );
             return Next::Ask(*key);
         }
         let open_tries = tries.values().filter(|it| it.rests_until.is_none());
-        if let Some(due) = open_tries.map(|it| it.alone_until).max().filter(|&due| now < due) {
+        if let Some(due) =
+            open_tries.map(|it| it.alone_until.min(it.overdue_at)).max().filter(|&due| now < due)
+        {
             return Next::Wait(Some(due));
         }
         for (key, slow) in tries.iter().filter(|(_, it)| it.rests_until.is_none()) {
@@ -102,14 +106,18 @@ impl<T: Ord> Errands<T> {
                 // On a slow line every provider is slow, and a second would only add to that.
                 let usual = self.delays.get(key).map_or(SECOND_ASK, |&delay| 3 * delay);
                 let patience = if tries.is_empty() { usual } else { SLOW_ANSWER };
+                let is_last =
+                    !tries.is_empty() && able.iter().all(|it| it == key || tries.contains_key(it));
                 let attempt = tries.entry(*key).or_default();
                 attempt.alone_until = now + patience.clamp(SECOND_ASK, SLOW_ANSWER);
+                // Relays need not wait long for the last one, if it has been slow before.
+                attempt.overdue_at =
+                    now + if is_last && usual > SLOW_ANSWER { SECOND_ASK } else { SLOW_ANSWER };
                 (attempt.asked_at, attempt.rests_until) = (now, None);
                 Next::Ask(*key)
             }
             None => {
-                let rests =
-                    tries.values().map(|it| it.rests_until.unwrap_or(it.asked_at + SLOW_ANSWER));
+                let rests = tries.values().map(|it| it.rests_until.unwrap_or(it.overdue_at));
                 Next::Wait(rests.filter(|&until| until > now).min())
             }
         }

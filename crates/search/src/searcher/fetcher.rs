@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Header};
 use kestrel_index::{Fingerprint, Name, Root, Table};
+use kestrel_messages::Wanted;
 
 use super::Wait;
 use super::calls::Calls;
@@ -14,7 +15,7 @@ use super::objects::Objects;
 use super::pool::Pool;
 use super::reading::Reading;
 use super::turn::Turn;
-use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS};
+use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS, SLOW_ANSWER};
 use crate::proofs::Proofs;
 use crate::query::{Answer, Query, Recipient, Request};
 use crate::{Provider, ProviderKey};
@@ -50,6 +51,8 @@ pub(super) struct Fetcher {
     pub headers: OlderHeaders,
     /// The first block that each provider has, of those that have declined a proof as pruned.
     pub pruned_below: BTreeMap<ProviderKey, u32>,
+    /// When each stuck provider was lately asked for its own objects.
+    stuck_asked_at: BTreeMap<ProviderKey, Duration>,
     /// The ledger's block when the pool was last verified.
     verified_at: Option<BlockId>,
     /// When the node had come online, as of the last time that it was ready.
@@ -171,8 +174,7 @@ impl Fetcher {
         if !turn.is_wanted {
             return Wait::on_ledger();
         }
-        let stuck = turn.providers().filter(|it| it.stuck_at.is_some() && it.heard_at.is_some());
-        let timed = Vec::from_iter(stuck.map(|it| it.key).filter(|key| able.contains(key)));
+        let timed = Vec::from_iter(timed(turn).map(|it| it.key).filter(|key| able.contains(key)));
         let until = loop {
             let open =
                 |key: &_| self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key)).count();
@@ -243,8 +245,41 @@ impl Fetcher {
             let purpose = Purpose::Objects(wanted.root, wanted.names.clone());
             self.calls.ask(Recipient::Swarm, Query::Objects(wanted), purpose);
         }
+        self.ask_stuck_providers(turn);
         self.calls.take_requests()
     }
+
+    /// Their time is running, and relays that stall must not use it up.
+    fn ask_stuck_providers(&mut self, turn: &Turn) {
+        let Some(overdue) = turn.now.checked_sub(SLOW_ANSWER) else { return };
+        self.stuck_asked_at.retain(|_, asked_at| *asked_at > overdue);
+        for provider in timed(turn) {
+            let to = Recipient::Provider(provider.key);
+            let is_asked =
+                |(callee, call): (_, &_)| callee == to && matches!(call, Purpose::Objects(..));
+            let mut missing = provider
+                .roots
+                .iter()
+                .map(|&root| (root, self.objects.missing_since(root, overdue)));
+            if !self.stuck_asked_at.contains_key(&provider.key)
+                && !self.calls.iter().any(is_asked)
+                && let Some((root, names)) = missing.find(|(_, names)| !names.is_empty())
+            {
+                self.stuck_asked_at.insert(provider.key, turn.now);
+                // The call to the relays is still the one that may fail.
+                self.calls.ask(
+                    to,
+                    Query::Objects(Wanted::new(root, names)),
+                    Purpose::Objects(root, Vec::new()),
+                );
+            }
+        }
+    }
+}
+
+/// The providers for whose blocks the figures wait only so long.
+fn timed<'a>(turn: &Turn<'a>) -> impl Iterator<Item = &'a Provider> + use<'a> {
+    turn.providers().filter(|it| it.stuck_at.is_some() && it.heard_at.is_some())
 }
 
 /// Those of the `providers` that a call may reach, or all if there are none.

@@ -201,6 +201,10 @@ impl Searcher {
                 }
             }
         }
+        // One that has used up its allowance is not asked, so it is neither silent nor without a root.
+        for (key, _) in self.signers.iter().filter(|(_, it)| it.rests_until() > turn.now) {
+            waits.entry(*key).or_insert(Wait { since: turn.now, height: 0, has_failed: true });
+        }
         waits
     }
 

@@ -95,6 +95,17 @@ impl Objects {
         (requests, self.missing.values().filter_map(|missing| missing.due).min())
     }
 
+    /// What has been missing under `root` since `time`, the oldest blocks' first.
+    pub fn missing_since(&self, root: Root, time: Duration) -> Vec<Name> {
+        let is_under =
+            |name: &Name| self.needed.get(name).is_some_and(|roots| roots.contains(&root));
+        let old = self.missing.iter().filter(|(name, it)| it.since <= time && is_under(name));
+        let mut names = Vec::from_iter(old.map(|(name, _)| *name));
+        names.sort_by_key(|name| *name.heights().start());
+        names.truncate(MAX_WANTED_NAMES);
+        names
+    }
+
     pub fn forget_failures(&mut self) {
         self.missing.retain(|_, missing| missing.due.is_none());
         self.missing.values_mut().for_each(|missing| missing.failures = 0);

@@ -1,5 +1,6 @@
 //! An honest provider that is stuck is searched as far as it shares the node's chain.
 
+use kestrel_wallet::query::Query;
 use kestrel_wallet::{Archive, Subject};
 
 use super::{SECOND, is_current, missed, pass};
@@ -98,5 +99,41 @@ fn a_stuck_provider_that_does_not_answer_holds_a_restore_for_45_seconds_and_no_l
         line.providers[2].stuck_at = Some(world.height() - 1);
         trader.observe(&world, &world.shown());
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 1);
+    }
+}
+
+#[test]
+fn liars_that_sign_a_stuck_providers_root_too_do_not_use_up_its_time() {
+    for (delay, relays_stall) in [(1, false), (8, false), (19, false), (8, true)] {
+        let (mut world, mut trader) = missed(false, 20);
+        let honest = Provider { delay: delay * SECOND, ..frozen(&world) };
+        let true_root = world.root(1);
+        world.mine(30);
+        let cosigner = |_| {
+            let mut liar = Provider::hiding();
+            let mut own = liar.behaviour;
+            liar.behaviour = Box::new(move |world, query| {
+                own(world, query).filter(|_| !matches!(query, Query::Proofs { .. }))
+            });
+            Provider { roots: Vec::from_iter(true_root), delay: 20 * SECOND, ..liar }
+        };
+        let (mut line, all) =
+            (Line::to((0..13).map(cosigner).chain([honest])), Vec::from_iter(0..14));
+        let mut relayed = Provider::hiding();
+        (relayed.signs)(&world);
+        line.swarm = Some(Provider::new(move |world, query| {
+            let is_true = matches!(query, Query::Objects(it) if Some(it.root) == true_root);
+            if is_true {
+                world.answer(query).filter(|_| !relays_stall)
+            } else {
+                (relayed.behaviour)(world, query)
+            }
+        }));
+        trader.sync(&mut world);
+        pass(&mut line, &world, &mut trader, &all, 100);
+        line.begin_anew();
+        let mut restored = trader.restored_unsynced(&world, 0);
+        pass(&mut line, &world, &mut restored, &all, 120);
+        assert_eq!(restored.items().len(), 3, "{delay} {relays_stall}");
     }
 }

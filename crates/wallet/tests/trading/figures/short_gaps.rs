@@ -162,3 +162,18 @@ fn a_fault_that_begins_at_a_new_block_sends_no_wallet_to_the_monitors_before_the
     });
     assert_eq!(doubted, [false, true]);
 }
+
+#[test]
+fn a_provider_that_monitors_call_lacking_keeps_its_say_on_a_new_block_whose_root_is_late() {
+    let (mut world, mut trader, _) = market();
+    world.mine(100);
+    trader.skip(&world);
+    let first = world.height() - 20;
+    let mut line =
+        Line::to([Provider::hiding(), Provider::hiding(), Provider::indexing(first)]).monitored();
+    pass(&mut line, &world, &mut trader, ALL, 60);
+    assert!(is_current(&world, &mut trader));
+    let root = world.root(first);
+    line.providers[2].signs = Box::new(move |_| root);
+    assert!(wait_for_block(&mut line, &mut world, &mut trader, ALL) <= 2);
+}
