@@ -58,13 +58,13 @@ impl Try {
 }
 
 impl<T: Ord> Errands<T> {
-    /// Keeps an errand for this poll. `open` counts the calls that a provider has yet to answer.
+    /// Keeps an errand for this poll. `open` counts the calls that a provider has yet to answer, and says whether one is overdue.
     /// The figures wait only so long for those of the `able` that are `timed`.
     pub fn want(
         &mut self,
         task: T,
         (able, timed): (&[ProviderKey], &[ProviderKey]),
-        open: impl Fn(&ProviderKey) -> usize,
+        open: impl Fn(&ProviderKey) -> (usize, bool),
         now: Duration,
     ) -> Next {
         let new = Errand { since: now, tries: BTreeMap::new(), is_wanted: true };
@@ -94,14 +94,19 @@ impl<T: Ord> Errands<T> {
         let is_free = |key: &ProviderKey| {
             let is_slow = self.delays.get(key).is_some_and(|&delay| delay >= SLOW_ANSWER);
             tries.get(key).is_none_or(|it| it.rests_until.is_some_and(|until| until <= now))
-                && !(is_slow && open(key) >= OPEN_ERRANDS)
+                && !(is_slow && open(key).0 >= OPEN_ERRANDS)
         };
         let rank = |&(place, key): &(usize, &ProviderKey)| {
             let delay = self.delays.get(key).copied().unwrap_or(UNTRIED_DELAY);
-            (tries.get(key).map_or(0, |it| it.failures), delay, (place + turn) % able.len())
+            (
+                tries.get(key).map_or(0, |it| it.failures),
+                open(key).1,
+                delay,
+                (place + turn) % able.len(),
+            )
         };
         match able.iter().enumerate().filter(|(_, key)| is_free(key)).min_by_key(rank) {
-            Some((_, key)) if open(key) >= OPEN_ERRANDS => Next::Wait(None),
+            Some((_, key)) if open(key).0 >= OPEN_ERRANDS => Next::Wait(None),
             Some((_, key)) => {
                 // On a slow line every provider is slow, and a second would only add to that.
                 let usual = self.delays.get(key).map_or(SECOND_ASK, |&delay| 3 * delay);

@@ -176,8 +176,13 @@ impl Fetcher {
         }
         let timed = Vec::from_iter(timed(turn).map(|it| it.key).filter(|key| able.contains(key)));
         let until = loop {
-            let open =
-                |key: &_| self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key)).count();
+            let is_overdue = |call: &Purpose| matches!(call, Purpose::Errand(it) if it.asked_at + SLOW_ANSWER <= turn.now);
+            let open = |key: &_| {
+                let calls = self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key));
+                calls.fold((0, false), |(count, is_late), it| {
+                    (count + 1, is_late || is_overdue(it.1))
+                })
+            };
             match self.errands.want(task, (able, &timed), open, turn.now) {
                 Next::Ask(provider) => {
                     let call = Call { task, query: query(), asked_at: turn.now, pages: 0 };

@@ -15,9 +15,9 @@ use super::cover::is_recent;
 use super::fetcher::{Fetcher, Task, callable};
 use super::job::Job;
 use super::turn::Turn;
-use crate::ProviderKey;
 use crate::limits::{OPEN_BLOCKS, SHORT_GAP_BLOCKS};
 use crate::query::Query;
+use crate::{Provider, ProviderKey};
 
 pub(super) struct Reading {
     /// The root for which it was begun.
@@ -177,9 +177,19 @@ impl<'a> Reader<'a> {
         }
         let Some(request) = self.reading().request() else { return self.prove(is_next, turn) };
         let (task, signers) = (Task::Opening(self.table), self.signers(turn));
-        let wait = self.fetcher.run(task, &signers, || Query::Opening(request.clone()), turn);
-        match self.fetcher.errands.has_tried(&task, &signers, turn.now) {
-            true => Err(Hindrance::Unopened(wait, self.link.range)),
+        let (range, is_unopened) =
+            (self.link.range, self.fetcher.errands.has_tried(&task, &signers, turn.now));
+        // Others may have the same table under another node. Relays have what lies below a recent one.
+        let offers = |it: &&Provider| {
+            signers.contains(&it.key) || it.roots.iter().any(|root| root.offers(range))
+        };
+        let able = match is_unopened && !is_recent(range.first(), self.job.root) {
+            true => callable(turn.providers().filter(offers)),
+            false => signers.clone(),
+        };
+        let wait = self.fetcher.run(task, &able, || Query::Opening(request.clone()), turn);
+        match is_unopened {
+            true => Err(Hindrance::Unopened(wait, range)),
             false => Err(wait.into()),
         }
     }

@@ -1,7 +1,10 @@
 //! No one provider holds a total for two minutes or has a long search read whole, whatever it signs.
 //! Over a long gap that takes monitors, since a silent liar looks like an honest provider out of reach.
 
-use kestrel_index::{BlockTable, Fingerprint, Index, Piece, Root};
+use std::collections::BTreeMap;
+
+use bitcoin::hashes::Hash as _;
+use kestrel_index::{BlockTable, Comparison, Fingerprint, Index, Link, Name, Piece, Root, compare};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Archive, Subject};
 
@@ -362,4 +365,44 @@ fn a_table_that_was_searched_only_for_its_later_blocks_says_nothing_of_the_earli
     let mut line = Line::to([(); 3].map(|()| Provider::honest()));
     pass(&mut line, &world, &mut trader, ALL, 2);
     assert!(is_current(&world, &mut trader));
+}
+
+/// A root whose tables are all true, with the objects in which it differs. The node of its
+/// oldest era names a first child that does not exist.
+fn with_a_false_link(world: &World) -> (Root, BTreeMap<Name, Vec<u8>>) {
+    let root = world.root(1).unwrap();
+    let object = |name| world.index.object(&name).unwrap().unwrap().to_vec();
+    let mut peaks = object(Name::Peaks(root));
+    let links = root.decode(&peaks).unwrap();
+    let place = links.iter().position(|link| link.range.level() == 3).unwrap();
+    let (era, mut node) = (links[place], object(Name::Node(links[place])));
+    // The trie's digest and the child's last block come before the child's hash.
+    node[16 + 32] ^= 1;
+    let first = era.range.first().to_le_bytes();
+    let hash = blake3::hash(&[&[1, 3][..], &first, era.last.as_byte_array(), &node].concat());
+    peaks[64 * place + 32..][..32].copy_from_slice(hash.as_bytes());
+    let heights = [root.first, root.block.height].map(u32::to_le_bytes).concat();
+    let root = Root { hash: blake3::hash(&[&[0][..], &heights, &peaks].concat()).into(), ..root };
+    let era = Link { hash: hash.into(), ..era };
+    (root, [(Name::Peaks(root), peaks), (Name::Node(era), node)].into())
+}
+
+#[test]
+fn a_liar_with_true_tables_under_a_false_node_holds_no_restore() {
+    let (world, lost) = missed(false, 8_000);
+    let (root, own) = with_a_false_link(&world);
+    let object = move |world: &World, name: &Name| {
+        own.get(name).map(|it| it.clone().into()).or_else(|| world.index.object(name).unwrap())
+    };
+    let verdict = compare(root, world.root(1).unwrap(), &|name: &Name| object(&world, name));
+    let liar = Provider::new(move |world, query| match query {
+        Query::Objects(wanted) => wanted.answer(|name| object(world, name)),
+        _ => None,
+    });
+    let liar = Provider { delay: 5 * SECOND, ..liar.signing(move |_| Some(root)) };
+    let mut line = Line::to([Provider::honest(), Provider::honest(), liar]);
+    line.has_monitors = verdict != Comparison::Agreed;
+    let mut trader = lost.restored_unsynced(&world, 0);
+    pass(&mut line, &world, &mut trader, ALL, 600);
+    assert!(is_current(&world, &mut trader), "{verdict:?}");
 }

@@ -170,7 +170,7 @@ fn a_provider_that_monitors_call_lacking_keeps_its_say_on_a_new_block_whose_root
     trader.skip(&world);
     let first = world.height() - 20;
     let mut line =
-        Line::to([Provider::hiding(), Provider::hiding(), Provider::indexing(first)]).monitored();
+        Line::to([giving_blocks(), giving_blocks(), Provider::indexing(first)]).monitored();
     pass(&mut line, &world, &mut trader, ALL, 60);
     assert!(is_current(&world, &mut trader));
     let root = world.root(first);
