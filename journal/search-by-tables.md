@@ -68,3 +68,10 @@ One case [escapes them](bugs/pruned-liar-holds-long-search.md). A timer would en
 - The wallet forgot all searched links whenever it came to watch more keys, as it had forgotten filters. The next provider to return cost a whole search.
 - The wait before a short gap ran from when the provider first trailed, so the last 16 blocks of every slow search were read whole.
 - A false table with a hit in every block had 16 blocks fetched before the first convicted it. Only the oldest hit now gets one.
+- One wallet in 14 picks a provider that ignores it, and asking the next after 3 s made the slowest nap of a modelled day 5.1 s. The second is now asked after a second.
+
+A second reader, a model, then found three more.
+
+- A provider that monitors had reported lost its say on a new block after 5 s, though the wallet could have read that block. Their word now counts only once that provider's own roots trail by over 16 blocks.
+- Thirteen liars that also signed a stuck provider's root, and sat on the proofs, used up its 45 s before it was asked. It is now asked itself for whatever is overdue.
+- A liar could put a true table under a false node of its own, which no monitor can fault, and be the only one asked for it. The others are now asked too.

@@ -220,7 +220,11 @@ fn a_provider_that_answers_no_call_keeps_its_say() {
 #[test]
 fn monitors_that_can_reach_a_provider_leave_it_its_say_in_a_wallet_that_cannot() {
     for first in [1, 3] {
-        let (world, mut trader) = missed(false, 6_000);
+        // The liars' table of this payment's blocks differs, and is too old for relays to have what lies below it.
+        let (mut world, mut trader) = missed(false, 300);
+        world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+        world.mine(5_700);
+        trader.skip(&world);
         let honest = Provider { is_callable: false, ..Provider::pruned(first) };
         let mut line = Line::to([honest, Provider::hiding(), Provider::hiding()]).monitored();
         pass(&mut line, &world, &mut trader, ALL, 600);
