@@ -37,7 +37,7 @@ A provider can give one root to a wallet's nonce and another to everybody else, 
 | The report names the common root and its signers | It adds 70 bytes to every report, and a liar that always signs one block late is never among them |
 | **The node dials the monitors for that provider's statement** | Chosen. It needs no trust, and costs nothing until a wallet has been stuck for 45 s |
 
-A second reader found that a liar could also sign a true root with a first block of its own, and give its peaks to monitors alone. So the monitors hand over the peaks with the statement.
+A second reader found that a liar could also sign a true root with a first block of its own, and give its peaks to monitors alone. So the monitors hand over the peaks with the statement, and the nodes at which that root differs, since the same works with one of those.
 
 A node first asked every 3 s, and dialled after 10. By arithmetic, a liar that takes 44 s over each block would then bring each monitor 67,000 datagrams and as many dials a second, from a fleet in which every wallet is in use.
 At 12 s it brings 17,000 datagrams, which a monitor can answer, and no dials.

@@ -346,8 +346,8 @@ impl Handle {
         let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;
     }
 
-    pub(crate) async fn give_peaks(&self, peaks: Vec<(kestrel_index::Root, Bytes)>) {
-        let _ = self.0.requests.send(Request::Command(Command::Peaks(peaks))).await;
+    pub(crate) async fn give_opened(&self, objects: Vec<kestrel_index::Rooted>) {
+        let _ = self.0.requests.send(Request::Command(Command::Opened(objects))).await;
     }
 
     pub(crate) async fn report_findings(&self, findings: kestrel_protocol::Findings) {

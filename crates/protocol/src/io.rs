@@ -257,8 +257,8 @@ pub enum Command {
     Annex { block: BlockId, annex: Annex },
     /// Replaces the last ones. A new roster voids them.
     Findings(crate::Findings),
-    /// Gives a monitor the peaks of the providers' newest roots, in place of the last ones.
-    Peaks(Vec<(kestrel_index::Root, Bytes)>),
+    /// Gives a monitor the peaks and nodes that it has of the providers' newest roots, in place of the last ones.
+    Opened(Vec<kestrel_index::Rooted>),
 }
 
 #[derive(Clone, Debug)]

@@ -314,7 +314,7 @@ impl Machine {
     pub fn frontier(&self) -> Frontier {
         let mut frontier = self.annexes.frontier(&self.peers, &self.target, self.check.shown());
         (0..).zip(&mut frontier.annexes).for_each(|(id, it)| self.inquiry.describe(id, it));
-        frontier.supplied_peaks = self.inquiry.peaks.clone();
+        frontier.supplied_objects = self.inquiry.objects.clone();
         frontier
     }
 
@@ -533,7 +533,7 @@ impl Machine {
                 self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
                 self.alarms.review.ring();
             }
-            Command::Peaks(peaks) => self.inquiry.peaks = peaks,
+            Command::Opened(objects) => self.inquiry.objects = objects,
             Command::Findings(findings) => self.on_findings(findings),
             Command::HearProvider => self.check.want_contact(self.out.now),
             Command::AcceptClock => {

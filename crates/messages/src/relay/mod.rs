@@ -11,10 +11,9 @@ mod fetcher;
 mod situation;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use kestrel_index::{Name, Root};
 
 use self::accounts::{Account, Accounts};
@@ -25,8 +24,8 @@ use self::fetcher::{Claimant, Demand, Demands, Fetcher, Open};
 pub use self::situation::{Signed, Signer, Situation};
 use crate::ProviderKey;
 use crate::limits::{
-    LEAF_CACHE_BYTES, LEAST_FETCH_BYTES, NEW_BLOCKS, OWN_CALL_TIME, RELAY_CACHE_BYTES,
-    RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, UNSIGNED_CALL_TIME,
+    LEAF_CACHE_BYTES, LEAST_FETCH_BYTES, MAX_WANTED_NAMES, NEW_BLOCKS, OWN_CALL_TIME,
+    RELAY_CACHE_BYTES, RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, UNSIGNED_CALL_TIME,
 };
 use crate::objects::{Checked, Gathered, Route, Wanted, is_new, table_height};
 use crate::query::{Answer, Query, Request};
@@ -49,8 +48,8 @@ pub enum Action {
     Ask(Request),
     /// They have changed, or the roster has.
     Found(Findings),
-    /// A monitor has other peaks of the providers' newest roots to hand over than before.
-    Opened(Vec<(Root, Bytes)>),
+    /// A monitor has other peaks and nodes of the providers' newest roots to hand over than before.
+    Opened(Vec<kestrel_index::Rooted>),
 }
 
 struct Call {
@@ -70,8 +69,8 @@ pub struct Relaying {
     fetcher: Fetcher,
     accounts: Accounts,
     disputes: Disputes,
-    /// The roots of the last [`Action::Opened`].
-    opened: Vec<Root>,
+    /// What was in the last [`Action::Opened`].
+    opened: Vec<(Root, Name)>,
     replies: Vec<Action>,
     deadline: Option<Duration>,
 }
@@ -139,12 +138,11 @@ impl Relaying {
     pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
         let (mut demands, mut deadlines) = (Demands::new(), Vec::new());
         self.accounts.forget_paid(situation.now);
-        for (root, bytes) in &situation.supplied_peaks {
-            let name = Name::Peaks(*root);
-            if self.cache.get(&name).is_none()
-                && let Some(peaks) = Checked::new(&name, bytes.clone())
+        for (_, name, bytes) in &situation.supplied_objects {
+            if self.cache.get(name).is_none()
+                && let Some(object) = Checked::new(name, bytes.clone())
             {
-                self.cache.keep(name, peaks);
+                self.cache.keep(*name, object);
             }
         }
         let mut calls = std::mem::take(&mut self.calls);
@@ -185,13 +183,23 @@ impl Relaying {
         actions
     }
 
-    fn newly_opened(&mut self, situation: &Situation) -> Option<Vec<(Root, Bytes)>> {
+    fn newly_opened(&mut self, situation: &Situation) -> Option<Vec<kestrel_index::Rooted>> {
         self.disputes.is_monitor().then_some(())?;
         let newest = situation.providers.iter().filter_map(|it| Some(it.roots.first()?.root));
-        let peaks = |root| Some((root, self.cache.get(&Name::Peaks(root))?.bytes));
-        let peaks = Vec::from_iter(BTreeMap::from_iter(newest.filter_map(peaks)));
-        let before = std::mem::replace(&mut self.opened, peaks.iter().map(|it| it.0).collect());
-        (before != self.opened).then_some(peaks)
+        let mut opened = Vec::new();
+        // It has the nodes at which a root differs from another, which only that root's signer can give.
+        for root in BTreeSet::from_iter(newest) {
+            let (mut names, end) =
+                (VecDeque::from([Name::Peaks(root)]), opened.len() + MAX_WANTED_NAMES);
+            while let Some(name) = names.pop_front().filter(|_| opened.len() < end) {
+                let Some(Checked { bytes, links }) = self.cache.get(&name) else { continue };
+                names.extend(links.iter().filter(|it| matches!(it, Name::Node(_))));
+                opened.push((root, name, bytes));
+            }
+        }
+        let before =
+            std::mem::replace(&mut self.opened, opened.iter().map(|it| (it.0, it.1)).collect());
+        (before != self.opened).then_some(opened)
     }
 
     /// Every poll goes through all the calls that wait, so they must be few. The origin with the most gives way.

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use kestrel_index::Root;
 
 use crate::ProviderKey;
@@ -28,8 +27,8 @@ pub struct Situation {
     pub is_first_upstream: bool,
     /// It is dialling a relay, as it does for a moment after each wake.
     pub expects_relay: bool,
-    /// Peaks that monitors have handed over.
-    pub supplied_peaks: Vec<(Root, Bytes)>,
+    /// Peaks and nodes that monitors have handed over.
+    pub supplied_objects: Vec<kestrel_index::Rooted>,
 }
 
 #[derive(Clone, Debug, Default)]

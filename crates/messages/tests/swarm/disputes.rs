@@ -207,4 +207,6 @@ fn a_root_that_is_opened_only_to_a_monitor_is_opened_by_the_peaks_that_the_monit
     assert_eq!(net.ask(leaf, Own, wanted.clone()).0, 0);
     net.nodes[leaf].supplied = net.nodes[monitor].opened.clone();
     assert_eq!(net.ask(leaf, Own, wanted).0, 1);
+    // The comparison has needed the node of the first span, so the monitor hands that over too.
+    assert!(net.nodes[monitor].opened.iter().any(|(_, name, _)| matches!(name, Name::Node(_))));
 }

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_index::Root;
+use kestrel_index::{Name, Root};
 
 use super::{IndexFaults, MonitorId, MonitorMessage};
-use crate::limits::{INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, SILENCE, UNPROVED_FOR};
+use crate::limits::{
+    INQUIRY_PAUSES, INQUIRY_RENEWAL, MAX_MONITORS, MONITORS_NEEDED, SILENCE, SUPPLIED_OBJECT_BYTES,
+    SUPPLIED_OBJECTS, UNPROVED_FOR,
+};
 use crate::timing::Alarm;
 use crate::{Annexed, Event, Machine, ProviderId, ProviderSet, Statement};
 
@@ -42,8 +45,8 @@ pub(crate) struct Inquiry {
     faults: IndexFaults,
     /// The root that a provider has given to a monitor, which need not be the one that it gives this node.
     supplied: Vec<(ProviderId, MonitorId, Root)>,
-    /// On a monitor, the peaks of the providers' newest roots. Elsewhere, those of the supplied ones.
-    pub peaks: Vec<(Root, Bytes)>,
+    /// On a monitor, peaks and nodes of the providers' newest roots. Elsewhere, those of the supplied ones.
+    pub objects: Vec<kestrel_index::Rooted>,
 }
 
 impl Inquiry {
@@ -129,7 +132,7 @@ impl Machine {
         let asked = self.check.roster.iter().filter(|(it, _)| providers.contains(*it));
         let statements = Vec::from_iter(asked.filter_map(|(_, watch)| watch.latest.clone()));
         let is_asked = |root: Root| statements.iter().any(|it| it.claim.root() == Some(root));
-        let peaks = self.inquiry.peaks.iter().filter(|it| is_asked(it.0)).cloned().collect();
+        let peaks = self.inquiry.objects.iter().filter(|it| is_asked(it.0)).cloned().collect();
         MonitorMessage::Statements(statements, peaks)
     }
 
@@ -142,7 +145,7 @@ impl Machine {
         &mut self,
         monitor: MonitorId,
         statements: &[Arc<Statement>],
-        peaks: &[(Root, Bytes)],
+        objects: &[kestrel_index::Rooted],
     ) {
         for statement in statements {
             let provider = statement.claim.provider;
@@ -152,14 +155,21 @@ impl Machine {
             {
                 self.inquiry.supplied.retain(|it| (it.0, it.1) != (provider, monitor));
                 self.inquiry.supplied.push((provider, monitor, root));
-                let Inquiry { supplied, peaks: held, .. } = &mut self.inquiry;
-                let given = peaks.iter().find(|it| it.0 == root && root.decode(&it.1).is_some());
-                held.extend(
-                    given
-                        .filter(|it| !held.contains(it))
-                        .map(|it| (root, Bytes::copy_from_slice(&it.1))),
-                );
-                held.retain(|(root, _)| supplied.iter().any(|it| it.2 == *root));
+                let Inquiry { supplied, objects: held, .. } = &mut self.inquiry;
+                held.retain(|(root, ..)| supplied.iter().any(|it| it.2 == *root));
+                for (_, name, bytes) in
+                    objects.iter().filter(|it| it.0 == root).take(SUPPLIED_OBJECTS)
+                {
+                    if matches!(name, Name::Peaks(_) | Name::Node(_))
+                        && bytes.len() <= SUPPLIED_OBJECT_BYTES
+                        && held.iter().filter(|it| it.0 == root).count()
+                            < MAX_MONITORS * SUPPLIED_OBJECTS
+                        && held.iter().all(|it| (it.0, it.1) != (root, *name))
+                        && name.links(bytes).is_some()
+                    {
+                        held.push((root, *name, Bytes::copy_from_slice(bytes)));
+                    }
+                }
                 self.out.event(Event::ProvidersChanged);
             }
         }

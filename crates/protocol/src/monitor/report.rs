@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use kestrel_chain::{BlockId, Header};
-use kestrel_index::Root;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FAR_GRACE, MAX_HEADERS, ROUND_DEADLINE, SILENCE};
@@ -34,8 +32,11 @@ pub enum MonitorMessage {
     Version(String),
     /// A node's only message to a monitor, if it waits for these providers' roots.
     GetStatements(ProviderSet),
-    /// With the peaks of their roots, which a provider may have given to monitors alone.
-    Statements(#[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>, Vec<(Root, Bytes)>),
+    /// With the peaks and nodes of their roots, which a provider may have given to monitors alone.
+    Statements(
+        #[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>,
+        Vec<kestrel_index::Rooted>,
+    ),
 }
 
 /// The ways in which a provider can be of no use.

@@ -28,8 +28,8 @@ pub struct Frontier {
     pub is_first_upstream: bool,
     /// The node is dialling a relay, or has yet to be admitted by it.
     pub expects_relay: bool,
-    /// The peaks of roots that monitors have supplied.
-    pub supplied_peaks: Vec<(Root, bytes::Bytes)>,
+    /// The peaks and nodes of roots that monitors have supplied.
+    pub supplied_objects: Vec<kestrel_index::Rooted>,
 }
 
 /// What one provider has told wallets.
@@ -104,7 +104,7 @@ impl Annexes {
             annexes: self.0.clone(),
             sources: sources.collect(),
             is_first_upstream,
-            supplied_peaks: Vec::new(),
+            supplied_objects: Vec::new(),
             expects_relay: peers
                 .chosen()
                 .any(|(_, it)| matches!(it.dialled, Some(Target::Relay(_))) && !it.is_greeted()),

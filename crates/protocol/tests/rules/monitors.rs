@@ -620,8 +620,9 @@ fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was
     let (block, mut index) = (monitor.block("a1").id(), Index::default());
     index.insert(Piece::of_table(&BlockTable::new(block, Vec::new()).unwrap(), block.hash));
     let root = index.root(block.height, block).unwrap();
-    let true_peaks = vec![(root, index.object(&Name::Peaks(root)).unwrap().unwrap())];
-    monitor.give(Input::Command(Command::Peaks(true_peaks.clone())));
+    let true_peaks =
+        vec![(root, Name::Peaks(root), index.object(&Name::Peaks(root)).unwrap().unwrap())];
+    monitor.give(Input::Command(Command::Opened(true_peaks.clone())));
     monitor.change(0..2, |script| script.annex = Some(Annex::new(None, Some(root), false)));
     monitor.wait(2);
     monitor.call_monitor(MonitorMessage::GetStatements(set(&[0, 1])));
@@ -640,7 +641,7 @@ fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was
     bench.give(Input::Received { peer, message });
     let annexes = bench.machine.frontier().annexes;
     assert_eq!([&annexes[0].supplied[..], &annexes[1].supplied], [&[root][..], &[]]);
-    assert_eq!(bench.machine.frontier().supplied_peaks, true_peaks);
+    assert_eq!(bench.machine.frontier().supplied_objects, true_peaks);
 }
 
 #[test]

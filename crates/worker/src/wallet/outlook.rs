@@ -81,7 +81,7 @@ impl Outlook<'_> {
             providers: self.roster.iter().zip(annexes).map(signer).collect(),
             sources: sources.iter().filter_map(source).collect(),
             is_first_upstream: self.frontier.is_first_upstream,
-            supplied_peaks: self.frontier.supplied_peaks.clone(),
+            supplied_objects: self.frontier.supplied_objects.clone(),
             expects_relay: self.frontier.expects_relay,
         }
     }
