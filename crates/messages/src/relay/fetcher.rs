@@ -53,7 +53,7 @@ pub(super) struct Open {
     pub to: Recipient,
     pub wanted: Wanted,
     pub payers: Vec<Account>,
-    sent_at: Duration,
+    pub sent_at: Duration,
 }
 
 struct Asked {
@@ -83,7 +83,7 @@ pub(super) struct Fetcher {
     open: BTreeMap<u64, Open>,
     /// Relays that have sent something false. They come back only on a new connection.
     forgers: BTreeSet<u64>,
-    /// Lasting peers whose last call has timed out. They are still asked, but nothing waits long for them.
+    /// Lasting peers whose last call has timed out, or been overtaken. They are still asked, but nothing waits long for them.
     silent: Vec<Recipient>,
     /// It had no lasting peer at the last poll.
     is_alone: bool,
@@ -127,6 +127,17 @@ impl Fetcher {
             }
         }
         Some(open)
+    }
+
+    /// Another peer has given what these were asked for earlier, and have yet to give.
+    pub fn on_overtaken(&mut self, wanted: &Wanted, sent_at: Duration) {
+        for open in self.open.values().filter(|it| it.sent_at < sent_at) {
+            if open.wanted.names.iter().any(|it| wanted.names.contains(it))
+                && !self.silent.contains(&open.to)
+            {
+                self.silent.push(open.to);
+            }
+        }
     }
 
     /// The reply was full, so its sender may be asked for the rest.

@@ -102,7 +102,7 @@ impl Relaying {
 
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, id: u64, answer: Option<Answer>, now: Duration) {
-        let Some(Open { to, wanted, payers, .. }) = self.fetcher.end(id, now) else { return };
+        let Some(Open { to, wanted, payers, sent_at }) = self.fetcher.end(id, now) else { return };
         self.deadline = Some(Duration::ZERO);
         let given = match answer {
             Some(Answer::Objects(given)) => given,
@@ -121,6 +121,9 @@ impl Relaying {
             self.fetcher.on_forgery(to);
         } else if bytes >= REPLY_BYTES {
             self.fetcher.ask_again(id);
+        }
+        if bytes > 0 {
+            self.fetcher.on_overtaken(&wanted, sent_at);
         }
         let cost = bytes.max(wanted.names.len() * LEAST_FETCH_BYTES);
         payers.into_iter().for_each(|it| self.accounts.charge(it, cost, now));

@@ -224,14 +224,16 @@ fn a_failure_while_the_line_was_down_does_not_outlast_it() {
 }
 
 #[test]
-fn a_member_whose_provider_has_let_a_call_time_out_gives_it_only_a_moment_for_the_next() {
-    let mut net = Net::new(blocks(60, 20), 2);
-    net.providers[0].withholds = Some(|_| true);
-    let member = net.add_relay([to_provider(0)]);
-    net.ask(member, Own, Wanted::peaks(net.root(0)));
-    net.wait(20 * SECOND);
-    let night = Wanted::new(net.root(0), net.tables(0, 0));
-    assert_eq!(net.ask(member, Own, night.clone()), (night.names.len(), 27 * HOP));
+fn a_member_whose_provider_has_left_a_call_unanswered_gives_it_only_a_moment_for_the_next() {
+    for pause in [0, 20] {
+        let mut net = Net::new(blocks(60, 20), 2);
+        net.providers[0].withholds = Some(|_| true);
+        let member = net.add_relay([to_provider(0)]);
+        net.ask(member, Own, Wanted::peaks(net.root(0)));
+        net.wait(pause * SECOND);
+        let night = Wanted::new(net.root(0), net.tables(0, 0));
+        assert_eq!(net.ask(member, Own, night.clone()), (night.names.len(), 27 * HOP));
+    }
 }
 
 /// Ten members, and relays that each know an earlier one and seven of any age.
