@@ -107,6 +107,8 @@ pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(60);
 pub(crate) const BUSY_POLL: Duration = Duration::from_secs(1);
 /// The providers that are asked whether an accepted swap still stands.
 pub(crate) const RECHECKED_PROVIDERS: usize = 2;
+/// How long after a recheck the node remembers whose turn is next.
+pub(crate) const RECHECK_MEMORY: Duration = Duration::from_secs(300);
 /// How long a refusal by the first providers to answer waits for the others.
 pub(crate) const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use kestrel_poll::{Attendance, Poll, ProviderId, ProviderSet, Rule};
 
 use crate::limits::{
-    BUSY_POLL, BUSY_PROVIDERS_ASKED, BUSY_WAIT, MAX_REASON_CHARS, RECHECKED_PROVIDERS,
-    REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES,
+    BUSY_POLL, BUSY_PROVIDERS_ASKED, BUSY_WAIT, MAX_REASON_CHARS, RECHECK_MEMORY,
+    RECHECKED_PROVIDERS, REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES,
 };
 use crate::query::{self, Answer, Query};
 use crate::{Refusal, Verdict};
@@ -40,8 +40,8 @@ pub struct Submitter {
     deliveries: Vec<Delivery>,
     calls: BTreeMap<u64, (Txid, ProviderId)>,
     last_call: u64,
-    /// How many of the deliveries so far have been rechecks.
-    rechecks: usize,
+    /// How often each transaction has been rechecked, and when it last was.
+    rechecks: BTreeMap<Txid, (usize, Duration)>,
     polled_at: Duration,
     verdicts: Vec<(Txid, Verdict)>,
 }
@@ -100,8 +100,13 @@ impl Submitter {
                 poll.ask(provider);
             }
         }
-        self.rechecks += usize::from(pace == Pace::Recheck);
-        let first = usize::from(txid.as_byte_array()[31]) + self.rechecks * RECHECKED_PROVIDERS;
+        self.rechecks.retain(|_, (_, last)| start < *last + RECHECK_MEMORY);
+        let mut first = usize::from(txid.as_byte_array()[31]);
+        if pace == Pace::Recheck {
+            let (count, last) = self.rechecks.entry(txid).or_default();
+            (*count, *last) = (*count + 1, start);
+            first += *count * RECHECKED_PROVIDERS;
+        }
         let body = query::encode(query).into();
         let delivery = Delivery {
             txid,
@@ -493,5 +498,20 @@ mod tests {
         assert_eq!((others.len(), submitter.has_verdicts()), (12, false));
         others.iter().for_each(|call| reply(&mut submitter, call, Some("outbid"), true));
         assert_eq!(told(&mut submitter, START), [Some("outbid").into()]);
+    }
+
+    #[test]
+    fn each_of_several_swaps_is_rechecked_with_every_provider_in_turn() {
+        let (mut submitter, mut asked) = (Submitter::default(), ProviderSet::default());
+        for number in (0..7).flat_map(|_| 0..7) {
+            let query = Query::Submit(Default::default());
+            submitter.add((txid(number), &query), Pace::Recheck, 14, START);
+            for call in due(&mut submitter, 0, START) {
+                (number == 0).then(|| asked.insert(call.provider));
+                reply(&mut submitter, &call, None, true);
+            }
+            due(&mut submitter, 0, START);
+        }
+        assert_eq!(asked.len(), 14);
     }
 }

@@ -76,7 +76,7 @@ pub(super) struct OlderSwaps {
     answered: ProviderSet,
     proofs: Proofs,
     open: Option<Gathering<Proofs>>,
-    /// Until when previews wait for the rest of that poll. It is set once most providers have answered.
+    /// Until when previews wait for the rest of that poll. It is set once most providers have replied.
     grace: Option<Duration>,
 }
 
@@ -111,7 +111,8 @@ impl OlderSwaps {
         if is_of_most && !awaits_current && !open.is_fetching() || open.is_over(turn) {
             self.proofs = self.open.take().map(|open| open.items).unwrap_or_default();
         } else {
-            if is_of_most {
+            // Refusals count too. Providers that lack the blocks themselves give one.
+            if 2 * open.poll().awaited().len() < self.subject.1.len() {
                 self.grace.get_or_insert(turn.now() + SWAPS_GRACE);
             }
             open.fetch(turn);

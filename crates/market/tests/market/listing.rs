@@ -278,3 +278,17 @@ fn notes_of_taken_offers_lapse_and_only_the_rosters_signatures_count() {
     assert_eq!(shown([0, 1, 2].map(note), 1), 1);
     assert_eq!(shown([0, 1, 2].map(note), 1), 2);
 }
+
+#[test]
+fn a_provider_gives_its_best_rows_only_as_far_as_its_allowance_goes() {
+    let Notices { world, mut providers, .. } = Notices::new();
+    let mut bytes_given = |now| {
+        let answers = (0..1_000).filter_map(|_| providers[0].providers_best(&world.shown(), now));
+        // Each answer counts with its connection.
+        answers.map(|answer| answer.len() + 2_500).sum::<usize>()
+    };
+    for (second, most) in [(0, 500_000), (0, 0), (1, 500_000)] {
+        let given = bytes_given(Duration::from_secs(second));
+        assert!(given <= most && most < given + 4_000, "{given} bytes");
+    }
+}

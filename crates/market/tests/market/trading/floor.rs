@@ -328,8 +328,10 @@ impl Floor {
                 if matches!(decode(&body), Some(Call::Swaps(_))) =>
             {
                 self.asked_for_swaps.iter_mut().for_each(|asked| asked.push(id));
-                if self.nodes[index].providers[usize::from(id)] != Habit::Silent {
-                    self.nodes[index].trading.answered(call, Some(encode(&Vec::<Id>::new())));
+                let (node, none) = (&mut self.nodes[index], encode(&Vec::<Id>::new()));
+                match node.providers[usize::from(id)] {
+                    Habit::Silent => {}
+                    habit => node.trading.answered(call, (habit != Habit::Denying).then_some(none)),
                 }
             }
             Effect::Ask { call, service: Service::Market, body, .. }

@@ -45,6 +45,13 @@ fn providers_are_asked_for_swaps_again_while_any_is_unheard() {
     assert_eq!(preview(&mut floor), (false, vec![], 0));
 }
 
+#[test]
+fn a_silent_provider_holds_no_preview_whose_swaps_the_others_refuse() {
+    let mut floor = Floor::new();
+    floor.nodes[TAKER].providers = vec![Habit::Denying, Habit::Denying, Habit::Silent];
+    assert_eq!(preview(&mut floor), (true, vec![0, 1, 2], 1));
+}
+
 fn place(floor: &mut Floor, node: usize, action: Action) -> Result<Placement, Error> {
     floor.nodes[node].trading.clear(1, Clearance::new(action.into(), false, Default::default()));
     // The maker has no peer to show it the book, and so waits for that.
