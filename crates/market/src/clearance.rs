@@ -45,7 +45,7 @@ impl Clearance {
     ) -> Result<Needs, Error> {
         let Order { action, dry_run, key, .. } = &self.order;
         let listed = match action {
-            Action::Quote(quoting) => quoting.plan(wallet, (ledger, time), key.as_deref())?,
+            Action::Quote(quoting) => quoting.listed(wallet, (ledger, time), key.as_deref())?,
             _ => self.order.listed_offer(wallet),
         };
         let is_priced = action.is_trade() || listed.is_some();

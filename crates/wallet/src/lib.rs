@@ -32,6 +32,6 @@ pub use self::keys::{DerivedKeys, Paid, Review, Seed, Signer, Vault, read_psbts}
 pub use self::plans::Share;
 pub use self::storage::{backup, compaction};
 pub use self::wallet::{
-    Cost, Fate, FeeLimit, Intent, Issuer, LadderPlan, Origin, Parcel, Proposal, Reserved, RestCost,
-    Returned, Selection, TakersInputs, Ties, Wallet, searcher,
+    Cost, Fate, FeeLimit, Intent, Issuer, Origin, Parcel, Proposal, Reserved, RestCost, Returned,
+    Selection, TakersInputs, Ties, Wallet, searcher,
 };

@@ -155,7 +155,12 @@ impl Coins {
             _ => line,
         };
         let wanted = BTreeSet::from_iter(purse.racing_inputs().chain(purse.waiting.inputs()));
-        let is_promised = |at: &OutPoint| purse.postings.is_promised(at) || wanted.contains(at);
+        let own = |at, key, value, tokens, chain| Spendable {
+            chain,
+            is_promised: purse.postings.is_promised(&at) || wanted.contains(&at),
+            may_be_spent: purse.may_be_spent_in_gap(&at),
+            ..Spendable::unconfirmed(at, key, value, tokens)
+        };
 
         let height = purse.entries.block().map_or(0, |block| block.height);
         for (&outpoint, coin, entry) in joined(&purse.graph.coins, purse.entries) {
@@ -166,15 +171,9 @@ impl Coins {
             let is_ripe = is_ripe(purse, &outpoint, coin, height)
                 && entry.is_none_or(|entry| is_mature(entry, height));
             let output = Spendable {
-                outpoint,
-                key: coin.key,
-                value: coin.value,
-                tokens: entry.map_or(0, |entry| entry.amount.0),
                 recovered: entry.is_some_and(|entry| entry.recovered.is_some()),
                 confirmed: true,
-                chain: 0,
-                is_promised: is_promised(&outpoint),
-                may_be_spent: purse.may_be_spent_in_gap(&outpoint),
+                ..own(outpoint, coin.key, coin.value, entry.map_or(0, |it| it.amount.0), 0)
             };
             let line = match is_ripe {
                 false => Line::Maturing,
@@ -228,18 +227,8 @@ impl Coins {
                     coins.coin.add(Line::WithTokens, value);
                     continue;
                 }
-                let output = Spendable {
-                    outpoint,
-                    key,
-                    value,
-                    tokens,
-                    recovered: false,
-                    confirmed: false,
-                    chain: cluster,
-                    is_promised: is_promised(&outpoint)
-                        || purse.run.on_full_chains.contains(&outpoint),
-                    may_be_spent: purse.may_be_spent_in_gap(&outpoint),
-                };
+                let mut output = own(outpoint, key, value, tokens, cluster);
+                output.is_promised |= purse.run.on_full_chains.contains(&outpoint);
                 coins.add(purse, output, or_claimed(&outpoint, Some(output.key), line), true);
             }
         }

@@ -289,35 +289,30 @@ impl Purse<'_> {
         }
     }
 
-    /// The same as [`Purse::fund`], with change that holds at least `reserve`. It also gives the size.
+    /// Adds base coin, change and the nonce.
+    pub fn fund(&self, draft: Draft, coins: Vec<Spendable>, fee: Fee) -> Result<Funded> {
+        Ok(self.fund_leaving(draft, coins, None, fee)?.0)
+    }
+
+    /// The same with change that holds at least `reserve`, if that is given. It also gives the size.
     pub fn fund_leaving(
         &self,
         mut draft: Draft,
         coins: Vec<Spendable>,
-        reserve: u64,
+        reserve: Option<u64>,
         fee: Fee,
     ) -> Result<(Funded, u64)> {
-        let reserve = reserve + self.network.dust;
+        let reserve = reserve.map_or(0, |reserve| reserve + self.network.dust);
         let (paid, left) = self.fund_coin(&mut draft, coins, reserve, fee)?;
-        let vbytes = draft.vbytes() + OUTPUT_VBYTES;
-        check_relay(vbytes, paid)?;
-        let change = output(left + reserve, self.change_script(draft.spends()));
-        let psbt = draft.finish(Some(change), self.network.mark)?;
-        Ok((Funded { psbt, fee: paid, rate: fee.rate, change: true }, vbytes))
-    }
-
-    /// Adds base coin, change and the nonce.
-    pub fn fund(&self, mut draft: Draft, coins: Vec<Spendable>, fee: Fee) -> Result<Funded> {
-        let (paid, left) = self.fund_coin(&mut draft, coins, 0, fee)?;
-        let change = left >= self.network.dust;
-        let output = change.then(|| output(left, self.change_script(draft.spends())));
+        let change = left + reserve >= self.network.dust;
+        let output = change.then(|| output(left + reserve, self.change_script(draft.spends())));
         let (paid, vbytes) = match change {
             true => (paid, draft.vbytes() + OUTPUT_VBYTES),
             false => (paid + left, draft.vbytes()),
         };
         check_relay(vbytes, paid)?;
         let psbt = draft.finish(output, self.network.mark)?;
-        Ok(Funded { psbt, fee: paid, rate: fee.rate, change })
+        Ok((Funded { psbt, fee: paid, rate: fee.rate, change }, vbytes))
     }
 
     pub fn draft_to_self(&self, inputs: Vec<(TxIn, TxOut)>, tokens: u64) -> Draft {

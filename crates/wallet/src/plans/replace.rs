@@ -190,11 +190,10 @@ impl Planner<'_> {
         } else {
             let coins = self.funds().coin;
             let funded = match reserve {
-                Some(reserve) => self.fund_leaving(draft, coins, reserve, fee).map(|it| it.0),
                 None if role == Role::Cancel || draft.outputs.is_empty() => {
                     self.fund_padded(draft, coins, fee)
                 }
-                None => self.fund(draft, coins, fee),
+                _ => self.fund_leaving(draft, coins, reserve, fee).map(|it| it.0),
             };
             funded.map_err(|error| match error {
                 Error::InsufficientCoin { needed, .. } => Error::NoCoinToBump { id, needed },

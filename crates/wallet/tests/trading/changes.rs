@@ -2,11 +2,11 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Outcome, Requote, State, Units};
-use kestrel_wallet::{Action, Error, Order, Posting, Side, Terms};
+use kestrel_wallet::{Action, Error, Order, Posting, Proposal, Quoting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::quotes::{fill, post, swap};
-use crate::trader::{Trader, market};
+use crate::trader::{Trader, market, quoting};
 use crate::world::Shown;
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(1_000), price: 100_000 };
@@ -20,7 +20,9 @@ fn a_new_amount_is_refused_if_the_quote_has_traded_since_its_preview() {
     let (mut world, mut maker, mut taker) = market();
     let quote = post(&mut maker, &world, ASK);
     swap(&mut world, &mut maker, &mut taker, quote, 400);
-    let fills = maker.wallet.preview_requote(&world.shown(), 0, quote, &to(600)).unwrap().fills;
+    let (shown, order) = (world.shown(), quoting(Quoting::Change(quote, to(600)), None));
+    let fills =
+        Proposal::new(&mut maker.wallet, &shown, 0, &order).unwrap().preview().unwrap().fills;
     let change = Requote { fills, ..to(600) };
     maker.wallet.requote(&world.shown(), 0, quote, &change).unwrap();
     swap(&mut world, &mut maker, &mut taker, quote, 600);

@@ -5,12 +5,12 @@ use std::sync::atomic::AtomicU64;
 
 use kestrel_store::{Disk, Journal, MemoryDisk};
 use kestrel_wallet::api::{Ladder, Rung, Units};
-use kestrel_wallet::{Side, Wallet, compaction};
+use kestrel_wallet::{Proposal, Quoting, Side, Wallet, compaction};
 use kestrel_worker::wallet::WalletFile;
 
 use crate::quotes::swap;
 use crate::steps::{fork, stranger, wait};
-use crate::trader::{Trader, market, send};
+use crate::trader::{Trader, market, quoting, send};
 use crate::world::World;
 
 /// Gives the best quote.
@@ -23,7 +23,8 @@ fn reprice(world: &World, wallet: &mut Wallet, nth: i128) -> u64 {
     };
     let ladder = Ladder { quotes: (0..64).map(rung).collect(), ..Ladder::default() };
     wallet.next_serial(0);
-    wallet.set_ladder(&world.shown(), 0, (&ladder, None)).unwrap();
+    let order = quoting(Quoting::Ladder(ladder), None);
+    Proposal::new(wallet, &world.shown(), 0, &order).unwrap().place(false).unwrap();
     wallet.running_quotes()[0]
 }
 

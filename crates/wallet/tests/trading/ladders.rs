@@ -1,10 +1,10 @@
 //! Changes of a ladder that arrive late.
 
-use kestrel_wallet::api::{Ladder, Rung, Rungs, Units};
-use kestrel_wallet::{Error, Side};
+use kestrel_wallet::api::{Ladder, Placement, Rung, Rungs, Units};
+use kestrel_wallet::{Error, Proposal, Quoting, Side};
 
 use crate::quotes::swap;
-use crate::trader::{Trader, market};
+use crate::trader::{Trader, market, quoting};
 use crate::world::World;
 
 fn one_ask() -> Ladder {
@@ -18,9 +18,12 @@ fn set(
     time: u64,
     change: (&Ladder, Option<&str>),
 ) -> Result<Rungs, Error> {
-    let rungs = maker.wallet.set_ladder(&world.shown(), time, change);
+    let (shown, order) = (world.shown(), quoting(Quoting::Ladder(change.0.clone()), change.1));
+    let placed =
+        Proposal::new(&mut maker.wallet, &shown, time, &order).and_then(|it| it.place(false));
     maker.save();
-    rungs
+    let Placement::Quotes(rungs) = placed? else { panic!("a ladder gives its rungs") };
+    Ok(rungs)
 }
 
 #[test]
@@ -38,8 +41,9 @@ fn a_change_hears_of_a_fill_since_its_preview_though_the_ladder_has_expired() {
     let (mut world, mut maker, mut taker) = market();
     let quote = set(&world, &mut maker, 0, (&one_ask(), None)).unwrap().items[0].id;
     let previewed = |world: &World, maker: &mut Trader, time| {
-        let plan = maker.wallet.plan_ladder(&world.shown(), time, &one_ask()).unwrap();
-        let preview = maker.wallet.preview_ladder(&world.shown(), time, &plan).unwrap();
+        let (shown, order) = (world.shown(), quoting(Quoting::Ladder(one_ask()), None));
+        let preview =
+            Proposal::new(&mut maker.wallet, &shown, time, &order).unwrap().preview().unwrap();
         Ladder { fills: preview.fills, ..one_ask() }
     };
     let change = previewed(&world, &mut maker, 0);

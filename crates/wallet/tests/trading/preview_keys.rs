@@ -3,14 +3,16 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bitcoin::{OutPoint, Transaction};
-use kestrel_wallet::api::{Holding, Payee, State, Units};
-use kestrel_wallet::{Action, Error, Intent, Order, PreviewKey, RunId, Ties};
+use kestrel_wallet::api::{Holding, Payee, Quote, State, Units};
+use kestrel_wallet::{
+    Action, Error, Intent, Order, PreviewKey, Proposal, Quoting, RunId, Side, Ties,
+};
 
 use crate::cheat::{Cheat, build};
 use crate::orders::preview;
 use crate::replacing::at;
 use crate::steps::{assert_all_free, attempt, deposit, fork, quoted, signed, stranger, wait};
-use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
+use crate::trader::{COIN, TOKENS, Trader, market, quoting, sell, send};
 use crate::world::World;
 
 pub const RUN: RunId = [7; 8];
@@ -329,7 +331,12 @@ fn a_key_is_refused_with_another_order_and_in_another_wallet() {
     let dearer = Order { action: send(&stranger(1).0, 9_001), ..order.clone() };
     assert_eq!(payer.order(&mut world, dearer.clone()), Err(Error::KeyReused));
     assert_eq!(other.order(&mut world, order.clone()), Err(Error::KeyReused));
-    assert_eq!(payer.wallet.once(order.key.as_deref(), &(), |_| Ok(1)), Err(Error::KeyReused));
+    let quote = Quoting::Post(Quote::new(Side::Buy, Units(10), Units(9_000)));
+    let quote = quoting(quote, order.key.as_deref());
+    assert_eq!(
+        Proposal::new(&mut payer.wallet, &world.shown(), 0, &quote).err(),
+        Some(Error::KeyReused)
+    );
     payer.place(&mut world, order);
     assert_eq!(payer.order(&mut world, dearer), Err(Error::KeyReused));
 }

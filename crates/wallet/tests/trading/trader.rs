@@ -11,7 +11,8 @@ use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use kestrel_chain::{Chain, MAX_PROOF_NODES, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
 use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, RefusedPart, State, Units};
 use kestrel_wallet::{
-    Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Subject, Vault, Wallet,
+    Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Quoting, Seed, Signer, Subject,
+    Vault, Wallet,
 };
 
 use crate::providers::{Line, Provider};
@@ -566,4 +567,8 @@ fn expected<'a>(world: &World, items: &'a [Activity]) -> Vec<&'a Activity> {
     let chains = orders().map(|item| world.ancestry(item.txid.unwrap()));
     let counted: BTreeSet<_> = chains.filter(|it| it.is_disjoint(&lost)).flatten().collect();
     items.iter().filter(is_open).filter(|it| counted.contains(&it.txid.unwrap())).collect()
+}
+
+pub fn quoting(quoting: Quoting, key: Option<&str>) -> Order {
+    Order { key: key.map(String::from), ..Action::Quote(quoting.into()).into() }
 }

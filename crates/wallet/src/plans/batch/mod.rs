@@ -163,7 +163,7 @@ fn plan_part(
     purse.give_tokens(&mut draft, tokens, paid_tokens);
     purse.spend(&mut draft, change.as_slice());
     // Every part has change, which carries the key's line on and can pay a higher fee.
-    let (funded, vbytes) = purse.fund_leaving(draft, coins, reserve, fee)?;
+    let (funded, vbytes) = purse.fund_leaving(draft, coins, Some(reserve), fee)?;
     let plan =
         Plan::new(Kind::Send, None, funded, -i128::from(paid_tokens), -i128::from(paid_coin));
     Ok((plan, vbytes))

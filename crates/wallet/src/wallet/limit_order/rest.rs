@@ -173,13 +173,9 @@ impl Wallet {
             let fee = self.fee_for_stake();
             self.fee_limit(ties, mandate).check(fee)?;
             // Its swaps' fees may have left too little for all of it, and a quote is listed for what there is.
-            let funded = ties.order.map_or(tokens, |_| Tokens(1));
-            let quote = self.quote_with_funds_for(
-                ledger,
-                time,
-                &mandate.posting(time, tokens, fee),
-                funded,
-            )?;
+            let (funded, posting) =
+                (ties.order.and(Some(Tokens(1))), mandate.posting(time, tokens, fee));
+            let quote = self.plan_quote(ledger, time, &posting, funded)?.place(self, time)?;
             ties.order = Some(self.add_part(ties.order, mandate, root, quote)?);
             return Ok(());
         }

@@ -13,40 +13,16 @@ use bitcoin::OutPoint;
 use kestrel_search::Gap;
 use serde::Serialize;
 
-use crate::api::Activity;
 use crate::base::{Binding, Error, PreviewKey, Result, RunId, items};
 use crate::intents::{Fingerprint, short_hash};
 use crate::plans::KeyLine;
 use crate::storage::Record;
 use crate::wallet::Wallet;
 
-/// Items count from 1.
-const NO_ITEM: u64 = 0;
-
 impl Wallet {
-    /// Runs `make`, which gives an item and spends no coin, unless an earlier call with this idempotency key did.
-    pub fn once(
-        &mut self,
-        key: Option<&str>,
-        request: &impl Serialize,
-        make: impl FnOnce(&mut Self) -> Result<u64>,
-    ) -> Result<Activity> {
-        if PreviewKey::binding_of(key).is_some() {
-            return Err(Error::KeyReused);
-        }
-        let id = match self.recall(key, request)? {
-            Some(id) => id,
-            None => make(self).inspect(|&id| self.remember(key, request, id))?,
-        };
-        self.activity(id)
-    }
-
-    /// Which form of a request `key` stands for. A preview's key holds at any fees, but earlier releases
-    /// saved it with them.
+    /// Which form of a request `key` stands for.
     pub fn request_under<R: Serialize>(&self, key: Option<&str>, whole: R, without_fees: R) -> R {
-        let is_saved_whole =
-            |key| self.requests.done.get(key).is_some_and(|it| it.0 == fingerprint(&whole));
-        if key.is_none_or(|key| is_bare(key) || is_saved_whole(key)) { whole } else { without_fees }
+        if self.requests.holds_fees(key, fingerprint(&whole)) { whole } else { without_fees }
     }
 
     /// The item that this file has for an idempotency key.
@@ -56,7 +32,15 @@ impl Wallet {
 
     /// The same before an order or its preview. It also refuses a new bare key that the file can't enforce.
     pub fn recall(&self, key: Option<&str>, request: &impl Serialize) -> Result<Option<u64>> {
-        let found = self.served(key, request)?;
+        self.recall_hashed(key, fingerprint(request))
+    }
+
+    pub(crate) fn recall_hashed(
+        &self,
+        key: Option<&str>,
+        request: Fingerprint,
+    ) -> Result<Option<u64>> {
+        let found = key.map_or(Ok(None), |key| self.requests.find(key, request))?;
         if let Some(key) = key.filter(|key| found.is_none() && is_bare(key)) {
             PreviewKey::canonical(key)?;
             self.require_no_tag_of(key)?;
@@ -135,20 +119,11 @@ impl Wallet {
 
     /// Ties a key to an item. Call it before the save that holds the item, so that both or neither last.
     pub fn remember(&mut self, key: Option<&str>, request: &impl Serialize, id: u64) {
-        if let Some(key) = key.filter(|_| self.activities.get(id).is_ok()) {
-            self.record(Record::Keyed { key: key.into(), request: fingerprint(request), id });
-        }
+        self.bind(key.filter(|_| self.activities.get(id).is_ok()), fingerprint(request), id);
     }
 
-    /// The same for a request that found nothing to change. Its repeat might find something.
-    pub(crate) fn remember_without_item(&mut self, key: Option<&str>, request: &impl Serialize) {
-        if let Some(key) = key {
-            self.record(Record::Keyed {
-                key: key.into(),
-                request: fingerprint(request),
-                id: NO_ITEM,
-            });
-        }
+    pub(crate) fn bind(&mut self, key: Option<&str>, request: Fingerprint, id: u64) {
+        key.into_iter().for_each(|key| self.record(Record::Keyed { key: key.into(), request, id }));
     }
 
     /// The key for an order of `subject` whose first transaction spends `coin`. A key that the trader
@@ -182,7 +157,7 @@ impl Wallet {
     }
 }
 
-fn fingerprint(request: &impl Serialize) -> Fingerprint {
+pub(crate) fn fingerprint(request: &impl Serialize) -> Fingerprint {
     short_hash(&postcard::to_stdvec(request).expect("plain data always encodes"))
 }
 

@@ -7,8 +7,8 @@ use crate::base::{Error, Ledger, PreviewKey, Result, Side, Terms};
 use crate::history::Relisting;
 use crate::intents::{Action, Order, Quoting, Role};
 use crate::plans::{Funding, Permit, Recall, Series, Signed};
-use crate::wallet::Wallet;
 use crate::wallet::order::preview;
+use crate::wallet::{QuotePlan, Wallet};
 
 /// All that an order would do, checked and unsigned. It holds the wallet, so nothing can change between
 /// its plan and its signatures, and dropping it leaves the order undone.
@@ -34,8 +34,8 @@ enum Work<'a> {
     Stop(u64, Box<Recall>),
     /// With the coin that the order's key names, or should.
     New(Series, Option<OutPoint>, Permit<'a>),
-    /// It posts or changes live quotes. A repeat lists nothing.
-    Quotes(&'a Quoting, Option<Relisting>),
+    /// It posts or changes live quotes. A repeat has no plan.
+    Quotes(&'a Quoting, Option<QuotePlan>),
 }
 
 impl<'a> Proposal<'a> {
@@ -71,7 +71,7 @@ impl<'a> Proposal<'a> {
     pub fn listed(&self) -> Option<Relisting> {
         match &self.work {
             Work::Repeat(_) => None,
-            Work::Quotes(_, listed) => listed.clone(),
+            Work::Quotes(_, plan) => plan.as_ref().map(|it| it.listed(&self.wallet.listings())),
             _ => self.order.listed_offer(self.wallet),
         }
     }
@@ -87,9 +87,9 @@ impl<'a> Proposal<'a> {
                 return Ok(Preview::new(ledger.block(), Units(0), Units(0), Units(0)));
             }
             Work::Stop(_, recall) => return Ok(recall.preview.clone()),
-            Work::Quotes(quoting, Some(_)) => return quoting.preview(wallet, (ledger, *time)),
+            Work::Quotes(_, Some(plan)) => return plan.preview(wallet, ledger, *time),
             Work::Quotes(quoting, None) => {
-                let items = quoting.place(wallet, (ledger, *time), key)?;
+                let items = quoting.place(wallet, (*time, key), None)?;
                 return Ok(Preview::of_posted(ledger.block(), &items));
             }
             Work::Waiting(_, series) => (series, None),
@@ -135,8 +135,8 @@ impl<'a> Proposal<'a> {
                 permit.map(|permit| wallet.reconcile_with(permit, &parts, Some(rate)));
                 order.conclude(wallet, id)
             }
-            Work::Quotes(quoting, _) => {
-                let items = quoting.place(wallet, (ledger, time), order.key.as_deref())?;
+            Work::Quotes(quoting, plan) => {
+                let items = quoting.place(wallet, (time, order.key.as_deref()), plan)?;
                 return Ok(quoting.reply(items));
             }
             Work::New(series, ..) if wallet.vault().is_err() => {

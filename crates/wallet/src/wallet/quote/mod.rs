@@ -6,8 +6,8 @@
 
 mod ladder;
 mod pauses;
+mod plan;
 mod quoting;
-mod relisting;
 mod session;
 mod share;
 mod stock;
@@ -16,16 +16,16 @@ mod voucher;
 
 use kestrel_ledger::Tokens;
 
-pub use self::ladder::*;
 pub(crate) use self::pauses::*;
+pub(crate) use self::plan::*;
 pub use self::share::*;
 pub use self::swap::*;
-use crate::api::{Advice, Preview, Requote, Units};
+use crate::api::{Preview, Requote, Units};
 use crate::base::{
-    Error, Ledger, MAX_CLUSTER, MAX_COIN, Net, Posting, QUOTE_SECONDS, Result, Side, Terms, amount,
+    Error, Ledger, MAX_CLUSTER, MAX_COIN, Posting, QUOTE_SECONDS, Result, Side, Terms, amount,
     coin, per_kvb, rests_on,
 };
-use crate::history::{Quote, seconds_left};
+use crate::history::{Quote, Relisting, seconds_left};
 use crate::intents::{Quota, Quoted, Settings};
 use crate::plans::{Funds, Line, Purse};
 use crate::storage::Record;
@@ -51,35 +51,12 @@ rests_on!(Maker.purse: Purse);
 impl Wallet {
     /// Opens a quote, and gives its item.
     pub fn quote(&mut self, ledger: &dyn Ledger, time: u64, posting: &Posting) -> Result<u64> {
-        self.quote_with_funds_for(ledger, time, posting, posting.terms.tokens)
-    }
-
-    /// The same for a wallet that need only have the funds for so many of its tokens.
-    pub(crate) fn quote_with_funds_for(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        posting: &Posting,
-        funded: Tokens,
-    ) -> Result<u64> {
-        let settings = self.plan_quote(ledger, time, posting, funded)?;
-        self.check_unlocked()?;
-        let quote = self.open_activity(Some(posting.terms.kind()), time, None);
-        self.post(quote, settings);
-        self.restate();
-        Ok(quote)
+        self.plan_quote(ledger, time, posting, None)?.place(self, time)
     }
 
     /// Refuses a watch-only wallet. A preview needs no passphrase, but must refuse what its order would.
     pub fn check_has_keys(&self) -> Result<()> {
         self.custody.vault().map(drop)
-    }
-
-    pub(crate) fn post(&mut self, quote: u64, settings: Settings) {
-        if self.postings.get(quote).is_none_or(|posted| posted.settings != settings) {
-            self.record(Record::Posted { quote, settings });
-        }
-        self.postings.session.active.insert(quote);
     }
 
     /// What the same call to [`Wallet::quote`] would do if all of the quote were taken.
@@ -89,13 +66,7 @@ impl Wallet {
         time: u64,
         posting: &Posting,
     ) -> Result<Preview> {
-        let settings = self.plan_quote(ledger, time, posting, posting.terms.tokens)?;
-        let mut preview =
-            self.maker().describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
-        if let Some(warning) = self.shared_stock_warning(time, posting.terms) {
-            preview.advice.warn(warning);
-        }
-        Ok(preview)
+        self.plan_quote(ledger, time, posting, None)?.preview(self, ledger, time)
     }
 
     /// What to tell a trader whose open quotes leave too little for all of `terms`.
@@ -117,65 +88,25 @@ impl Wallet {
         id: u64,
         change: &Requote,
     ) -> Result<u64> {
-        let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
-        // Unlocking lists the old price again, so a maker must be able to back off before that.
-        if !self.listings().only_backs_off(quote, &settings) {
-            self.check_unlocked()?;
-        }
-        let before = self.last_event();
-        if change.seconds.is_some() {
-            self.postings.session.deadlines.remove(&quote);
-        }
-        self.post(quote, settings);
-        self.restate();
-        let item = self.postings.posted(quote)?.item;
-        if self.last_event() == before {
-            self.announce_again(item);
-        }
-        Ok(item)
+        self.plan_requote(ledger, time, id, change)?.place(self, time)
     }
 
-    /// What the changed quote would do if all that is left of it were taken.
-    pub fn preview_requote(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        id: u64,
-        change: &Requote,
-    ) -> Result<Preview> {
-        let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
-        let posted = self.postings.posted(quote)?;
-        let left = self.listings().tally(posted, settings.quota).left();
-        let mut preview = self.maker().describe_quote(
-            ledger,
-            &settings,
-            left,
-            self.listings().spent_of_budget(posted),
-        )?;
-        if !self.postings.is_active(quote) {
-            preview
-                .advice
-                .warn("A restart has paused this quote, and the change resumes it.".into());
-        }
-        Ok(Preview { fills: Some(posted.fills.len()), ..preview })
-    }
-
+    /// The wallet need only have the funds for so many of its tokens, if `funded` is given.
     pub(crate) fn plan_quote(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
         posting: &Posting,
-        funded: Tokens,
-    ) -> Result<Settings> {
-        let (settings, terms) =
-            (self.maker().settings_of(time, posting)?, posting.terms.part(funded));
+        funded: Option<Tokens>,
+    ) -> Result<QuotePlan> {
+        let settings = self.maker().settings_of(time, posting)?;
         self.check_has_keys()?;
-        self.check_funds(ledger, terms)?;
+        self.check_funds(ledger, funded.map_or(posting.terms, |it| posting.terms.part(it)))?;
         self.listings().check_place(time)?;
         if self.stake(None).is_none() && self.maker().plan_stake(settings.fee_budget).is_none() {
             return Err(Error::WrongState(format!("no quote can be posted, as {NO_STAKE}")));
         }
-        Ok(settings)
+        Ok(QuotePlan { scope: Scope::Post, quotes: vec![(None, settings)] })
     }
 
     pub(crate) fn plan_requote(
@@ -184,7 +115,7 @@ impl Wallet {
         time: u64,
         id: u64,
         change: &Requote,
-    ) -> Result<(u64, Settings)> {
+    ) -> Result<QuotePlan> {
         self.ready_to_sign(ledger)?;
         let quote = self.listings().quote_of(id)?;
         let posted = self.postings.posted(quote)?;
@@ -243,7 +174,8 @@ impl Wallet {
         if quota.tokens > old.quota.tokens {
             self.check_funds(ledger, rate.part(quota.tokens))?;
         }
-        Ok((quote, settings))
+        let scope = Scope::Change(change.seconds.is_some());
+        Ok(QuotePlan { scope, quotes: vec![(Some(quote), settings)] })
     }
 
     /// Refuses unless the wallet could give its side of `terms`, now or after the next block.
@@ -282,6 +214,11 @@ impl Wallet {
             *most = allotted.get(id).copied().unwrap_or_default();
         }
         open
+    }
+
+    /// The wallet's listings with one more offer or quote.
+    pub fn listed_by_adding(&self, terms: Terms) -> Relisting {
+        Relisting { added: vec![terms], ..self.listings().listed_without(|_| false) }
     }
 
     /// The items of the open quotes, oldest first.
@@ -344,18 +281,16 @@ impl Maker<'_> {
         costs.fold(0, u64::saturating_add) > free.iter().map(|output| output.worth(side)).sum()
     }
 
-    pub fn describe_quote(
+    /// What to tell of a quote with so much `left` to trade, and this `budget` for fees.
+    pub fn warnings_of(
         &self,
         ledger: &dyn Ledger,
         settings: &Settings,
         left: Tokens,
-        spent: u64,
-    ) -> Result<Preview> {
-        let Quoted { rate, least, .. } = settings.quoted;
-        let Net { tokens, coin: paid } = rate.part(left).net()?;
-        let (tokens, paid) = (Units(tokens), Units(paid));
-        let (mut warnings, budget) =
-            (vec![QUOTE_WARNING.into()], settings.fee_budget.saturating_sub(spent));
+        budget: u64,
+    ) -> Result<Vec<String>> {
+        let (Quoted { rate, least, .. }, mut warnings) =
+            (settings.quoted, vec![QUOTE_WARNING.into()]);
         if budget > 0 {
             warnings.push(format!(
                 "So that many can trade in one block, your node may split what the quote trades into \
@@ -368,11 +303,7 @@ impl Maker<'_> {
         let pause = self.shortage(settings, &self.stock(ledger, MAX_CLUSTER)?, is_short);
         let pause = pause.or_else(|| self.stake(None).is_none().then_some(NO_STAKE));
         warnings.extend(pause.map(|why| format!("The quote starts paused, because {why}.")));
-        Ok(Preview {
-            advice: Advice::new(Some((tokens, paid)), warnings),
-            fee_budget: Some(budget.into()),
-            ..Preview::new(ledger.block(), tokens, paid, Units(0))
-        })
+        Ok(warnings)
     }
 
     pub fn settings_of(&self, time: u64, posting: &Posting) -> Result<Settings> {

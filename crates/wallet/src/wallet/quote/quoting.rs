@@ -1,103 +1,98 @@
 //! The orders that post, change or resume live quotes, as a [`Proposal`](crate::wallet::Proposal) takes them.
 //! They sign nothing, and so have no transaction to plan.
 
-use serde::Serialize;
-
-use crate::api::{Activity, Ladder, Outcome, Placement, Preview, Requote, Rungs};
+use crate::api::{Activity, Outcome, Placement, Requote, Rungs};
 use crate::base::{Error, Ledger, PreviewKey, Result};
 use crate::history::Relisting;
-use crate::intents::Quoting;
-use crate::wallet::Wallet;
+use crate::intents::{Fingerprint, Quoting};
+use crate::wallet::{QuotePlan, Scope, Wallet, fingerprint};
 
 impl Quoting {
-    /// What it would change among the wallet's listings, or None if `key` has placed it already. It
-    /// refuses an order that has a fault of its own.
-    pub fn plan(
+    /// What it would change among the wallet's listings, or None if `key` has placed it already.
+    pub fn listed(
+        &self,
+        wallet: &mut Wallet,
+        at: (&dyn Ledger, u64),
+        key: Option<&str>,
+    ) -> Result<Option<Relisting>> {
+        Ok(self.plan(wallet, at, key)?.map(|plan| plan.listed(&wallet.listings())))
+    }
+
+    /// None if `key` has placed it already. It refuses an order that has a fault of its own.
+    pub(crate) fn plan(
         &self,
         wallet: &mut Wallet,
         (ledger, time): (&dyn Ledger, u64),
         key: Option<&str>,
-    ) -> Result<Option<Relisting>> {
-        if self.is_placed(wallet, key)? {
-            return Ok(None);
-        }
-        Ok(Some(match self {
-            Self::Post(quote) => {
-                let posting = quote.posting()?;
-                wallet.plan_quote(ledger, time, &posting, posting.terms.tokens)?;
-                wallet.listed_by_adding(posting.terms)
-            }
-            Self::Change(id, change) => wallet.listed_by_change(ledger, time, *id, change)?,
-            Self::Ladder(ladder) => wallet.plan_ladder(ledger, time, ladder)?.listed,
-            Self::Resume(id) => wallet.listed_by_resuming(time, *id),
-        }))
-    }
-
-    /// It refuses the key of another order.
-    fn is_placed(&self, wallet: &Wallet, key: Option<&str>) -> Result<bool> {
+    ) -> Result<Option<QuotePlan>> {
         // Any copy would carry out a key that names a coin, and a quote leaves that coin unspent.
         if PreviewKey::binding_of(key).is_some() {
             return Err(Error::KeyReused);
         }
-        let item = match self {
-            Self::Post(quote) => (wallet.recall(key, &quote.identity_without_fees()))
-                .or_else(|_| wallet.recall(key, &quote.identity())),
-            Self::Change(id, to) => wallet.recall(key, &(id, to.identity_under(wallet, key))),
-            Self::Ladder(ladder) => wallet.recall(key, &ladder.identity_under(wallet, key)),
-            Self::Resume(_) => Ok(None),
-        };
-        Ok(item?.is_some())
-    }
-
-    /// What a new order would do if all of its quotes were taken.
-    pub(crate) fn preview(
-        &self,
-        wallet: &mut Wallet,
-        (ledger, time): (&dyn Ledger, u64),
-    ) -> Result<Preview> {
-        match self {
-            Self::Post(quote) => wallet.preview_quote(ledger, time, &quote.posting()?),
-            Self::Change(id, change) => wallet.preview_requote(ledger, time, *id, change),
-            Self::Ladder(ladder) => {
-                let plan = wallet.plan_ladder(ledger, time, ladder)?;
-                wallet.preview_ladder(ledger, time, &plan)
-            }
-            Self::Resume(_) => Err(Error::BadRequest("resuming a quote has no dry run".into())),
+        if let Some(request) = self.request(wallet, key)
+            && wallet.recall_hashed(key, request)?.is_some()
+        {
+            return Ok(None);
         }
+        Ok(Some(match self {
+            Self::Post(quote) => wallet.plan_quote(ledger, time, &quote.posting()?, None)?,
+            Self::Change(id, change) => wallet.plan_requote(ledger, time, *id, change)?,
+            Self::Ladder(ladder) => wallet.plan_ladder(ledger, time, ladder)?,
+            Self::Resume(id) => {
+                let (postings, open) = (&wallet.postings, wallet.listings().quotes(time));
+                let is_meant = |quote| id.is_none_or(|id| postings.of_item(id) == Some(quote));
+                let paused = open.filter(|it| !postings.is_active(it.id) && is_meant(it.id));
+                let quotes =
+                    paused.filter_map(|it| Some((Some(it.id), postings.get(it.id)?.settings)));
+                QuotePlan { scope: Scope::Resume, quotes: quotes.collect() }
+            }
+        }))
     }
 
-    /// Gives the items of the order's quotes. It changes nothing if `key` has placed the order.
+    /// What makes a repeat with `key` the same order. Wallets keep it for good.
+    fn request(&self, wallet: &Wallet, key: Option<&str>) -> Option<Fingerprint> {
+        let [whole, without_fees] = match self {
+            Self::Post(quote) => {
+                [fingerprint(&quote.identity()), fingerprint(&quote.identity_without_fees())]
+            }
+            Self::Change(id, to) => {
+                let without_fees = Requote { least_fee_rate: None, fee_budget: None, ..to.clone() };
+                [to, &without_fees].map(|to| fingerprint(&(id, to.identity())))
+            }
+            Self::Ladder(it) => {
+                [(it.least_fee_rate, it.fee_budget), (None, None)].map(|(rate, budget)| {
+                    fingerprint(&("ladder", &it.quotes, it.seconds, rate, budget))
+                })
+            }
+            Self::Resume(_) => return None,
+        };
+        let is_old =
+            matches!(self, Self::Post(_)) && wallet.requests.is_saved_as(key, without_fees);
+        Some(if !is_old && wallet.requests.holds_fees(key, whole) { whole } else { without_fees })
+    }
+
+    /// Gives the items of the order's quotes. Without a plan it changes nothing.
     pub(crate) fn place(
         &self,
         wallet: &mut Wallet,
-        (ledger, time): (&dyn Ledger, u64),
-        key: Option<&str>,
+        (time, key): (u64, Option<&str>),
+        plan: Option<QuotePlan>,
     ) -> Result<Vec<Activity>> {
-        let item = match self {
-            Self::Post(quote) => {
-                let post = |wallet: &mut Wallet| wallet.quote(ledger, time, &quote.posting()?);
-                match key {
-                    Some(key) if let Some(id) = wallet.item_under(key) => wallet.activity(id),
-                    Some(text) if text.parse::<PreviewKey>().is_ok() => {
-                        wallet.once(key, &quote.identity_without_fees(), post)
-                    }
-                    _ => wallet.once(key, &quote.identity(), post),
-                }
-            }
-            Self::Change(id, to) => {
-                let change = |wallet: &mut Wallet| wallet.requote(ledger, time, *id, to);
-                wallet.once(key, &(id, to.identity_under(wallet, key)), change)
-            }
-            Self::Ladder(ladder) => {
-                return Ok(wallet.set_ladder(ledger, time, (ladder, key))?.items);
-            }
-            Self::Resume(Some(id)) => wallet.resume(time, *id).and_then(|id| wallet.activity(id)),
-            Self::Resume(None) => {
-                let resumed = wallet.resume_all(time);
-                return wallet.items(resumed);
+        let mut ids = match (self, plan) {
+            (Self::Resume(Some(id)), _) => vec![wallet.resume(time, *id)?],
+            (Self::Resume(None), _) => wallet.resume_all(time),
+            (_, None) => Vec::from_iter(key.and_then(|key| wallet.item_under(key))),
+            (_, Some(plan)) => {
+                let (request, id) = (self.request(wallet, key), plan.place(wallet, time)?);
+                // A ladder that found nothing to change has no item, but its repeat might find something.
+                request.into_iter().for_each(|request| wallet.bind(key, request, id));
+                vec![id]
             }
         };
-        Ok(vec![item?])
+        if let Self::Ladder(_) = self {
+            ids = wallet.listings().rungs(time).into_iter().map(|(_, it)| it.item).collect();
+        }
+        wallet.items(ids)
     }
 
     /// The reply for those items.
@@ -106,20 +101,5 @@ impl Quoting {
             Self::Ladder(_) | Self::Resume(None) => Placement::Quotes(Rungs { items }),
             _ => Outcome::Placed(items.remove(0)).into(),
         }
-    }
-}
-
-impl Ladder {
-    /// What makes a repeat with the same key the same change. Wallets keep its hash for good.
-    pub fn identity_under(&self, wallet: &Wallet, key: Option<&str>) -> impl Serialize + use<'_> {
-        let with = |rate, budget| ("ladder", &self.quotes, self.seconds, rate, budget);
-        wallet.request_under(key, with(self.least_fee_rate, self.fee_budget), with(None, None))
-    }
-}
-
-impl Requote {
-    pub fn identity_under(&self, wallet: &Wallet, key: Option<&str>) -> impl Serialize + use<> {
-        let without_fees = Self { least_fee_rate: None, fee_budget: None, ..self.clone() };
-        wallet.request_under(key, self.identity(), without_fees.identity())
     }
 }

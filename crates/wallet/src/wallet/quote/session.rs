@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
 use crate::base::{Error, Result};
@@ -127,5 +128,22 @@ impl Wallet {
                 self.announce_again(id);
             }
         }
+    }
+
+    /// Notes that new bids have been compared with all of the wallet's offers but those that are sold,
+    /// cancelled or `taken`. Any of those may be open again, and a bid above it then waits.
+    pub fn write_off_offers(&mut self, taken: &[OutPoint]) {
+        let is_left_out = |id: &u64| {
+            let item = self.activities.get(*id).ok().filter(|item| !item.offers.is_empty());
+            item.is_some_and(|item| {
+                self.postings.session.written_off.contains(id)
+                    || self
+                        .listings()
+                        .takeable_offer(item)
+                        .is_none_or(|it| taken.contains(&it.outpoint))
+            })
+        };
+        let left_out = self.activities.unsettled.iter().copied().filter(is_left_out).collect();
+        self.postings.session.written_off = left_out;
     }
 }

@@ -29,7 +29,7 @@ use crate::base::{
 };
 use crate::facts::{Lineage, WithPending, attach_parents, detach_parents, read_parents};
 use crate::intents::{Negotiation, Part, Role};
-use crate::plans::{Checked, Funds, Share};
+use crate::plans::{Checked, Draft, Funds, Share};
 use crate::storage::Record;
 use crate::wallet::{Deal, SwapProposal, Ties, Wallet};
 
@@ -144,11 +144,8 @@ impl Wallet {
         theirs: &Share,
         fees: FeeLimit,
     ) -> Result<TakersInputs> {
-        let (terms, fee) = (theirs.terms.mirrored(), self.tied_fee(ties, fees)?);
-        let (deal, funds) = (Deal::Live(terms, theirs), self.purse().swap_funds(ledger)?);
-        let (mut draft, coin) = (deal.draft(self, ledger, &funds, ties.replaces, fee)?, funds.coin);
-        let ((paid, _), least_fee_rate) =
-            (self.purse().fund_coin(&mut draft, coin, 0, fee)?, theirs.least_fee_rate);
+        let (draft, paid) = self.draft_as_taker(ledger, ties, theirs, fees)?;
+        let least_fee_rate = theirs.least_fee_rate;
         let surplus =
             paid.saturating_sub(Fee::at(least_fee_rate).of(draft.vbytes() + OUTPUT_VBYTES));
         let inputs = draft.inputs.into_iter().map(|(input, from)| (input.previous_output, from));
@@ -166,13 +163,25 @@ impl Wallet {
         terms: Terms,
         fees: FeeLimit,
     ) -> Result<Option<OutPoint>> {
-        let purse = self.purse();
-        let (theirs, fee) = (purse.usual_share(terms.mirrored()), self.tied_fee(ties, fees)?);
-        let (deal, funds) = (Deal::Live(terms, &theirs), purse.swap_funds(ledger)?);
-        let mut draft = deal.draft(self, ledger, &funds, ties.replaces, fee)?;
-        purse.fund_coin(&mut draft, funds.coin, 0, fee)?;
+        let (purse, theirs) = (self.purse(), self.purse().usual_share(terms.mirrored()));
+        let (draft, _) = self.draft_as_taker(ledger, ties, &theirs, fees)?;
         let own = draft.spends().filter(|from| !theirs.spends(from));
         Ok(own.max_by_key(|from| purse.view().get(from.txid).map(|parent| parent.cluster)))
+    }
+
+    /// The swap that the wallet would build around a share, and its fee.
+    fn draft_as_taker(
+        &self,
+        ledger: &dyn Ledger,
+        ties: &Ties,
+        theirs: &Share,
+        fees: FeeLimit,
+    ) -> Result<(Draft, u64)> {
+        let (fee, funds) = (self.tied_fee(ties, fees)?, self.purse().swap_funds(ledger)?);
+        let deal = Deal::Live(theirs.terms.mirrored(), theirs);
+        let mut draft = deal.draft(self, ledger, &funds, ties.replaces, fee)?;
+        let (paid, _) = self.purse().fund_coin(&mut draft, funds.coin, 0, fee)?;
+        Ok((draft, paid))
     }
 
     /// As the taker: spends a coin last until it is mined, because a maker says that others have filled

@@ -1,9 +1,10 @@
 //! Limit orders beside swaps that providers refuse.
 
-use kestrel_wallet::Offer;
 use kestrel_wallet::api::RefusedPart;
+use kestrel_wallet::{Offer, Proposal, Quoting};
 
 use super::*;
+use crate::trader::quoting;
 
 const SPIKE: &str = "mempool min fee not met";
 
@@ -123,10 +124,9 @@ fn what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid
         // A higher price is checked as a new listing's is, unless the old one is on the book.
         let dearer = Requote { price: Units(101), per: Some(Units(1)), ..Requote::default() };
         let wallet = &mut floor.nodes[MAKER].trader.wallet;
-        assert_eq!(
-            wallet.listed_by_change(&floor.world.shown(), 0, id, &dearer).unwrap().eased.len(),
-            asks
-        );
+        let order = quoting(Quoting::Change(id, dearer), None);
+        let changed = Proposal::new(wallet, &floor.world.shown(), 0, &order).unwrap().listed();
+        assert_eq!(changed.unwrap().eased.len(), asks);
         floor.nodes[MAKER].trader.place(&mut floor.world, Action::Cancel(bid));
         floor.turn(MAKER);
         floor.run(seconds(5.0));

@@ -1,10 +1,11 @@
 //! Every kind of order, with each kind of fault at each step of the order and of its
 //! cancellation, which may come in mid-order. Every cell of that table must keep all the rules in [`Cell::check`].
 
-use kestrel_wallet::api::{Ladder, Payee, Placement, Rung};
-use kestrel_wallet::{PreviewKey, Proposal, Signer, read_psbts};
+use kestrel_wallet::api::{Ladder, Payee, Placement, Quote, Rung};
+use kestrel_wallet::{PreviewKey, Proposal, Quoting, Signer, read_psbts};
 
 use super::*;
+use crate::trader::quoting;
 
 /// Each message takes this long, so a step is one hop.
 const HOP: Duration = Duration::from_millis(200);
@@ -159,9 +160,14 @@ impl Cell {
                 self.place(&kestrel_wallet::Order { key, ..action })
             }
             Form::Quote => {
-                let posting = Posting::new(terms, Tokens(10), 36_000);
-                let posting = Posting { fee_budget: Some(Units(0)), ..posting };
-                wallet.once(key.as_deref(), &(), |it| it.quote(&shown, time, &posting)).unwrap();
+                let quote = Quote {
+                    least: Some(Units(10)),
+                    seconds: Some(36_000),
+                    fee_budget: Some(Units(0)),
+                    ..Quote::new(terms.side, terms.tokens.0.into(), terms.price.into())
+                };
+                let order = quoting(Quoting::Post(quote), key.as_deref());
+                Proposal::new(wallet, &shown, time, &order).unwrap().place(false).unwrap();
             }
             Form::Ladder => {
                 let Terms { side, tokens, price } = terms.part(Tokens(AMOUNT / 2));
@@ -169,7 +175,8 @@ impl Cell {
                 let (quotes, fee_budget) = (vec![rung; 2], Some(Units(0)));
                 let ladder =
                     Ladder { quotes, seconds: Some(36_000), fee_budget, ..Ladder::default() };
-                wallet.set_ladder(&shown, time, (&ladder, key.as_deref())).unwrap();
+                let order = quoting(Quoting::Ladder(ladder), key.as_deref());
+                Proposal::new(wallet, &shown, time, &order).unwrap().place(false).unwrap();
             }
         }
         self.floor.turn(TAKER);
