@@ -22,15 +22,15 @@ An inherent `impl` in a later layer could bring the circle back with no import, 
 
 | | 0.6.0 | Before | After |
 |---|---|---|---|
-| `Wallet`'s methods | 783 | 752 | 363 |
+| `Wallet`'s methods | 783 | 752 | 356 |
 | Imports against the layers | Not counted | Not counted | 0 |
-| Lines in `src` | 25,908 | 26,716 | 26,858 |
+| Lines in `src` | 25,908 | 26,716 | 26,720 |
 
 **The crate did not get smaller, as it was meant to.** The guess was that imports would shrink once each layer had one path. But a feature's state, its readers and its commands now lie in up to three files, each with its own imports, and the split added about 470 lines.
-One way to sign, one reader of payloads and the end of the checkpoint won back only part of that. Glob imports, or moving the unit tests out, would reach the number and delete no logic, and were left alone.
+One way to sign, one plan for quotes, one reader of payloads and the end of the checkpoint won back only part of that. Glob imports, or moving the unit tests out, would reach the number and delete no logic, and were left alone.
 
 Three real circles turned up. Limit orders and the fee policy read an item's whole reply for two of its figures, which `legs_of` now gives. A verdict made its own record, and the permit was made by the wallet that it guards.
 
 ## What is left
 
-Posting, changing and laddering quotes each plan, preview and place for themselves, and a market order's rehearsal funds swaps beside `Overlay`. Those are the largest repetitions that remain.
+A market order's rehearsal funds swaps beside `Overlay`, which is the largest repetition that remains.

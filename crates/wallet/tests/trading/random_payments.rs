@@ -415,6 +415,13 @@ fn pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations() {
     );
 }
 
+#[test]
+fn a_payment_shows_its_refused_version_that_was_mined_and_not_the_dearer_one_that_lost() {
+    use Move::*;
+    let beaten = [(Pay, 1), (Bump, 77), (FeeFloor, 22), (MineAny, 7)];
+    pay(&[&beaten[..], &[(Reorganise, 135), (ForgetMempool, 1), (Pay, 1)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 

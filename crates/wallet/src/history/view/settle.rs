@@ -276,7 +276,9 @@ impl<'a> Pass<'a> {
             || self.is_refused_swap(node)
             || node.found.is_spurned
             || has_lapsed;
-        let spread = match self.is_refused(node) && is_unseen || has_lapsed {
+        // A replacement that was mined has emptied every mempool of it, whatever providers said before.
+        let is_out = self.is_refused(node) || node.beaten_at > 0;
+        let spread = match is_out && is_unseen || has_lapsed {
             true => Spread::Refused,
             false if is_unsigned => Spread::Unsigned,
             false => Spread::Relayed,
