@@ -68,9 +68,7 @@ One provider, one relay that had its only place, and three wallets ran as real n
 | 514 blocks, with 20 coins | 9 | 140,000 | 10 | 1,240 and 32,000 to 33,400 |
 
 The provider sent the relay those objects once, for the first of the three wallets. So a nap costs a provider only its [datagrams](datagrams.md#a-nap), of 460 bytes.
-A night also costs one provider of the 14 a handshake of about 5,500 bytes, and the buckets. By arithmetic that is 1,100 to 3,300 bytes for each provider, against 11,000 to 15,000 in 0.6.0.
-
-**The aim of 600 bytes for a night is missed.** It assumed that relays serve the buckets, which would tell them which coins a wallet holds.
+Those blocks pay few scripts, so the sketches matched no key falsely. [A night's whole cost](night-at-providers.md) misses its aim of 600 bytes.
 
 ### A new block
 

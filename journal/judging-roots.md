@@ -46,4 +46,5 @@ At 12 s it brings 17,000 datagrams, which a monitor can answer, and no dials.
 
 - A monitor judges 4 roots of one provider at a time. A liar with accomplices that stall can keep those places filled, and have a root go unjudged for over two minutes. That only delays a total.
 - Relays don't pass on the buckets of merged tables, which would tell them bits of a wallet's keys. So beyond two eras, a provider that the wallet can't call keeps its say and the total stays unknown.
+- A liar can still show monitors one root, or none, and wallets another that it never opens. A node could send the monitors the statement that it waits on, but they would need a way to tell it from an honest provider's old root on a lost fork.
 - Without monitors, a provider that opens nothing holds a long search until the maintainer drops it.
