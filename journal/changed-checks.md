@@ -691,11 +691,12 @@ A model that wrote none of it read the rules and most of the changed tests, and 
 |---|---|
 | The honest providers are building their indexes | **A wrong total, which 0.6.0 did not give.** No monitor errs, so promise 1 has narrowed. [Two](bugs/rebuilding-provider-lets-liars-hide.md) [bugs](bugs/liar-revives-older-coin.md) are open again |
 | Every signer pins a false root | A wrong total, which 0.6.0 did not give. It is the decided price of the pin, and is now called unsure and stated in promise 1 |
-| A provider that monitors have reported is a few seconds late with one new block | A wrong total. Mended: the wallet reads a short gap |
+| A provider that monitors have reported is a few seconds late with one new block | A wrong total. Mended: the wallet reads a short gap, unless it lies below that provider's root |
 | Liars sign a stuck honest provider's root too, and sit on its questions | A wrong total. Mended: it is asked at once |
 | Liars sign ever new false roots | Monitors called an honest provider that answered in 250 ms unproved, and spent ten times real time on comparing. Both are mended |
 | One liar signs true tables under a false node | It held every restore. Mended: others are asked for the table |
-| One liar shows monitors another index | It holds every long search. Mended only for withheld peaks, and [otherwise open](bugs/liar-shows-monitors-another-index.md) |
+| One liar shows monitors another index | It holds every long search. Mended for withheld peaks and nodes, and [otherwise open](bugs/liar-shows-monitors-another-index.md) |
+| Drawn pins, outages, pruning and reports that excuse the honest provider | Every wrong total was called unsure. That is now a test, which fails if skipped blocks are not counted |
 | Saved links across rescans, forks and new coins; a conviction of an honest root; hits that liars prove in part; positions that 0.6.0 saved | Nothing found, by reading alone |
 | A relay learns a wallet's coins | Only the block of a hit, when every provider has failed to prove it. By reading alone |
 

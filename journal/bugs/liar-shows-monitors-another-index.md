@@ -11,8 +11,9 @@ The monitors' page may show nothing wrong with it. Release 0.6.0 read the blocks
 |---|---|---|
 | No root | A whole root that never opens | Monitors call it lacking, which excuses only blocks of which the wallet has no root |
 | A true root of a few blocks, and says that it is pruned | No root | Monitors find no fault, and a statement that they hand over counts only for its root |
-| A root with true tables and one false node, which it opens | The same root, and not that node | Monitors hand over only the peaks. This holds only a search that needs the node, and has no test |
 
 **Cause.** Only monitors can end a long wait, and they judge what they were given, which need not be what the wallet waits for. The tests model the monitors, and no real provider has told these lies.
 
-**Left to try.** A node could send monitors the statement that it waits for, so that they judge that one too. They could hand over the nodes in which a root differs.
+**What is mended.** Monitors hand over a root's peaks, and up to 64 nodes at which it differs, so a liar can no longer open those for monitors alone.
+
+**Left to try.** A node could send monitors the statement that it waits for, so that they judge that one too. That needs a rule of freshness, or an honest provider's old root of a fork would get it reported.

@@ -1,7 +1,7 @@
 # rebuilding-provider-lets-liars-hide: Liars can hide a payment while the only honest provider builds its index
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/monitored.rs::one_liar_hides_nothing_while_the_honest_providers_build_their_indexes`, `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index`
+- **Test:** `crates/wallet/tests/trading/figures/monitored.rs::one_liar_hides_nothing_while_the_honest_providers_build_their_indexes`, `crates/wallet/tests/trading/figures/monitored.rs::a_metered_nap_is_read_whole_beside_an_honest_provider_that_has_begun_to_build_its_index`, `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index`
 - **Found by:** a model that gave the promises' limits a second reading; no release had it
 
 A provider that was building its index signed no ledger hash and no commitment, and wallets soon went on without it. If all the others hid a payment, the total was wrong until that provider had its index.
@@ -12,6 +12,7 @@ A provider that was building its index signed no ledger hash and no commitment, 
 
 **Reopened.** [The search by tables](../search-by-tables.md) reads no gap of over 16 blocks whole. It goes on without a provider once two monitors report that its root has lacked the blocks for 45 s, which is true of an honest one that is building its index.
 The total is then wrong, though it is called unsure. One liar is enough if it alone offers the blocks. The first test kept passing only because it has no monitors.
+A short gap below such a root is skipped too, if the report comes before the wallet has read it, as on a metered line.
 
 **The choice.** A liar can sign what an honest builder does. So a wallet must read the blocks, or wait until the maintainer drops that provider, or go on without it. The first had the costs of [two](index-rebuild-sends-wallets-for-blocks.md) [bugs](rescan-beside-rebuild-reads-whole-past.md),
 and the second is [a third](returning-provider-holds-coin-total.md). Promise 1 now states the last as a limit, which 0.6.0 did not have.

@@ -51,3 +51,15 @@ fn a_liar_that_tells_only_monitors_that_it_is_pruned_holds_no_total() {
         "open bug liar-shows-monitors-another-index"
     );
 }
+
+#[test]
+#[should_panic(expected = "open bug rebuilding-provider-lets-liars-hide")]
+fn a_metered_nap_is_read_whole_beside_an_honest_provider_that_has_begun_to_build_its_index() {
+    let (world, mut trader) = missed(false, 10);
+    let builder = Provider::indexing(world.height() - 1);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), builder]).monitored();
+    line.is_metered = true;
+    listen(&mut line, &world, &mut trader, 120);
+    let is_right = is_coin_right(&mut trader, &world);
+    assert_eq!(is_right, Some(true), "open bug rebuilding-provider-lets-liars-hide");
+}

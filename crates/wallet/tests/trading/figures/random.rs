@@ -27,6 +27,8 @@ struct Game<D> {
     line: Line,
     honest: usize,
     is_down: [bool; PROVIDERS],
+    /// The honest provider may also be down, stuck, pruned or reported, and a pin may be false.
+    is_excusable: bool,
 }
 
 impl<D: FnMut(u32) -> u32> Game<D> {
@@ -38,7 +40,8 @@ impl<D: FnMut(u32) -> u32> Game<D> {
         let (mask, height) = ((self.draw)(1 << 30), self.world.height());
         let is_hit = move |height: u32| mask >> (height % 30) & 1 == 1;
         let own = self.trader.wallet.watched_scripts()[0];
-        let liar = match (self.draw)(11) {
+        // A liar that is unheard itself would make every total unsure.
+        let liar = match (self.draw)(if self.is_excusable { 4 } else { 11 }) {
             0 => Provider::hiding(),
             1 | 2 => Provider::lying(move |height, it| it.retain(|_| is_hit(height))),
             3 => Provider::lying(|_, it| it.retain(|entry| !Fingerprint::is_spend(entry.0))),
@@ -56,7 +59,10 @@ impl<D: FnMut(u32) -> u32> Game<D> {
     /// The honest provider is always heard, but may be slow, out of reach, late or without its index.
     fn hindered(&mut self) -> Provider {
         let height = self.world.height();
-        let provider = match (self.draw)(8) {
+        let provider = match (self.draw)(if self.is_excusable { 12 } else { 8 }) {
+            8 | 9 => Provider::pruned(1 + (self.draw)(height)),
+            10 => Provider::pruned_since(1 + (self.draw)(height)),
+            11 => Provider::frozen(&self.world, 1 + (self.draw)(height)),
             0 => failing(),
             1 => hanging(),
             2 => Provider { is_callable: false, ..Provider::honest() },
@@ -110,6 +116,11 @@ impl<D: FnMut(u32) -> u32> Game<D> {
                 let provider = self.liar();
                 self.replace(place, provider);
             }
+            8 if self.is_excusable && (self.draw)(2) == 0 => {
+                self.line.pin = self.line.providers[place].roots.first().copied();
+                self.line.pin.take_if(|pin| pin.first > 1);
+            }
+            8 if self.is_excusable => self.is_down[self.honest] ^= true,
             8 => self.is_down[place] ^= place != self.honest,
             9 => {
                 self.trader.restart(&self.world);
@@ -138,6 +149,7 @@ impl<D: FnMut(u32) -> u32> Game<D> {
     fn pass(&mut self, seconds: u32) {
         let (truth, shown, seed) =
             (Truth::of(&self.world, &self.trader), self.world.shown(), self.seed);
+        let is_excusable = self.is_excusable;
         for _ in 0..seconds {
             let heard = self.line.providers.iter_mut().zip(self.is_down).filter(|it| !it.1);
             heard.for_each(|(provider, _)| provider.heard_at = Some(self.line.now));
@@ -145,7 +157,9 @@ impl<D: FnMut(u32) -> u32> Game<D> {
                 let Ok(coin) = wallet.balance(&shown).map(|it| it.coin) else { return };
                 assert_eq!(shown.contains(coin.block), Some(true), "seed {seed}");
                 let held = truth.holdings(coin.block.height).1;
-                assert!(coin.total.is_none_or(|it| it == held), "seed {seed}: {held:?}, {coin:?}");
+                let is_excused = is_excusable && coin.unheard_providers > 0;
+                let is_right = coin.total.is_none_or(|it| it == held);
+                assert!(is_right || is_excused, "seed {seed}: {held:?}, {coin:?}");
             });
         }
     }
@@ -153,6 +167,15 @@ impl<D: FnMut(u32) -> u32> Game<D> {
 
 #[test]
 fn every_total_is_the_chains_among_drawn_liars_outages_forks_and_restarts() {
+    play(false);
+}
+
+#[test]
+fn every_wrong_total_is_called_unsure_whatever_excuses_the_honest_provider() {
+    play(true);
+}
+
+fn play(is_excusable: bool) {
     for seed in 0..seed_count() {
         let (mut draw, (world, trader, mut other)) = (draws(seed), market());
         let mut game = Game {
@@ -162,16 +185,18 @@ fn every_total_is_the_chains_among_drawn_liars_outages_forks_and_restarts() {
             line: Line::to([(); PROVIDERS].map(|()| Provider::honest())),
             honest: draw(PROVIDERS as u32) as usize,
             is_down: [false; PROVIDERS],
+            is_excusable,
             draw,
             world,
             trader,
         };
+        game.line.has_monitors = is_excusable;
         game.pass(1);
         for place in (0..PROVIDERS).filter(|&place| place != game.honest).collect::<Vec<_>>() {
             game.line.providers[place] = game.liar();
         }
         (0..30).for_each(|_| game.step());
-        game.is_down = [false; PROVIDERS];
+        (game.is_down, game.line.pin) = ([false; PROVIDERS], None);
         (0..PROVIDERS).for_each(|place| game.replace(place, Provider::honest()));
         let has_ended =
             (0..70).any(|_| (game.pass(10), is_current(&game.world, &mut game.trader)).1);
