@@ -68,7 +68,8 @@ One case [escapes them](bugs/pruned-liar-holds-long-search.md). A timer would en
 - The wallet forgot all searched links whenever it came to watch more keys, as it had forgotten filters. The next provider to return cost a whole search.
 - The wait before a short gap ran from when the provider first trailed, so the last 16 blocks of every slow search were read whole.
 - A false table with a hit in every block had 16 blocks fetched before the first convicted it. Only the oldest hit now gets one.
-- One wallet in 14 picks a provider that ignores it, and asking the next after 3 s made the slowest nap of a modelled day 5.1 s. The second is now asked after a second.
+- Asking a second provider only after 3 s cost one wallet in 14 that time, beside a provider that ignores it. It is now a second. The slowest nap of a modelled day stayed at 5.2 s all the same, since that node waited for its first relay.
+- After a fork the search asked for the new tables only once the ledger had changed branch. Fetching them beside it took the modelled p99 from 2.6 s to 1.4.
 
 A second reader, a model, then found three more.
 
