@@ -52,7 +52,7 @@ A cookie would have cost a backer its yes, since only the first sending counts. 
 The design dialled after 8 s while most providers were silent, and stretched the round. Then a provider whose UDP is closed has 2 s, unless every round with a lost majority lasts 16 s.
 The node dials after 2 s, which leaves a dial all of its 8 s. Only a host that has sent a cookie is spared until 8 s, because datagrams are known to reach it.
 
-The design also gave a dead provider only datagrams. One that came back with its UDP closed, and that relays hid, would then never be heard. A dial every 5 minutes was built, and taken out: such a provider then went unheard for 5.5 minutes, where 0.6.0 hears it within 55 s. So a dead provider is dialled as often as in 0.6.0, which is a calculated 5,000 dials a second from 200,000 nodes. A provider that returns still meets that crowd.
+The design also gave a dead provider only datagrams. One that came back with its UDP closed, and that relays hid, would then never be heard. A dial every 5 minutes was built, and taken out: such a provider then went unheard for 5.5 minutes, where 0.6.0 hears it within 55 s. So a dead provider is dialled as often as in 0.6.0, which is a calculated 5,000 dials a second from 200,000 nodes. [Those dials now follow an unanswered datagram](full-line.md#keeping-honest-crowds-below-the-line), so a provider that returns does not meet them.
 
 The cost is 1 s more at a start beside a provider that is down, unless the monitors report it, and up to 1 s more for a header that relays lack.
 

@@ -76,7 +76,7 @@ Every promise held in all of them.
   With `scale = 1` all 165 bought, and a provider sent up to 0.4 Mbit/s, which stands for about 360. So the demand is real. But the very first orders failed too, and a scaled cap makes each
   answer take 909 times as long. We have not separated the two causes.
 - **A dissenter draws the whole fleet.** In the first 40 s of its lie, the provider that dissents from every block was offered up to 1,570 Mbit/s, and the others under 70. After a reorganisation of 20 blocks, in a void run of a debug build,
-  it was offered 170 to 820 Mbit/s for three minutes, and blocks' base-coin totals took 48 s. That was not traced. The report's peak is of any provider, so read `load.json` before blaming the honest ones.
+  it was offered 170 to 820 Mbit/s for three minutes, and blocks' base-coin totals took 48 s. [Those were wallets' calls for addenda.](full-line.md#keeping-honest-crowds-below-the-line) The report's peak is of any provider, so read `load.json` before blaming the honest ones.
 
 ## With nonces by datagram
 

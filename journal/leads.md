@@ -35,7 +35,7 @@ Not tried: false proofs on real nodes, since the unchanged verifier accepts none
 
 These concern a provider's [overload](overload.md). They come from reading the code, and none is measured:
 
-- When a provider dies, every awake node dials it 15 to 17 s after its last heartbeat, and about five more times in the next half minute. Those dials are sparing, but they come in step.
+- When a provider dies, every awake node sends it a datagram 15 to 17 s after its last heartbeat, and dials it a second later. One that returns just then meets them in step.
 - The door knows nothing of the threads that answer lookups. If those are the limit, a provider greets callers whose lookups it then drops. It also goes on with queued calls whose callers have given up.
 - `dialler/outage.rs` adds 1.1 dials a second for a node that has no peer and hears no provider, unless a dial was hung up on or slowly refused. Through a proxy a hang-up reads as `Local`, so such a node keeps that pace.
 
@@ -126,4 +126,3 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 
 None of these has a test yet.
 
-- A maker that trades without a break dials for its questions, and so drains the gate that a poll's fallback and its visits for headers need. By the code, those can then wait 14 s after a failed dial, which is longer than a round. The test has 3 providers, whose dials cost less than those of 14.
