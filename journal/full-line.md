@@ -64,11 +64,28 @@ A provider whose heartbeats don't get out can't say that it is busy. The rule ha
 
 In the modelled wake, every node that woke in one span of 14 s waited 10 s for its tokens and 45 s for its total. We suspected the hung provider's line, the monitors' lines and the gate, and all were sound. Statements of the stopped provider reached the monitors as their relays woke,
 and a monitor timed a silence from the arrival of the last statement that was new to it. One that was signed within 3 s of the last now counts as having come then.
+The trace did not show which statement was new. A test shows the fault, and the next modelled wake had a p99 of 1.9 s in place of 45, in a build that also had fewer invitations.
 
 ## What scaled members hid
 
 With tables, an *idle* block took a real scaled fleet 5 s, and drew a million rescues. A provider sends its five members about 38 KB for a block, which takes 3 s at a scaled cap of 13 KB/s and 3 ms on the real line.
 Its invitations were not scaled either, so four a second stood for 3,600. The second is right to mend in the product, for any thin line. For the first, `scale_members = false` gives the members the real line.
+
+## The fleet's targets
+
+These have tables, four bad providers and three monitors. The real runs had unscaled members, and each full node behind its provider's line, with the scenarios' small blocks. **The lab marked all of their waits void:** 220 processes on six cores
+queue for 0.3 to 0.9 s at an ordinary block. That can only have lengthened the waits, but they are no verdict.
+
+| p99 in seconds, for both totals | Target | Modelled | Real, void |
+|---|---|---|---|
+| All wake within a minute, after 10 blocks | 5 | 1.9 | 3.1 |
+| The same after 30 | 10 | Not run | 5.6 |
+| A block meanwhile | 3 | 2.1 | 1.1 and 0.9 |
+| 1,250 orders a second | 15 | Not run | 6.7, and all bought |
+| A block meanwhile | 3 | Not run | 0.9 |
+| A reorganisation of 20 blocks | 5 | 4.2 | 6.4, of which 5.6 were queueing |
+
+With scaled members, a release build from before the changes to invitations and rescues took 14 and 15 s for the two wakes (void), and 8.2 and 5.6 s for their blocks (valid).
 
 ## Three times the fleet
 
