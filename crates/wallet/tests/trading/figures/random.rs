@@ -198,8 +198,12 @@ fn play(is_excusable: bool) {
         (0..30).for_each(|_| game.step());
         (game.is_down, game.line.pin) = ([false; PROVIDERS], None);
         (0..PROVIDERS).for_each(|place| game.replace(place, Provider::honest()));
-        let has_ended =
-            (0..70).any(|_| (game.pass(10), is_current(&game.world, &mut game.trader)).1);
+        let has_ended = (0..70).any(|_| {
+            game.pass(10);
+            // A provider that has called a block pruned is asked for it again only after some minutes.
+            let is_sure = game.trader.balance(&game.world).coin.unheard_providers == 0;
+            is_current(&game.world, &mut game.trader) && (is_sure || !is_excusable)
+        });
         assert!(has_ended, "seed {seed}: {:?}", game.trader.balance(&game.world).coin);
         Truth::of(&game.world, &game.trader).check_searched(&game.world, &mut game.trader);
     }
