@@ -29,3 +29,12 @@ If the known rows need more swaps than the order has, it waits for the rest of t
 
 ## Measurements
 
+In `lively-market`, two makers raise their prices by 0.01% each second, and new users read a preview for 3 s. These are single runs.
+
+| Build | Purchases that got their whole amount | p50 and p99, from the order |
+|---|---|---|
+| 9f4f2aee, 30 real nodes | 0 of 130 | |
+| With the tolerance, 30 real nodes, of which the makers did not yet shop | 120 of 120 | 0.96, 2.03 s |
+| The same, with 200 modelled nodes | 130 of 130 | 0.81, 1.60 s |
+
+Prices there only rise, so without a tolerance every purchase is refused. With eight small lots at the top of the book, an order for 5,000 KST got 400 before, and gets all of it in eight swaps.

@@ -56,3 +56,50 @@ A transaction whose coins are free costs one batch of `gettxout`, since the seco
 
 ## Measurements
 
+All are single runs of development builds, on four cores of a loaded machine. "Before" is 9f4f2aee.
+
+### A crowd
+
+| `scaled-orders`, real nodes | Bought | p50, p99 | Bytes for each order at one provider, in and out | Blocks' p50 |
+|---|---|---|---|---|
+| Before | 9 of 165 | Never | 5,400, and 9,300 on a full line | 2.2 s |
+| With ids and the rest, before the notes and before the index's tables. Void | 165 | 0.94, 8.3 s | 6,900 offered and 4,300 served; 3,500 | 2.3 s |
+| With the notes and the tables. Void | **90 of 165** | 12.7 s, never | 6,200 offered and 4,900 served; 5,200 | 9.8 s |
+| The same with `scale_members = false`. Void | 165 | 0.49, 4.0 s | 3,900; 3,600 | 1.3 s |
+
+The bytes are all that the provider had during the two minutes, divided by the orders. "Void" is the lab's verdict on the host's delays.
+
+**So the scenario as shipped misses its limit.** With scaled members, a block and its table reach them at 13 KB a second. The whole fleet then dials providers for each block, also before any order is placed, and is shed.
+The nodes' gates then held their calls for 1,200 s in all, and for none in the other two runs. The notes add to that, since their fixed cost at a provider is multiplied by 909 too. That share was not separated.
+Real members have the full line, so we take the last row for the product's. But an order does fail while its node's gate is shut, and the calls of its earlier tries stay queued.
+
+### One buyer
+
+| 40 real nodes: p50 and p99 | Before | After |
+|---|---|---|
+| Awake until bought, on a good day. Void | 0.52, 0.65 s | 0.24, 0.48 s |
+| A nap until bought, on a good day. Void | 1.72, 3.68 s | 1.41, 3.84 s |
+| Awake until bought, with six providers bad | 3.50, 4.09 s | 0.49, 0.76 s |
+| A nap until bought, with six bad | 5.60, 6.67 s | 2.64, 3.88 s |
+
+There were 15 or 16 purchases in each. The later runs also have the new index. A nap's tail is the wake's own: before, ready alone had a p99 of 2.8 s on the good day, and 3.7 s on the bad one.
+
+An earlier run with six bad had a p99 of 3.24 s, from one purchase before any swap was mined. Providers that lack older blocks refuse to say that there are no swaps, and those refusals probably kept the 250 ms from beginning. They now count.
+
+### Each change alone
+
+These are 80 modelled purchases among 100 nodes, with 2,000 offers and no bad provider. [A patch](attempts/order-switches.patch) for 8caa14c4 switches each change off.
+
+| Without | p50 | p99 | More bytes from a provider, for each purchase |
+|---|---|---|---|
+| Nothing | 0.24 s | 0.67 s | |
+| Ids, with padding in place of the listings | 0.28 s | 1.13 s | 5,800 |
+| The preview's answers for its order | 0.39 s | 1.26 s | 440 |
+| The word on the best offer | 0.32 s | 1.16 s | None |
+| Asking for swaps beside the shortlist | 0.33 s | 1.41 s | None |
+| Holding back the rest of the book | 0.24 s | 0.68 s | None |
+| All five | 0.56 s | 1.87 s | 12,200 |
+
+Holding back the book gained nothing that this run could show. Most of its nodes are relays, which have the book already.
+
+The model's buyer leaves after its purchase, so it makes no recheck, and no provider was busy. Those two changes are only calculated: a recheck costs a seventh of what it did, and nine of 14 busy providers are spared a submission.

@@ -6,4 +6,4 @@
 
 Every provider sent each buyer the same 32 listings, for the preview, for the order, and for each further try. Their answers about coins then came too late.
 
-**Fix.** A shortlist names its listings by their ids. [The journal](../order-cost.md) has the trace and the bytes.
+**Fix.** A shortlist names its listings by their ids. [The journal](../order-cost.md) has the trace and the bytes. It also says why that scenario still misses its limit while its providers' members are scaled.
