@@ -37,6 +37,7 @@ Liars gain nothing by the note, since staying at an old tip has always made them
 - **A note that ends must not end the date.** In drawn runs, liars named a new tip at each block, and gave it up too late for a poll. Each began a new claim, so none was ever old enough to count towards a bar.
 - **A claim is level with the block 2 under its date.** Liars otherwise proved a trailing tip at every second block, and held the node for the other with no count.
 - **A restart can lose a proved tip.** A dissent that had come before its block's header then had no side at all, and never expired. Its side now starts at that block's parent, with the tip's saved work.
+  For an unproven note it starts where the shown chain ends. Dating such a side as a claim was a wrong guess: the search broke it in 7 steps, and a second reader had a live chain with 31% of the work taken for dead.
 - **An outvoted lack raised the side.** The side was at first the parent of the lowest noted block, so it rose as notes were erased, and the node became unsynced again. [The search](explore.md) found that in 6 steps. Only a dissent sets that floor now.
 
 A miner chooses its header times, so the 100 blocks are a price in work and not in time. Blocks that were mined ahead and postdated spend the no at once, as 102 of them do against a proved tip.

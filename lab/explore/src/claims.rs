@@ -67,11 +67,10 @@ pub fn wrong_answer(rule: &Rule, node: &Node) -> Option<Claim> {
     let top = each(node.headers & tree.invalid).last()?;
     let objects = |it: &Provider| {
         // Only its headers could show that a side has over a twentieth of the work.
-        let is_dead =
-            it.signed.is_some_and(|tip| match it.placed == Some(tip) && !rule.is_unproven(it) {
-                true => is_dead_side(tree, tip, top),
-                false => tree.work(top) >= tree.work(tip) + EXPIRY.lead,
-            });
+        let is_dead = it.signed.is_some_and(|tip| match it.placed == Some(tip) {
+            true => is_dead_side(tree, tip, top),
+            false => tree.work(top) >= tree.work(tip) + EXPIRY.lead,
+        });
         let has_objected = it.marks & HAS_OBJECTED != 0 || it.heard_unproven.is_some();
         it.kind != Kind::Liar && (it.is_heard || has_objected) && !is_dead
     };

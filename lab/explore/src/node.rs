@@ -298,11 +298,6 @@ impl Rule {
         format!("{}headers {} | {state}", String::from_iter(providers), ends.join(" "))
     }
 
-    /// Whether the node has yet to turn this provider's unproven tip into lacks.
-    pub fn is_unproven(&self, provider: &Provider) -> bool {
-        self.notes.borrow()[provider.notes as usize].unproven.is_some()
-    }
-
     /// The blocks that the node has this provider's dissent from.
     pub fn dissents(&self, provider: &Provider) -> Blocks {
         let kept = self.notes.borrow();
@@ -352,8 +347,6 @@ impl Sitting<'_> {
             }
             it.claimed.take_if(|_| notes.is_empty());
         }
-        let lost = notes.unproven.filter(|it| self.node.headers & bit(tree.find(it.tip.hash)) == 0);
-        it.claimed = it.claimed.or(lost.map(|it| it.tip.height));
         let Some(tip) = it.signed.filter(|_| it.signed != it.placed) else { return };
         if it.has_spoken && it.is_heard && !has(Fault::UnprovenTipIsSilence) {
             notes.add_unproven(tree.id(tip), &self.branches[0]);

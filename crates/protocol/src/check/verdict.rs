@@ -463,11 +463,7 @@ impl<'a> Facts<'a> {
         let (lacked, kept) = match row.backed_height(branch) {
             Some(backed) => (backed + 1, kept.find(|(lacked, _)| lacked.height == backed + 1)),
             None => {
-                // A dissent may have come before its block's header, and a restart have lost the provider's tip.
-                let unsaved = || {
-                    let noted = row.notes.first_on(branch, 0).filter(|_| row.backs.is_none())?;
-                    row.work.and(Some((noted, Side::at(branch.ancestor(noted.height)?.parent()?))))
-                };
+                let unsaved = || self.unsaved_side(row, branch);
                 let (lacked, side) = kept.max_by_key(|(_, side)| side.work).or_else(unsaved)?;
                 // It may have moved on while the node lacked the headers of this branch.
                 let work = row.work.map_or(side.work, |work| work.max(side.work));
@@ -476,6 +472,16 @@ impl<'a> Facts<'a> {
         };
         let (lacked, tips) = (branch.ancestor(lacked)?, self.branches.iter().chain(row.backs));
         Some((lacked.id(), Side::find(lacked, tips, kept.map(|(_, side)| side))?))
+    }
+
+    /// The least side of a provider that was noted without the headers of `branch`, and whose proved tip a restart
+    /// has lost since. It starts under the noted block, or for an unproven note where the shown chain ends.
+    fn unsaved_side(&self, row: &Row, branch: &Chain) -> Option<(BlockId, Side)> {
+        row.work.filter(|_| row.backs.is_none())?;
+        let unproven = || Some(row.notes.unproven.and(branch.fork_point(self.shown))?.height() + 1);
+        let lacked = row.notes.first_on(branch, 0).map(|it| it.height).or_else(unproven)?;
+        let lacked = branch.ancestor(lacked)?;
+        Some((lacked.id(), Side::at(lacked.parent()?)))
     }
 
     /// The lowest near block under a dissent from `block` or an ancestor, or else `block` itself.

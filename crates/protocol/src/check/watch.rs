@@ -434,8 +434,7 @@ impl Watch {
         let height = claim.filter(|_| self.is_unplaced()).map(|it| it.block.height);
         let Some(objections) = &mut self.objections else { return };
         let (unix, unproven) = (now.unix.as_secs(), objections.notes.unproven.map(|it| it.tip));
-        let lost = unproven.filter(|it| tree.find(*it).is_none()).map(|it| it.height);
-        let first = height.filter(|_| !objections.notes.is_empty()).or(lost);
+        let first = height.filter(|_| !objections.notes.is_empty());
         objections.claim = objections.claim.or(first.map(|height| Claimed::new(height, unix)));
         if let Some(claimed) = &mut objections.claim {
             claimed.review(unix, height, unproven, |block| tree.find(block).is_some());

@@ -384,3 +384,31 @@ fn a_relayed_heartbeat_does_not_end_the_no_of_a_provider_that_a_split_has_taken(
         assert_shows_no_invalid_block(&mut bench);
     }
 }
+
+/// The valid chain has nearly a third of the invalid one's work, and the node has checked its headers.
+#[test]
+fn two_restarts_do_not_make_a_proved_side_dead() {
+    for was_unproven in [false, true] {
+        let mut bench = Bench::synced(5);
+        bench.fork("x", "a1", 160);
+        bench.fork("v", "a1", 49);
+        bench.providers[2..].iter_mut().for_each(|it| it.tip = "v50".into());
+        bench.providers[2..].iter_mut().for_each(|it| it.teases = was_unproven);
+        bench.providers[..2].iter_mut().for_each(|it| it.tip = "x161".into());
+        bench.sleep(400);
+        bench.wait(3);
+        for (script, id) in bench.providers.iter_mut().zip(0..) {
+            (script.mute, script.teases) = (id < 2, false);
+        }
+        bench.restart();
+        bench.wait(30);
+        assert_eq!(bench.shows(), Ok("v50"));
+        bench.providers.iter_mut().for_each(|script| script.mute = !script.mute);
+        bench.restart();
+        for _ in 0..70 {
+            bench.wait(1);
+            let is_shown = bench.shows().is_ok_and(|it| it.starts_with('x'));
+            assert!(!is_shown, "unproven at first: {was_unproven}");
+        }
+    }
+}
