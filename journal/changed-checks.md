@@ -707,3 +707,31 @@ A model that wrote none of it read the rules and most of the changed tests, and 
 | false-commitment-holds-long-search | Closed for a liar that shows everyone the same root. One that does not can now hold a night too |
 | silent-provider-costs-whole-blocks | Closed for blocks. Its two other costs are bounded, but nothing shows that they can't be less |
 | very-deep-fork-swamps-providers | Closed in the wallet's test. No fleet has been run |
+
+## Unproven tips, clocks, orders and the maintainer's keys
+
+A model that wrote none of them read these changes, and tried to refute each with a test. Real nodes then played `invalid-branch`, `liars` and `conflict`, 30 to a run, and every promise held. Those runs came before the mends below.
+
+| Claim about the vote | Verdict |
+|---|---|
+| No split ends an [unproven no](unproven-tips.md) | **Refuted, and mended.** One relayed heartbeat ended it. A split that cuts the call for headers and then lets a datagram through still does, which promise 3 states |
+| Only 100 new blocks spend that no | **Refuted, and reworded.** Postdated blocks that were mined before did so in 20 s. A split a second earlier needs only 3 blocks, so liars gain nothing |
+| [Every silent no expires](bugs/unproven-tip-never-expires.md) | **Refuted, and mended,** for a stale tip that a restart loses. About 200 mixes of tips, dissents and restarts then all expired |
+| The search's claim was loosened for that mend | **Refuted, and restored.** The search was right: two restarts made a proved, live side dead, and an invalid block was shown |
+| The wait for a certificate may count towards a poll's 10 s | **Refuted, and undone.** A block that came late in that wait got 7 s, and a provider that answered in 8 s lost its say |
+| [Slow dials](bugs/slow-dials-cannot-outvote-a-no.md) are a limit | **Refuted, and open.** The node shows the block in both worlds after 2 minutes. The test had stopped at 40 s |
+| [A split hides the honest chain's work](bugs/split-hides-agreed-tip.md#what-remains) | Upheld. The window of 1 to 2 s is the price of datagrams, where 0.6.0 had one round trip |
+| [A lone fast clock](bugs/lone-fast-provider-ages-new-block.md) and [most clocks fast](bugs/fast-providers-hold-slow-node.md) | Upheld, although 0.6.0 did better in the first one's ordinary world. One right clock beside two fast ones is not enough, and the pages now say so |
+| [A note that was never saved](bugs/read-only-disk-forgets-noes.md) | Upheld for a crash and a reboot. **Refuted, and mended,** for a node whose very first record could not be written |
+| The vote's other changed tests | As strict, apart from the expiry of an unproven side, which promise 3 states |
+
+| Other check | Verdict |
+|---|---|
+| The ration of a new block is judged by three swarms | As strict. Without the ration, all three waits were under 6 s and the test failed |
+| The scaled crowd grew from 500 to 600 after its test failed | Upheld, by reading. It tests that the lab's lines overflow, and its assertions are the same |
+| A swap is rechecked with every provider in turn | **Refuted, and mended.** Seven swaps each got the same two providers for good |
+| An order keeps to its preview's bound, and passes over lots that would leave it short | Upheld, by reading. Tests with a tolerance of 0 keep the old bound |
+| Busy providers get a transaction later, and notes hide taken offers | Weaker in timing, as their pages say. The allowance had lost its only test, which is back |
+| The wallet's tests of a refused child, a restore's addresses and cancellations | As strict, by reading |
+| `home-fleet` | Installs start beside the provider that omits again, and purchases overlap wakes |
+| [The maintainer's keys](root-keys.md#wrong-guesses) | A theft of both daily keys was undone beside `litecoind`, and a network of 0.6.0 was upgraded. Four slips of the hand were mended, and six checks gained tests |
