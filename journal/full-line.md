@@ -85,7 +85,8 @@ queue for 0.3 to 0.9 s at an ordinary block. That can only have lengthened the w
 | A block meanwhile | 3 | Not run | 0.9 |
 | A reorganisation of 20 blocks | 5 | 4.2 | 6.4, of which 5.6 were queueing |
 
-With scaled members, a release build from before the changes to invitations and rescues took 14 and 15 s for the two wakes (void), and 8.2 and 5.6 s for their blocks (valid).
+`scaled-wake` as it is shipped, with scaled members, took **8.5 s (valid)** where it had taken 27, and its blocks took 6.5 s (void). A provider was offered up to 281 Mbit/s. So it misses both targets.
+There, a release build from before the changes to invitations and rescues took 14 and 15 s for the two wakes (void), and 8.2 and 5.6 s for their blocks (valid).
 
 ## Three times the fleet
 
