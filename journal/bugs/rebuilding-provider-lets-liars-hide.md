@@ -11,10 +11,13 @@ A provider that was building its index signed no ledger hash and no commitment, 
 **The first fix.** The cure was taken out. In 0.6.0 such a provider keeps its say, and after some minutes a wallet reads the blocks whole.
 
 **Reopened.** [The search by tables](../search-by-tables.md) reads no gap of over 16 blocks whole. It goes on without a provider once two monitors report that its root has lacked the blocks for 45 s, which is true of an honest one that is building its index.
-The total is then wrong, though it is called unsure. One liar is enough if it alone offers the blocks. The first test kept passing only because it has no monitors.
+The total is then wrong, though it is called unsure. The last test kept passing only because it has no monitors.
 A short gap below such a root is skipped too, if the report comes before the wallet has read it, as on a metered line.
 
 **The choice.** A liar can sign what an honest builder does. So a wallet must read the blocks, or wait until the maintainer drops that provider, or go on without it. The first had the costs of [two](index-rebuild-sends-wallets-for-blocks.md) [bugs](rescan-beside-rebuild-reads-whole-past.md),
-and the second is [a third](returning-provider-holds-coin-total.md). Promise 1 now states the last as a limit, which 0.6.0 did not have.
+and the second is [a third](returning-provider-holds-coin-total.md). The product does the last, which 0.6.0 did not.
 
-**Left to try.** Monitors could call a provider lacking only while most of the roster sign one complete root. That would take a majority of liars again, as 0.6.0's other limits do unless providers are down.
+**Fixed in part.** One liar was enough if it alone offered the blocks. Monitors now call nobody lacking unless most of the roster sign a whole index, so it takes a majority of liars, or of liars and pruned providers.
+`crates/messages/tests/swarm/disputes.rs::nobody_is_lacking_while_most_providers_build_their_indexes` tests that. The wallet's tests model the monitors, and their model lacks this rule.
+
+**Left to do.** No wait should end for a provider that is heard and only lacks blocks. A provider with no root would then hold every gap of over 16 blocks, so wallets must first be able to read longer gaps from relays.

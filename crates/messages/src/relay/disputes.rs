@@ -171,7 +171,10 @@ impl Disputes {
             // A root that began lower would have peaks with which no other can be compared.
             (provider.is_pruned || newest.first == situation.floor).then_some(newest.block.height)
         };
-        let furthest = situation.providers.iter().filter_map(reach).max();
+        let reaches = Vec::from_iter(situation.providers.iter().filter_map(reach));
+        // While most are building their indexes, a minority of liars may be all that has the blocks.
+        let is_usual = reaches.len() * 2 > situation.providers.len();
+        let furthest = reaches.into_iter().max().filter(|_| is_usual);
         for provider in judged {
             let docket = self.dockets.entry(provider.key).or_default();
             docket.lacks.take_if(|(_, height)| reach(provider) >= furthest.min(Some(*height)));

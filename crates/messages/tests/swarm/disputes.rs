@@ -143,6 +143,19 @@ fn a_provider_whose_root_lacks_new_or_old_blocks_is_lacking_but_not_one_that_alw
 }
 
 #[test]
+fn nobody_is_lacking_while_most_providers_build_their_indexes() {
+    let (mut net, monitor) = watched(100);
+    net.sign(0, 99);
+    for builder in [1, 2] {
+        let partial = net.providers[builder].index.root(30, net.block(99)).unwrap();
+        net.providers[builder].roots = vec![partial];
+    }
+    assert_eq!(lacking_after(&mut net, monitor, 100), [0; 0]);
+    net.sign(1, 99);
+    assert_eq!(lacking_after(&mut net, monitor, 46), [2]);
+}
+
+#[test]
 fn relays_that_lie_to_a_monitor_make_no_honest_provider_unproved() {
     for (liars, conduct) in [(1, Conduct::Refuses), (1, Conduct::Silent), (13, Conduct::Silent)] {
         let mut net = Net::new(blocks(2_000, 5), 14);
