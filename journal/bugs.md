@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,058 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,25 +9,13 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| changed-ending-has-no-event | open | [changed-ending-has-no-event.md](bugs/changed-ending-has-no-event.md) | `crates/wallet/tests/trading/random_copies.rs::an_event_tells_of_an_item_that_changes_from_one_ending_to_another` |
-| ended-child-is-mined | open | [ended-child-is-mined.md](bugs/ended-child-is-mined.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_child_that_has_ended_is_never_mined` |
-| false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
-| fast-providers-hold-slow-node | open | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_is_enough_for_a_node_whose_own_is_slow` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
-| index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
-| lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
-| lone-fast-provider-ages-new-block | open | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::a_node_that_starts_beside_only_a_fast_provider_is_synced`, `crates/protocol/tests/rules/age.rs::providers_whose_clocks_are_fast_do_not_make_a_new_tip_old` |
-| pending-misfits-after-undone-cancellation | open | [pending-misfits-after-undone-cancellation.md](bugs/pending-misfits-after-undone-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations` |
-| pruned-helper-cannot-open-commitment | open | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
-| rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
-| returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
-| silent-provider-costs-whole-blocks | open | [silent-provider-costs-whole-blocks.md](bugs/silent-provider-costs-whole-blocks.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole` |
-| silent-provider-holds-older-coin | open | [silent-provider-holds-older-coin.md](bugs/silent-provider-holds-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total` |
-| slow-dials-cannot-outvote-a-no | open | [slow-dials-cannot-outvote-a-no.md](bugs/slow-dials-cannot-outvote-a-no.md) | `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial` |
-| split-hides-agreed-tip | open | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
+| liar-revives-older-coin | open | [liar-revives-older-coin.md](bugs/liar-revives-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::monitors_let_liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks`, `crates/wallet/tests/trading/figures/older.rs::liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks` |
+| liar-shows-monitors-another-index | open | [liar-shows-monitors-another-index.md](bugs/liar-shows-monitors-another-index.md) | `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_gives_monitors_no_root_and_wallets_a_false_one_holds_no_total`, `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_tells_only_monitors_that_it_is_pruned_holds_no_total` |
+| pruned-liar-holds-long-search | open | [pruned-liar-holds-long-search.md](bugs/pruned-liar-holds-long-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_liar_that_claims_to_be_pruned_holds_no_restore_by_tables_that_nobody_else_has` |
+| rebuilding-provider-lets-liars-hide | open | [rebuilding-provider-lets-liars-hide.md](bugs/rebuilding-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/monitored.rs::one_liar_hides_nothing_while_the_honest_providers_build_their_indexes`, `crates/wallet/tests/trading/figures/monitored.rs::a_metered_nap_is_read_whole_beside_an_honest_provider_that_has_begun_to_build_its_index`, `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index` |
+| slow-dials-cannot-outvote-a-no | open | [slow-dials-cannot-outvote-a-no.md](bugs/slow-dials-cannot-outvote-a-no.md) | `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow`, `crates/protocol/tests/rules/splits.rs::backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial`, `crates/protocol/tests/rules/splits.rs::backers_that_go_on_taking_turns_are_never_believed` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
-| unproven-tip-never-expires | open | [unproven-tip-never-expires.md](bugs/unproven-tip-never-expires.md) | `crates/protocol/tests/rules/noes.rs::half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each` |
-| very-deep-fork-swamps-providers | open | [very-deep-fork-swamps-providers.md](bugs/very-deep-fork-swamps-providers.md) | `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K11 | no fix possible | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
 | K13 | no fix possible | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_block_that_only_silent_providers_oppose_is_shown_as_uncertified_until_one_speaks` |
@@ -51,6 +39,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | fast-blocks-unsync-beside-honest-providers | no fix possible | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
 | fast-clock-waits-at-a-first-start | no fix possible | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
+| fast-providers-hold-slow-node | no fix possible | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_among_fast_ones_cannot_be_told_from_a_slow_liar_until_the_next_block` |
 | fourth-drop-ends-round | no fix possible | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_provider_that_hangs_up_before_each_drop_cuts_the_wait_short_only_from_the_fourth` |
 | read-only-disk-forgets-noes | no fix possible | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_mended_disk_passes_its_last_record_for_whole_only_once_the_marker_is_lost` |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
@@ -138,7 +127,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | N22 | fixed | [N22.md](bugs/N22.md) | `crates/node/src/net/quic/tests.rs::one_address_that_is_shed_keeps_only_itself_off_quic` |
 | N23 | fixed | [N23.md](bugs/N23.md) | `crates/protocol/src/net/directory/listings.rs::a_network_group_is_drawn_no_more_often_for_having_many_addresses` |
 | N28 | fixed | [N28.md](bugs/N28.md) | `crates/node/src/net/mapping/tests.rs::no_port_is_taken_that_would_outlive_a_crash_for_good` |
-| N29 | fixed | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited`, `crates/provider/tests/together/filters.rs::wallets_behind_a_relay_cost_a_provider_without_an_annex_one_question_for_a_block` |
+| N29 | fixed | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited`, `crates/provider/tests/together/tables.rs::wallets_behind_a_relay_do_not_visit_a_provider_without_an_annex` |
 | N3 | fixed | [N3.md](bugs/N3.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_dead_provider_holds_the_total_back_for_45_seconds_and_is_searched_when_it_returns` |
 | N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults/hosts.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
 | N33 | fixed | [N33.md](bugs/N33.md) | `crates/wallet/tests/trading/claims.rs::no_reorganisation_however_deep_overfills_a_quote`, `crates/wallet/tests/trading/making.rs::a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone` |
@@ -156,7 +145,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | adopted-offer-loses-its-price | fixed | [adopted-offer-loses-its-price.md](bugs/adopted-offer-loses-its-price.md) | `crates/wallet/tests/trading/preview_keys.rs::an_offer_keeps_its_price_when_another_copys_opening_is_mined` |
 | adopted-swap-loses-fee-in-fork | fixed | [adopted-swap-loses-fee-in-fork.md](bugs/adopted-swap-loses-fee-in-fork.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
 | adopted-version-adds-its-fee-to-the-price | fixed | [adopted-version-adds-its-fee-to-the-price.md](bugs/adopted-version-adds-its-fee-to-the-price.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
-| almost-lapsed-liar-holds-search | fixed | [almost-lapsed-liar-holds-search.md](bugs/almost-lapsed-liar-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_is_always_about_to_lapse_holds_no_search` |
+| almost-lapsed-liar-holds-search | fixed | [almost-lapsed-liar-holds-search.md](bugs/almost-lapsed-liar-holds-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_silent_provider_that_is_always_about_to_lapse_holds_no_search` |
 | altered-amount-keeps-offer-unlisted | fixed | [altered-amount-keeps-offer-unlisted.md](bugs/altered-amount-keeps-offer-unlisted.md) | `crates/market/tests/market/trading/faults/listings.rs::a_copy_with_another_amount_does_not_keep_providers_from_listing_an_offer` |
 | and-or-heading-is-refused | fixed | [and-or-heading-is-refused.md](bugs/and-or-heading-is-refused.md) | `crates/wallet/tests/trading/batches.rs::a_heading_with_and_or_allows_both_assets` |
 | archive-builds-on-false-release | fixed | [archive-builds-on-false-release.md](bugs/archive-builds-on-false-release.md) | `tests/snapshot.rs::a_node_builds_on_no_release_that_it_only_holds` |
@@ -178,7 +167,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
 | backup-in-new-folder-stops-first-start | fixed | [backup-in-new-folder-stops-first-start.md](bugs/backup-in-new-folder-stops-first-start.md) | `tests/operator/installed.rs::a_new_folder_that_holds_only_backups_joins_the_packages_network` |
-| backup-is-readable-without-passphrase | fixed | [backup-is-readable-without-passphrase.md](bugs/backup-is-readable-without-passphrase.md) | `crates/wallet/src/backup/mod.rs::without_its_passphrase_a_backup_shows_neither_history_nor_keys` |
+| backup-is-readable-without-passphrase | fixed | [backup-is-readable-without-passphrase.md](bugs/backup-is-readable-without-passphrase.md) | `crates/wallet/src/storage/backup/mod.rs::without_its_passphrase_a_backup_shows_neither_history_nor_keys` |
 | backup-to-latin1-folder-panics | fixed | [backup-to-latin1-folder-panics.md](bugs/backup-to-latin1-folder-panics.md) | `tests/market/seeds.rs::a_backup_is_written_under_a_name_that_is_not_utf8` |
 | bare-event-number-misses-events | fixed | [bare-event-number-misses-events.md](bugs/bare-event-number-misses-events.md) | `tests/market/providers.rs::a_disk_image_resumes_no_stream_after_an_event_that_it_has_lost` |
 | bare-key-is-changed-for-ever | fixed | [bare-key-is-changed-for-ever.md](bugs/bare-key-is-changed-for-ever.md) | `crates/wallet/tests/trading/repeats.rs::an_order_whose_preview_lacked_its_bare_key_is_placed_as_agreed` |
@@ -188,11 +177,12 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | batch-blanks-restored-amounts | fixed | [batch-blanks-restored-amounts.md](bugs/batch-blanks-restored-amounts.md) | `crates/wallet/tests/trading/batches.rs::two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
 | beaten-taker-pays-beside-a-fork | fixed | [beaten-taker-pays-beside-a-fork.md](bugs/beaten-taker-pays-beside-a-fork.md) | `crates/market/tests/market/live.rs::a_share_under_a_lowered_amount_conflicts_with_the_older_ones_that_could_use_it_up` |
+| beaten-version-hides-refusal | fixed | [beaten-version-hides-refusal.md](bugs/beaten-version-hides-refusal.md) | `crates/wallet/tests/trading/random_payments.rs::a_payment_shows_its_refused_version_that_was_mined_and_not_the_dearer_one_that_lost` |
 | bid-crosses-own-uncancelled-offer | fixed | [bid-crosses-own-uncancelled-offer.md](bugs/bid-crosses-own-uncancelled-offer.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_bid_is_compared_with_an_own_offer_whose_cancellation_providers_refuse` |
 | big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_or_restore` |
 | block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
-| book-checks-hold-up-searches | fixed | [book-checks-hold-up-searches.md](bugs/book-checks-hold-up-searches.md) | `crates/provider/tests/together/filters.rs::a_backlog_of_checks_for_books_holds_up_no_search` |
+| book-checks-hold-up-searches | fixed | [book-checks-hold-up-searches.md](bugs/book-checks-hold-up-searches.md) | `crates/provider/tests/together/tables.rs::a_backlog_of_checks_for_books_holds_up_no_search` |
 | book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults/listings.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
 | bot-reprices-owners-quote | fixed | [bot-reprices-owners-quote.md](bugs/bot-reprices-owners-quote.md) | `tests/market/trading.rs::the_example_bot_leaves_its_owners_quote_alone` |
 | bot-takes-deposit-for-purchase | fixed | [bot-takes-deposit-for-purchase.md](bugs/bot-takes-deposit-for-purchase.md) | `tests/market/trading.rs::the_example_bot_quotes_both_sides_and_earns_its_margin` |
@@ -241,6 +231,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | catch-up-fee-freezes-coin | fixed | [catch-up-fee-freezes-coin.md](bugs/catch-up-fee-freezes-coin.md) | `crates/wallet/tests/trading/fees.rs::no_payment_is_signed_whose_fee_for_its_parents_is_more_than_full_nodes_take` |
 | chained-order-is-refused-as-taken | fixed | [chained-order-is-refused-as-taken.md](bugs/chained-order-is-refused-as-taken.md) | `crates/provider/tests/rpc.rs::a_coin_whose_transaction_arrives_between_two_questions_is_not_taken_for_spent` |
 | change-forgets-the-least-part | fixed | [change-forgets-the-least-part.md](bugs/change-forgets-the-least-part.md) | `crates/wallet/tests/trading/changes.rs::a_change_keeps_the_least_part_and_is_always_announced` |
+| changed-ending-has-no-event | fixed | [changed-ending-has-no-event.md](bugs/changed-ending-has-no-event.md) | `crates/wallet/tests/trading/random_copies.rs::an_event_tells_of_an_item_that_changes_from_one_ending_to_another` |
 | changed-token-keeps-its-stream | fixed | [changed-token-keeps-its-stream.md](bugs/changed-token-keeps-its-stream.md) | `tests/operator/installed.rs::changing_the_token_ends_the_old_ones_event_streams` |
 | changing-splits-carry-a-block | fixed | [changing-splits-carry-a-block.md](bugs/changing-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::splits_that_leave_other_providers_each_time_carry_no_block`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch` |
 | changing-the-token-locks-out-stop | fixed | [changing-the-token-locks-out-stop.md](bugs/changing-the-token-locks-out-stop.md) | `tests/operator/installed.rs::deleting_the_tokens_file_changes_the_token_and_locks_no_command_out` |
@@ -258,8 +249,8 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | command-fails-just-after-wake | fixed | [command-fails-just-after-wake.md](bugs/command-fails-just-after-wake.md) | `tests/market/slips.rs::a_command_waits_for_a_node_that_has_just_woken_and_not_for_one_that_is_offline` |
 | command-revives-paused-quote | fixed | [command-revives-paused-quote.md](bugs/command-revives-paused-quote.md) | `tests/market/trading.rs::a_commands_unlocking_revives_no_quote` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
-| comment-is-taken-for-checksum | fixed | [comment-is-taken-for-checksum.md](bugs/comment-is-taken-for-checksum.md) | `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them` |
-| common-false-commitment-holds-search | fixed | [common-false-commitment-holds-search.md](bugs/common-false-commitment-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_that_most_providers_sign_holds_no_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::helpers_that_are_too_busy_to_open_their_own_commitment_are_waited_for` |
+| comment-is-taken-for-checksum | fixed | [comment-is-taken-for-checksum.md](bugs/comment-is-taken-for-checksum.md) | `crates/wallet/src/keys/descriptor.rs::descriptors_are_read_as_people_keep_them` |
+| common-false-commitment-holds-search | fixed | [common-false-commitment-holds-search.md](bugs/common-false-commitment-holds-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_false_commitment_that_most_providers_sign_holds_no_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::helpers_that_are_too_busy_to_open_their_own_commitment_are_waited_for` |
 | common-lead-hides-pause | fixed | [common-lead-hides-pause.md](bugs/common-lead-hides-pause.md) | `crates/protocol/tests/rules/pauses.rs::nor_one_that_was_alone_when_the_block_came` |
 | concurrent-takers-share-makers-change | fixed | [concurrent-takers-share-makers-change.md](bugs/concurrent-takers-share-makers-change.md) | `crates/market/tests/market/live.rs::takers_who_come_together_pay_different_keys` |
 | conflicted-key-is-still-mined | fixed | [conflicted-key-is-still-mined.md](bugs/conflicted-key-is-still-mined.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed` |
@@ -349,6 +340,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | empty-cell-turns-amount-into-decimals | fixed | [empty-cell-turns-amount-into-decimals.md](bugs/empty-cell-turns-amount-into-decimals.md) | `crates/wallet/tests/trading/batches.rs::an_empty_cell_never_turns_an_amount_into_decimals` |
 | empty-clearing-forgets-its-key | fixed | [empty-clearing-forgets-its-key.md](bugs/empty-clearing-forgets-its-key.md) | `crates/wallet/tests/trading/ladders.rs::the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder` |
 | empty-items-swell-answers | fixed | [empty-items-swell-answers.md](bugs/empty-items-swell-answers.md) | `crates/messages/src/bounded.rs::an_answer_with_more_empty_items_than_any_query_draws_is_not_decoded` |
+| ended-child-is-mined | fixed | [ended-child-is-mined.md](bugs/ended-child-is-mined.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_child_that_has_ended_is_never_mined` |
 | ended-order-returns-if-cancel-loses | fixed | [ended-order-returns-if-cancel-loses.md](bugs/ended-order-returns-if-cancel-loses.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_a_cancellation_ends_stays_ended_if_that_loses` |
 | ending-costs-more-than-previewed | fixed | [ending-costs-more-than-previewed.md](bugs/ending-costs-more-than-previewed.md) | `crates/wallet/tests/trading/endings.rs::an_offer_whose_ending_would_cost_more_than_agreed_is_refused` |
 | endings-hold-up-orders-after-start | fixed | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `crates/market/tests/market/trading/handover.rs::a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders` |
@@ -368,15 +360,17 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | failed-listing-undoes-put-back | fixed | [failed-listing-undoes-put-back.md](bugs/failed-listing-undoes-put-back.md) | `crates/store/tests/journal_put_back.rs::no_single_fault_in_the_first_write_undoes_the_choice` |
 | failed-orders-coin-spoils-a-split | fixed | [failed-orders-coin-spoils-a-split.md](bugs/failed-orders-coin-spoils-a-split.md) | `crates/wallet/tests/trading/preview_keys.rs::a_split_leaves_the_coin_of_a_failed_order_alone` |
 | failed-pin-replaces-snapshot | fixed | [failed-pin-replaces-snapshot.md](bugs/failed-pin-replaces-snapshot.md) | `tests/snapshot.rs::a_build_that_cannot_write_its_pin_leaves_the_earlier_snapshot` |
+| failed-preview-skips-price-check | fixed | [failed-preview-skips-price-check.md](bugs/failed-preview-skips-price-check.md) | `tests/market/slips.rs::yes_signs_no_trade_whose_price_was_never_checked` |
 | failed-roster-drop-takes-effect | fixed | [failed-roster-drop-takes-effect.md](bugs/failed-roster-drop-takes-effect.md) | `tests/operator/full_disk.rs::a_roster_that_the_node_spreads_but_cannot_save_goes_into_the_network_file` |
-| failing-helpers-interrupt-a-slow-one | fixed | [failing-helpers-interrupt-a-slow-one.md](bugs/failing-helpers-interrupt-a-slow-one.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers` |
+| failing-helpers-interrupt-a-slow-one | fixed | [failing-helpers-interrupt-a-slow-one.md](bugs/failing-helpers-interrupt-a-slow-one.md) | `crates/wallet/tests/trading/figures/liars.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers` |
+| false-commitment-holds-long-search | fixed | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | false-dissenter-holds-every-block | fixed | [false-dissenter-holds-every-block.md](bugs/false-dissenter-holds-every-block.md) | `lab/model/tests/bad_days.rs::a_provider_that_dissents_from_every_block_soon_delays_none` |
 | false-index-passes-every-check | fixed | [false-index-passes-every-check.md](bugs/false-index-passes-every-check.md) | `tests/snapshot.rs::verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | false-list-frees-failed-orders-coin | fixed | [false-list-frees-failed-orders-coin.md](bugs/false-list-frees-failed-orders-coin.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | false-monitors-hold-node-for-good | fixed | [false-monitors-hold-node-for-good.md](bugs/false-monitors-hold-node-for-good.md) | `crates/protocol/tests/rules/stale_minority.rs::two_false_monitors_hold_a_node_only_until_the_providers_next_block`, `crates/protocol/tests/rules/stale_minority.rs::a_quick_block_leaves_the_monitors_their_time_to_prove_a_report` |
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | false-release-own-hash | fixed | [false-release-own-hash.md](bugs/false-release-own-hash.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
-| false-unpruning-stops-all-signing | fixed | [false-unpruning-stops-all-signing.md](bugs/false-unpruning-stops-all-signing.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_false_claim_to_have_pruned_blocks_again_stops_no_signing`, `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_alone_claims_the_older_blocks_holds_no_restore`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_trickles_junk_holds_no_restore_and_fills_no_line` |
+| false-unpruning-stops-all-signing | fixed | [false-unpruning-stops-all-signing.md](bugs/false-unpruning-stops-all-signing.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_false_claim_to_have_pruned_blocks_again_stops_no_signing`, `crates/wallet/tests/trading/figures/pruned.rs::a_liar_that_alone_claims_the_older_blocks_holds_no_restore`, `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_tables_takes_a_bounded_share_of_the_line` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | far-behind-provider-is-never-searched | fixed | [far-behind-provider-is-never-searched.md](bugs/far-behind-provider-is-never-searched.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | far-coin-cannot-be-moved-in | fixed | [far-coin-cannot-be-moved-in.md](bugs/far-coin-cannot-be-moved-in.md) | `crates/wallet/tests/trading/reach.rs::a_migration_takes_its_previews_key_and_plain_coin_on_any_chain` |
@@ -391,17 +385,17 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | fill-shares-change-address | fixed | [fill-shares-change-address.md](bugs/fill-shares-change-address.md) | `crates/wallet/tests/trading/quotes.rs::a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile` |
 | fills-freeze-the-stock | fixed | [fills-freeze-the-stock.md](bugs/fills-freeze-the-stock.md) | `crates/market/tests/market/trading/stock.rs::six_takers_who_keep_ordering_get_120_fills_in_a_block` |
-| filter-test-fails-under-load | fixed | [filter-test-fails-under-load.md](bugs/filter-test-fails-under-load.md) | `crates/provider/tests/together/filters.rs::a_wallet_takes_filters_from_a_relay_that_has_them` |
-| finished-transactions-cannot-be-pasted | fixed | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `crates/wallet/src/outside/text.rs::psbts_are_read_as_people_keep_them` |
-| first-answer-hides-price-warning | fixed | [first-answer-hides-price-warning.md](bugs/first-answer-hides-price-warning.md) | `crates/node/src/market/proven_swaps.rs::providers_are_asked_for_swaps_again_while_any_is_unheard` |
+| filter-test-fails-under-load | fixed | [filter-test-fails-under-load.md](bugs/filter-test-fails-under-load.md) | `crates/provider/tests/together/tables.rs::a_wallet_takes_tables_from_a_relay_that_has_them` |
+| finished-transactions-cannot-be-pasted | fixed | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `crates/wallet/src/keys/psbts.rs::psbts_are_read_as_people_keep_them` |
+| first-answer-hides-price-warning | fixed | [first-answer-hides-price-warning.md](bugs/first-answer-hides-price-warning.md) | `crates/market/tests/market/trading/waits.rs::providers_are_asked_for_swaps_again_while_any_is_unheard` |
 | first-lap-restore-repeats-invoice | fixed | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
 | first-order-after-block-misses-quote | fixed | [first-order-after-block-misses-quote.md](bugs/first-order-after-block-misses-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent` |
 | first-packets-unacknowledged | fixed | [first-packets-unacknowledged.md](bugs/first-packets-unacknowledged.md) | `crates/node/src/net/quic/tests.rs::a_callees_first_reply_is_repeated_as_soon_as_later_ones` |
 | first-round-keeps-old-lists | fixed | [first-round-keeps-old-lists.md](bugs/first-round-keeps-old-lists.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | first-sync-discards-lookups | fixed | [first-sync-discards-lookups.md](bugs/first-sync-discards-lookups.md) | `crates/wallet/tests/trading/lookups.rs::a_wallet_that_has_never_been_synced_keeps_what_it_fetched_during_the_catch_up` |
 | fleet-that-wakes-together-takes-over-a-minute | fixed | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
-| flickering-claim-holds-long-search | fixed | [flickering-claim-holds-long-search.md](bugs/flickering-claim-holds-long-search.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search` |
-| flickering-commitment-holds-total | fixed | [flickering-commitment-holds-total.md](bugs/flickering-commitment-holds-total.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened` |
+| flickering-claim-holds-long-search | fixed | [flickering-claim-holds-long-search.md](bugs/flickering-claim-holds-long-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search` |
+| flickering-commitment-holds-total | fixed | [flickering-commitment-holds-total.md](bugs/flickering-commitment-holds-total.md) | `crates/wallet/tests/trading/figures/liars.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened` |
 | flood-test-fails-under-load | fixed | [flood-test-fails-under-load.md](bugs/flood-test-fails-under-load.md) | `crates/provider/tests/together/callers.rs::a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` |
 | folder-put-back-in-place-bricks-wallet | fixed | [folder-put-back-in-place-bricks-wallet.md](bugs/folder-put-back-in-place-bricks-wallet.md) | `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_opens_whole_and_the_newer_files_are_kept`, `crates/wallet/tests/old_folders.rs::a_folder_that_was_put_back_over_itself_opens_whole` |
 | follower-cancels-unasked | fixed | [follower-cancels-unasked.md](bugs/follower-cancels-unasked.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool` |
@@ -416,7 +410,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | fork-relists-withdrawn-quote | fixed | [fork-relists-withdrawn-quote.md](bugs/fork-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_sheet_that_a_fork_took_the_stake_from_does_not_return_with_it`, `crates/market/tests/market/trading/faults/listings.rs::a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake` |
 | fork-revives-stale-psbt | fixed | [fork-revives-stale-psbt.md](bugs/fork-revives-stale-psbt.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_pays_once_if_a_fork_frees_the_coin_of_its_stale_psbt` |
 | fork-revives-unvouched-entries | fixed | [fork-revives-unvouched-entries.md](bugs/fork-revives-unvouched-entries.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `crates/provider/tests/together/release/corrections.rs::a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis` |
-| fork-sends-every-wallet-to-a-dissenter | fixed | [fork-sends-every-wallet-to-a-dissenter.md](bugs/fork-sends-every-wallet-to-a-dissenter.md) | `crates/wallet/tests/trading/annexes.rs::a_fork_sends_no_running_wallet_to_a_dissenter_whose_addendum_the_swarm_has` |
+| fork-sends-every-wallet-to-a-dissenter | fixed | [fork-sends-every-wallet-to-a-dissenter.md](bugs/fork-sends-every-wallet-to-a-dissenter.md) | `crates/wallet/tests/trading/annexes.rs::a_fork_sends_no_running_wallet_to_a_dissenter_that_has_indexed_the_others_block` |
 | fork-under-signed-swap-costs-a-fee | fixed | [fork-under-signed-swap-costs-a-fee.md](bugs/fork-under-signed-swap-costs-a-fee.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_fork_that_lengthens_the_chain_under_a_signed_swap_costs_its_taker_nothing` |
 | fork-unlists-bid-on-moved-deposit | fixed | [fork-unlists-bid-on-moved-deposit.md](bugs/fork-unlists-bid-on-moved-deposit.md) | `crates/market/tests/market/trading/faults/listings.rs::a_bid_stays_listed_if_a_fork_moves_the_deposit_that_it_stands_on` |
 | forked-match-discards-ledger | fixed | [forked-match-discards-ledger.md](bugs/forked-match-discards-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_node_that_is_past_the_next_release_goes_on_from_its_own_snapshot` |
@@ -429,7 +423,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | frozen-loser-unsyncs-every-node | fixed | [frozen-loser-unsyncs-every-node.md](bugs/frozen-loser-unsyncs-every-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead` |
 | frozen-provider-holds-totals-six-blocks | fixed | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
 | frozen-provider-mutes-index-builder | fixed | [frozen-provider-mutes-index-builder.md](bugs/frozen-provider-mutes-index-builder.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_without_its_index_keeps_its_say_on_new_blocks` covers the wallets' side. The signer has no input left to test |
-| frozen-provider-starves-helper | fixed | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one` |
+| frozen-provider-starves-helper | fixed | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one` |
 | frozen-provider-turns-rejection-into-conflict | fixed | [frozen-provider-turns-rejection-into-conflict.md](bugs/frozen-provider-turns-rejection-into-conflict.md) | `crates/protocol/tests/rules/dissent.rs::dissents_from_a_later_block_do_not_revive_an_overruled_one` |
 | frozen-rejecter-keeps-node-synced | fixed | [frozen-rejecter-keeps-node-synced.md](bugs/frozen-rejecter-keeps-node-synced.md) | `crates/protocol/tests/rules/noes.rs::a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed` |
 | full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults/listings.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
@@ -472,6 +466,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | image-repeats-in-order-and-pays-twice | fixed | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
 | import-drops-second-label | fixed | [import-drops-second-label.md](bugs/import-drops-second-label.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | imported-token-label-names-coin-address | fixed | [imported-token-label-names-coin-address.md](bugs/imported-token-label-names-coin-address.md) | `crates/wallet/tests/trading/addresses.rs::a_payees_token_address_stays_one_through_an_export_of_the_labels` |
+| index-rebuild-sends-wallets-for-blocks | fixed | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | init-without-snapshot-keeps-old-one | fixed | [init-without-snapshot-keeps-old-one.md](bugs/init-without-snapshot-keeps-old-one.md) | `tests/operator/init.rs::a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one` |
 | install-renames-over-a-mapped-file | fixed | [install-renames-over-a-mapped-file.md](bugs/install-renames-over-a-mapped-file.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | invalidated-branch-hides-dead-ancestor | fixed | [invalidated-branch-hides-dead-ancestor.md](bugs/invalidated-branch-hides-dead-ancestor.md) | `tests/launch/replies.rs::a_branch_that_an_operator_has_invalidated_is_named_and_read_like_any_abandoned_one` |
@@ -496,13 +491,14 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | labelled-only-burns-other-kind | fixed | [labelled-only-burns-other-kind.md](bugs/labelled-only-burns-other-kind.md) | `crates/wallet/tests/trading/addresses.rs::payers_of_each_kind_in_turn_get_every_address_of_both_rings` |
 | ladder-crosses-larger-lot-unwarned | fixed | [ladder-crosses-larger-lot-unwarned.md](bugs/ladder-crosses-larger-lot-unwarned.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | lagging-provider-misses-false-proof | fixed | [lagging-provider-misses-false-proof.md](bugs/lagging-provider-misses-false-proof.md) | `crates/protocol/tests/rules/swarm/runs.rs::only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles` |
+| lapsing-provider-holds-coin-total | fixed | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
 | large-list-cannot-be-cancelled | fixed | [large-list-cannot-be-cancelled.md](bugs/large-list-cannot-be-cancelled.md) | `crates/wallet/tests/trading/list_fees.rs::the_largest_list_can_be_cancelled_at_any_rate_and_every_copy_knows_the_cancellation` |
 | large-mempool-hides-keyed-order | fixed | [large-mempool-hides-keyed-order.md](bugs/large-mempool-hides-keyed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
 | large-spend-leaves-offer-listed | fixed | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown`, `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | late-archive-lacks-older-blocks | fixed | [late-archive-lacks-older-blocks.md](bugs/late-archive-lacks-older-blocks.md) | `tests/operator/archives.rs::a_lite_node_that_becomes_an_archive_late_gets_the_older_blocks` |
-| late-commitment-doubles-liars-time | fixed | [late-commitment-doubles-liars-time.md](bugs/late-commitment-doubles-liars-time.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_commits_late_and_draws_out_its_hearing_holds_no_restore` |
+| late-commitment-doubles-liars-time | fixed | [late-commitment-doubles-liars-time.md](bugs/late-commitment-doubles-liars-time.md) | `crates/wallet/tests/trading/figures/liars.rs::a_liar_that_commits_late_and_draws_out_its_hearing_holds_no_restore` |
 | late-copy-calls-cancelled-offer-sold | fixed | [late-copy-calls-cancelled-offer-sold.md](bugs/late-copy-calls-cancelled-offer-sold.md) | `crates/wallet/tests/trading/random.rs::a_copy_whose_search_began_late_calls_no_cancelled_offer_sold` |
 | late-first-key-gets-short-wait | fixed | [late-first-key-gets-short-wait.md](bugs/late-first-key-gets-short-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | late-objection-undoes-shown-blocks | fixed | [late-objection-undoes-shown-blocks.md](bugs/late-objection-undoes-shown-blocks.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_by_naming_it_just_before_the_deadline` |
@@ -518,7 +514,6 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
 | liar-keeps-order-signing | fixed | [liar-keeps-order-signing.md](bugs/liar-keeps-order-signing.md) | `crates/market/tests/market/trading/losers.rs::one_provider_that_calls_a_winner_lost_gets_no_second_signature` |
-| liar-revives-older-coin | fixed | [liar-revives-older-coin.md](bugs/liar-revives-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks` |
 | liar-withholds-held-block | fixed | [liar-withholds-held-block.md](bugs/liar-withholds-held-block.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | library-misses-a-stop | fixed | [library-misses-a-stop.md](bugs/library-misses-a-stop.md) | `crates/provider/tests/together/following.rs::a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped` |
 | limit-bids-stall-the-maker | fixed | [limit-bids-stall-the-maker.md](bugs/limit-bids-stall-the-maker.md) | `crates/wallet/tests/trading/work.rs::limit_orders_on_one_coin_cost_their_number_plus_their_fills` |
@@ -532,8 +527,8 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | limit-preview-omits-fee-warning | fixed | [limit-preview-omits-fee-warning.md](bugs/limit-preview-omits-fee-warning.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_weighs_the_fees_of_its_lots` |
 | limit-preview-passes-waiting-funds | fixed | [limit-preview-passes-waiting-funds.md](bugs/limit-preview-passes-waiting-funds.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_preview_refuses_a_live_sale_whose_tokens_wait_for_a_block_as_its_order_does` |
 | limit-receipt-says-order-again | fixed | [limit-receipt-says-order-again.md](bugs/limit-receipt-says-order-again.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_reply_never_says_to_order_again_what_the_order_makes_up_for` |
-| link-reads-tokens-as-coin | fixed | [link-reads-tokens-as-coin.md](bugs/link-reads-tokens-as-coin.md) | `crates/wallet/src/link.rs::a_pasted_link_reads_like_a_clean_one` |
-| link-with-open-amount-is-refused | fixed | [link-with-open-amount-is-refused.md](bugs/link-with-open-amount-is-refused.md) | `crates/wallet/src/link.rs::a_payment_keeps_to_the_amount_of_its_link` |
+| link-reads-tokens-as-coin | fixed | [link-reads-tokens-as-coin.md](bugs/link-reads-tokens-as-coin.md) | `crates/wallet/src/intents/link.rs::a_pasted_link_reads_like_a_clean_one` |
+| link-with-open-amount-is-refused | fixed | [link-with-open-amount-is-refused.md](bugs/link-with-open-amount-is-refused.md) | `crates/wallet/src/intents/link.rs::a_payment_keeps_to_the_amount_of_its_link` |
 | list-drops-decimal-comma | fixed | [list-drops-decimal-comma.md](bugs/list-drops-decimal-comma.md) | `crates/wallet/tests/trading/batches.rs::a_decimal_comma_is_never_taken_for_a_separator` |
 | list-hides-payees-labels | fixed | [list-hides-payees-labels.md](bugs/list-hides-payees-labels.md) | `crates/wallet/tests/trading/labels.rs::a_list_shows_its_payees_labels` |
 | list-ignores-unit-in-heading | fixed | [list-ignores-unit-in-heading.md](bugs/list-ignores-unit-in-heading.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
@@ -548,13 +543,14 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | locked-upgrade-exports-old-descriptors | fixed | [locked-upgrade-exports-old-descriptors.md](bugs/locked-upgrade-exports-old-descriptors.md) | `tests/market/seeds.rs::an_earlier_releases_wallet_is_unlocked_before_its_descriptors_are_printed` |
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | lone-buyer-skips-cheapest-lots | fixed | [lone-buyer-skips-cheapest-lots.md](bugs/lone-buyer-skips-cheapest-lots.md) | `crates/market/tests/market/shortlists.rs::an_order_takes_every_one_of_the_cheapest_lots_whichever_it_draws` |
+| lone-fast-provider-ages-new-block | fixed | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
 | long-absence-lets-liar-undo-shown-past | fixed | [long-absence-lets-liar-undo-shown-past.md](bugs/long-absence-lets-liar-undo-shown-past.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_undoes_no_shown_block_after_an_absence_longer_than_the_headers_in_memory` |
 | long-branch-stops-header-sync | fixed | [long-branch-stops-header-sync.md](bugs/long-branch-stops-header-sync.md) | `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_whose_blocks_do_not_come_is_overtaken`, `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_is_overtaken_although_its_provider_dissents_and_the_others_were_absent` |
 | long-catch-up-slows-providers-headers | fixed | [long-catch-up-slows-providers-headers.md](bugs/long-catch-up-slows-providers-headers.md) | `crates/protocol/src/sync/presync.rs::only_a_rival_branch_lengthens_its_providers_pause` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | long-label-stops-import | fixed | [long-label-stops-import.md](bugs/long-label-stops-import.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | long-outage-restarts-a-round-too-soon | fixed | [long-outage-restarts-a-round-too-soon.md](bugs/long-outage-restarts-a-round-too-soon.md) | `crates/protocol/tests/rules/outages.rs::an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed` |
-| long-search-can-excuse-honest-provider | fixed | [long-search-can-excuse-honest-provider.md](bugs/long-search-can-excuse-honest-provider.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_stays_unknown_in_a_long_search_while_an_honest_provider_answers_no_step`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/hearings.rs::a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part`, `crates/wallet/tests/trading/figures/hearings.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_tries`, `crates/wallet/tests/trading/figures/unhelpful.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
+| long-search-can-excuse-honest-provider | fixed | [long-search-can-excuse-honest-provider.md](bugs/long-search-can-excuse-honest-provider.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_stays_unknown_while_the_honest_provider_fails_and_liars_give_no_block`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/unhelpful.rs::monitors_that_can_reach_a_provider_leave_it_its_say_in_a_wallet_that_cannot`, `crates/wallet/tests/trading/figures/unhelpful.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_root`, `crates/wallet/tests/trading/figures/pruned.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
 | loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
 | losing-batch-reads-unpaid | fixed | [losing-batch-reads-unpaid.md](bugs/losing-batch-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::the_copy_whose_chain_lost_does_not_call_paid_payees_unpaid` |
 | lost-backers-outvote-the-one-heard | fixed | [lost-backers-outvote-the-one-heard.md](bugs/lost-backers-outvote-the-one-heard.md) | `lab/model/tests/model.rs::backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears` |
@@ -590,16 +586,17 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | most-providers-reported-stuck | fixed | [most-providers-reported-stuck.md](bugs/most-providers-reported-stuck.md) | `crates/protocol/tests/rules/monitors.rs::a_report_that_calls_half_of_the_roster_stuck_counts_for_nothing` |
 | moved-endings-are-lost | fixed | [moved-endings-are-lost.md](bugs/moved-endings-are-lost.md) | `crates/provider/src/register.rs::files_that_are_copied_onto_another_folder_add_to_its_records` |
 | moves-within-wallet-look-alike | fixed | [moves-within-wallet-look-alike.md](bugs/moves-within-wallet-look-alike.md) | `crates/wallet/tests/trading/telling.rs::splits_merges_and_children_say_what_they_are_for` |
+| moving-price-refuses-default-order | fixed | [moving-price-refuses-default-order.md](bugs/moving-price-refuses-default-order.md) | `crates/market/tests/market/trading/tolerance.rs::a_default_order_goes_as_far_as_its_previews_bound_and_no_further` |
 | network-tests-fail-by-chance | fixed | [network-tests-fail-by-chance.md](bugs/network-tests-fail-by-chance.md) | None, since the faults were in the tests. Repeat `cargo test --test routers` and the runner's `line` tests on a saturated machine |
 | new-order-crosses-hidden-offer | fixed | [new-order-crosses-hidden-offer.md](bugs/new-order-crosses-hidden-offer.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_new_order_takes_the_offer_whose_accepted_purchase_was_cancelled` |
 | new-program-asks-for-its-own-release | fixed | [new-program-asks-for-its-own-release.md](bugs/new-program-asks-for-its-own-release.md) | `tests/operator/releases.rs::a_release_whose_signatures_came_from_other_nodes_counts_as_installed` |
 | new-provider-goes-unasked | fixed | [new-provider-goes-unasked.md](bugs/new-provider-goes-unasked.md) | `crates/provider/tests/together/release/signatures.rs::a_node_starts_from_a_signed_release_with_no_word_from_any_provider` |
 | new-provider-is-never-searched | fixed | [new-provider-is-never-searched.md](bugs/new-provider-is-never-searched.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid` |
 | new-provider-spins-on-proven-run | fixed | [new-provider-spins-on-proven-run.md](bugs/new-provider-spins-on-proven-run.md) | `crates/provider/tests/together/runs.rs::a_provider_that_is_not_in_the_roster_catches_up_past_a_proven_run` |
-| new-pruned-providers-open-false-gap | fixed | [new-pruned-providers-open-false-gap.md](bugs/new-pruned-providers-open-false-gap.md) | `crates/wallet/tests/trading/figures/hearings.rs::new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole` |
+| new-pruned-providers-open-false-gap | fixed | [new-pruned-providers-open-false-gap.md](bugs/new-pruned-providers-open-false-gap.md) | `crates/wallet/tests/trading/figures/pruned.rs::new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole` |
 | new-wallet-misses-blocks | fixed | [new-wallet-misses-blocks.md](bugs/new-wallet-misses-blocks.md) | `crates/provider/tests/together/wallet.rs::a_wallet_that_is_made_while_blocks_arrive_waits_for_no_search` |
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
-| newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_long_absence_is_read_whole_though_the_silent_provider_trailed_before_it` |
+| newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::one_quote_too_many_reads_paused` |
 | ninth-row-strands-limit-order | fixed | [ninth-row-strands-limit-order.md](bugs/ninth-row-strands-limit-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_with_more_than_eight_rows_does_what_its_preview_shows` |
@@ -676,7 +673,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | own-outage-reads-as-refusal | fixed | [own-outage-reads-as-refusal.md](bugs/own-outage-reads-as-refusal.md) | `crates/protocol/tests/rules/outages.rs::an_outage_is_not_taken_for_the_refusal_of_absent_providers_that_have_returned`, `crates/protocol/tests/rules/outages.rs::a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_still_waits_for_providers_that_were_absent` |
 | own-sold-lot-blocks-bids | fixed | [own-sold-lot-blocks-bids.md](bugs/own-sold-lot-blocks-bids.md) | `tests/market/crossing.rs::a_makers_own_offer_that_is_taken_does_not_block_its_bid` |
 | own-spare-reads-as-refusal | fixed | [own-spare-reads-as-refusal.md](bugs/own-spare-reads-as-refusal.md) | `crates/market/tests/market/trading/handover.rs::a_cancellation_does_not_read_as_refused_while_its_spare_is_in_the_mempool` |
-| padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_filters_is_asked_once` |
+| padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_tables_takes_a_bounded_share_of_the_line` |
 | page-cannot-cancel-locked-order | fixed | [page-cannot-cancel-locked-order.md](bugs/page-cannot-cancel-locked-order.md) | `tests/page/limit-orders.js`, "asks for the passphrase if a free cancellation needs it, and unlocks for that alone" |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | page-link-outlives-restart | fixed | [page-link-outlives-restart.md](bugs/page-link-outlives-restart.md) | `crates/node/src/api/tokens.rs::a_code_works_once_and_only_for_its_own_run_and_token`, `tests/operator/installed.rs::two_clicks_start_one_node_and_open_its_page_through_a_private_file` |
@@ -692,13 +689,14 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | paused-guest-keeps-old-block-recent | fixed | [paused-guest-keeps-old-block-recent.md](bugs/paused-guest-keeps-old-block-recent.md) | `crates/protocol/tests/rules/age.rs::a_pause_that_only_the_wall_clock_shows_does_not_keep_a_block_recent` |
 | paused-limit-order-has-no-banner | fixed | [paused-limit-order-has-no-banner.md](bugs/paused-limit-order-has-no-banner.md) | `tests/page/limit-orders.js`, and `crates/market/tests/market/trading/limit_orders.rs::a_rest_that_would_cross_a_row_waits_and_says_why` |
 | paused-terminal-freezes-node | fixed | [paused-terminal-freezes-node.md](bugs/paused-terminal-freezes-node.md) | `tests/operator/terminal.rs::a_node_whose_log_nobody_takes_follows_the_chain_and_stops_when_told` |
-| payees-address-cuts-psbt | fixed | [payees-address-cuts-psbt.md](bugs/payees-address-cuts-psbt.md) | `crates/wallet/src/outside/text.rs::a_payees_script_may_hold_the_bytes_that_a_psbt_starts_with` |
+| payees-address-cuts-psbt | fixed | [payees-address-cuts-psbt.md](bugs/payees-address-cuts-psbt.md) | `crates/wallet/src/keys/psbts.rs::a_payees_script_may_hold_the_bytes_that_a_psbt_starts_with` |
 | payees-deposit-replaces-lists-part | fixed | [payees-deposit-replaces-lists-part.md](bugs/payees-deposit-replaces-lists-part.md) | `crates/wallet/tests/trading/batches.rs::a_payees_deposit_is_no_version_of_the_next_part` |
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
 | pcp-nonce-is-lost-in-a-crash | fixed | [pcp-nonce-is-lost-in-a-crash.md](bugs/pcp-nonce-is-lost-in-a-crash.md) | `tests/routers/main.rs::mapping` |
 | pending-counts-unsent-cancellation | fixed | [pending-counts-unsent-cancellation.md](bugs/pending-counts-unsent-cancellation.md) | `crates/wallet/tests/trading/lost_cancellations.rs::pending_does_not_count_a_lost_cancellation_that_is_never_sent` |
 | pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
+| pending-misfits-after-undone-cancellation | fixed | [pending-misfits-after-undone-cancellation.md](bugs/pending-misfits-after-undone-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations` |
 | pinned-offer-cannot-be-cancelled | fixed | [pinned-offer-cannot-be-cancelled.md](bugs/pinned-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named` |
 | placed-ladder-reads-unplaced | fixed | [placed-ladder-reads-unplaced.md](bugs/placed-ladder-reads-unplaced.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
 | plain-serial-hides-mweb-payment | fixed | [plain-serial-hides-mweb-payment.md](bugs/plain-serial-hides-mweb-payment.md) | `crates/chain/src/block.rs::a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data` |
@@ -732,12 +730,13 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | pruned-backup-freezes-tokens | fixed | [pruned-backup-freezes-tokens.md](bugs/pruned-backup-freezes-tokens.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_coin_that_was_spent_in_pruned_blocks_ties_up_no_tokens` |
 | pruned-full-node-is-called-unreachable | fixed | [pruned-full-node-is-called-unreachable.md](bugs/pruned-full-node-is-called-unreachable.md) | `crates/provider/tests/together/following.rs::a_new_provider_beside_a_pruned_full_node_names_pruning` |
 | pruned-gap-hides-far-tokens | fixed | [pruned-gap-hides-far-tokens.md](bugs/pruned-gap-hides-far-tokens.md) | `crates/wallet/tests/trading/figures/pruned.rs::no_token_total_is_wrong_while_every_provider_has_pruned_the_missed_blocks` |
-| pruned-helpers-cannot-answer-for-silent-provider | fixed | [pruned-helpers-cannot-answer-for-silent-provider.md](bugs/pruned-helpers-cannot-answer-for-silent-provider.md) | `crates/wallet/tests/trading/figures/hearings.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part` |
-| pruned-helpers-cost-every-block | fixed | [pruned-helpers-cost-every-block.md](bugs/pruned-helpers-cost-every-block.md) | `crates/wallet/tests/trading/figures/hearings.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part` |
-| pruned-majority-excuses-busy-archive | fixed | [pruned-majority-excuses-busy-archive.md](bugs/pruned-majority-excuses-busy-archive.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_busy_provider_beside_pruned_ones_keeps_its_say_against_a_slow_liar` |
+| pruned-helper-cannot-open-commitment | fixed | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
+| pruned-helpers-cannot-answer-for-silent-provider | fixed | [pruned-helpers-cannot-answer-for-silent-provider.md](bugs/pruned-helpers-cannot-answer-for-silent-provider.md) | `crates/wallet/tests/trading/figures/pruned.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part` |
+| pruned-helpers-cost-every-block | fixed | [pruned-helpers-cost-every-block.md](bugs/pruned-helpers-cost-every-block.md) | `crates/wallet/tests/trading/figures/pruned.rs::pruned_helpers_answer_for_blocks_below_their_oldest_part` |
+| pruned-majority-excuses-busy-archive | fixed | [pruned-majority-excuses-busy-archive.md](bugs/pruned-majority-excuses-busy-archive.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_busy_provider_beside_pruned_ones_keeps_its_say_against_a_slow_liar` |
 | pruned-opening-drops-its-fee | fixed | [pruned-opening-drops-its-fee.md](bugs/pruned-opening-drops-its-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks` |
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
-| pruned-provider-is-chosen-as-helper | fixed | [pruned-provider-is-chosen-as-helper.md](bugs/pruned-provider-is-chosen-as-helper.md) | `crates/wallet/tests/trading/figures/hearings.rs::no_helper_is_asked_about_blocks_that_it_has_pruned` |
+| pruned-provider-is-chosen-as-helper | fixed | [pruned-provider-is-chosen-as-helper.md](bugs/pruned-provider-is-chosen-as-helper.md) | `crates/wallet/tests/trading/figures/pruned.rs::no_pruned_provider_is_needed_for_the_blocks_that_it_lacks` |
 | pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_has_its_tokens_and_can_move_in_those_outside_the_ring` |
 | psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
 | purchase-puts-tokens-on-coin-change | fixed | [purchase-puts-tokens-on-coin-change.md](bugs/purchase-puts-tokens-on-coin-change.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
@@ -765,9 +764,8 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | raised-cancellation-keeps-cheap-spare | fixed | [raised-cancellation-keeps-cheap-spare.md](bugs/raised-cancellation-keeps-cheap-spare.md) | `crates/provider/src/endings.rs::only_a_dearer_ending_takes_the_place_of_one_with_its_time` |
 | read-only-disk-verifies-withdrawn-release | fixed | [read-only-disk-verifies-withdrawn-release.md](bugs/read-only-disk-verifies-withdrawn-release.md) | `tests/operator/downloads.rs::a_withdrawal_counts_although_the_disk_refused_its_notice` |
 | read-only-old-folder-gives-no-words | fixed | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `crates/provider/tests/together/release/corrections.rs::a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it` |
-| rebuilding-provider-lets-liars-hide | fixed | [rebuilding-provider-lets-liars-hide.md](bugs/rebuilding-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index` |
 | rebuilt-provider-loses-say-on-new-blocks | fixed | [rebuilt-provider-loses-say-on-new-blocks.md](bugs/rebuilt-provider-loses-say-on-new-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_without_its_index_keeps_its_say_on_new_blocks` |
-| rebuilt-table-revives-old-branch | fixed | [rebuilt-table-revives-old-branch.md](bugs/rebuilt-table-revives-old-branch.md) | `crates/store/tests/store/orphans.rs::a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it`, `crates/store/tests/store/orphans.rs::a_late_snapshot_of_a_branch_that_was_left_removes_no_table_in_use` |
+| rebuilt-table-revives-old-branch | fixed | [rebuilt-table-revives-old-branch.md](bugs/rebuilt-table-revives-old-branch.md) | `crates/store/tests/store/orphans.rs::a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it`, `crates/store/tests/store/orphans.rs::a_late_snapshot_of_a_branch_that_was_left_removes_no_table_in_use`, `crates/store/tests/store/orphans.rs::nor_does_a_disk_that_fails_while_the_new_snapshot_is_written` |
 | recanted-majority-spends-its-own-noes | fixed | [recanted-majority-spends-its-own-noes.md](bugs/recanted-majority-spends-its-own-noes.md) | `crates/protocol/tests/rules/noes.rs::a_majority_that_recants_one_by_one_has_not_outvoted_its_own_noes` |
 | receipts-total-omits-cancellation-fee | fixed | [receipts-total-omits-cancellation-fee.md](bugs/receipts-total-omits-cancellation-fee.md) | `tests/page/figures.js`, "counts a cancellation in the fees of a list" and "counts a child in the fees of a list" |
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
@@ -816,13 +814,15 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | reported-lag-hides-older-deposit | fixed | [reported-lag-hides-older-deposit.md](bugs/reported-lag-hides-older-deposit.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_that_is_reported_behind_keeps_its_time_for_the_blocks_that_it_has`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
 | repriced-ladder-swells-wallet | fixed | [repriced-ladder-swells-wallet.md](bugs/repriced-ladder-swells-wallet.md) | `crates/wallet/tests/trading/compaction.rs::repricing_stops_swelling_the_files_and_a_mirror_of_the_folder_opens_the_newest` |
 | reproduce-ignores-the-proxy | fixed | [reproduce-ignores-the-proxy.md](bugs/reproduce-ignores-the-proxy.md) | `tests/operator/main.rs::the_replay_of_a_release_dials_only_the_proxy_that_the_settings_name` |
+| resaved-amounts-outlive-revocation | fixed | [resaved-amounts-outlive-revocation.md](bugs/resaved-amounts-outlive-revocation.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_the_last_release_saved_anew_after_a_revocation_are_only_claims`, `crates/wallet/tests/trading/revoked.rs::a_replay_proves_again_what_a_revocation_had_made_a_claim` |
+| rescan-beside-rebuild-reads-whole-past | fixed | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | reserve-cancel-refuses-its-own-preview | fixed | [reserve-cancel-refuses-its-own-preview.md](bugs/reserve-cancel-refuses-its-own-preview.md) | `crates/wallet/tests/trading/reserves.rs::a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview` |
 | reserves-cannot-cancel-unmined-order | fixed | [reserves-cannot-cancel-unmined-order.md](bugs/reserves-cannot-cancel-unmined-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::in_a_fee_spike_each_lot_that_no_coin_can_pay_for_is_cancelled_with_its_whole_reserve` |
 | resigned-lists-cancel-hides-stopped-part | fixed | [resigned-lists-cancel-hides-stopped-part.md](bugs/resigned-lists-cancel-hides-stopped-part.md) | `crates/wallet/tests/trading/list_fees.rs::cancelling_a_part_of_a_list_that_was_signed_anew_names_the_later_parts_as_stopped` |
 | rest-crosses-row-of-refused-swap | fixed | [rest-crosses-row-of-refused-swap.md](bugs/rest-crosses-row-of-refused-swap.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_the_row_of_a_swap_that_providers_have_refused_since` |
 | restart-calls-invalid-block-verified | fixed | [restart-calls-invalid-block-verified.md](bugs/restart-calls-invalid-block-verified.md) | `crates/provider/tests/together/following.rs::a_restart_calls_no_block_verified_that_has_won_no_vote` |
 | restart-cancels-returned-quote | fixed | [restart-cancels-returned-quote.md](bugs/restart-cancels-returned-quote.md) | `crates/wallet/tests/trading/quotes.rs::a_restart_keeps_the_item_of_a_quote_that_a_refused_fill_has_brought_back` |
-| restart-ends-tokens-wait-for-slow-archive | fixed | [restart-ends-tokens-wait-for-slow-archive.md](bugs/restart-ends-tokens-wait-for-slow-archive.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
+| restart-ends-tokens-wait-for-slow-archive | fixed | [restart-ends-tokens-wait-for-slow-archive.md](bugs/restart-ends-tokens-wait-for-slow-archive.md) | `crates/wallet/tests/trading/figures/pruned.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
 | restart-hides-refusal-from-cancel | fixed | [restart-hides-refusal-from-cancel.md](bugs/restart-hides-refusal-from-cancel.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_just_after_a_start_reaches_a_refused_purchase` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
 | restart-inflates-lead | fixed | [restart-inflates-lead.md](bugs/restart-inflates-lead.md) | `crates/protocol/tests/rules/rivals.rs::no_restart_lengthens_a_lead` |
@@ -862,6 +862,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | returned-quote-crosses-own-bid | fixed | [returned-quote-crosses-own-bid.md](bugs/returned-quote-crosses-own-bid.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid` |
 | returned-quote-takes-another-items-time | fixed | [returned-quote-takes-another-items-time.md](bugs/returned-quote-takes-another-items-time.md) | `crates/wallet/tests/trading/quotes.rs::a_quote_that_a_refused_fill_has_brought_back_has_the_time_of_its_listing` |
 | returning-provider-ends-quotes | fixed | [returning-provider-ends-quotes.md](bugs/returning-provider-ends-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
+| returning-provider-holds-coin-total | fixed | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
 | returning-providers-abstain-on-every-block | fixed | [returning-providers-abstain-on-every-block.md](bugs/returning-providers-abstain-on-every-block.md) | `crates/protocol/tests/rules/noes.rs::absent_providers_that_return_with_a_new_block_do_not_abstain_while_its_header_comes` |
 | returning-relay-forgets-restaking-sheet | fixed | [returning-relay-forgets-restaking-sheet.md](bugs/returning-relay-forgets-restaking-sheet.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them` |
 | reused-address-goes-by-height | fixed | [reused-address-goes-by-height.md](bugs/reused-address-goes-by-height.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](one-payer-per-address.md) any more |
@@ -904,11 +905,12 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | second-taking-key-reads-reused | fixed | [second-taking-key-reads-reused.md](bugs/second-taking-key-reads-reused.md) | `crates/wallet/tests/trading/orders.rs::the_key_of_an_offers_second_taking_holds_at_any_fee_rate` |
 | shared-stock-shows-false-depth | fixed | [shared-stock-shows-false-depth.md](bugs/shared-stock-shows-false-depth.md) | `crates/market/tests/market/trading/faults/listings.rs::quotes_that_share_a_stock_show_it_once_and_trade_what_their_preview_showed` |
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
-| short-link-is-called-too-long | fixed | [short-link-is-called-too-long.md](bugs/short-link-is-called-too-long.md) | `crates/wallet/src/link.rs::a_pasted_link_reads_like_a_clean_one`, `a_link_that_could_pay_the_wrong_thing_is_refused` |
+| short-link-is-called-too-long | fixed | [short-link-is-called-too-long.md](bugs/short-link-is-called-too-long.md) | `crates/wallet/src/intents/link.rs::a_pasted_link_reads_like_a_clean_one`, `a_link_that_could_pay_the_wrong_thing_is_refused` |
 | shorter-fork-leaves-dead-deposit-final | fixed | [shorter-fork-leaves-dead-deposit-final.md](bugs/shorter-fork-leaves-dead-deposit-final.md) | `crates/wallet/tests/trading/figures/shorter_forks.rs::a_shorter_fork_takes_its_deposit_out_of_the_history` |
 | shorter-fork-stops-every-search | fixed | [shorter-fork-stops-every-search.md](bugs/shorter-fork-stops-every-search.md) | `crates/provider/src/index/tests.rs::the_index_is_whole_after_forks_that_are_longer_or_shorter` |
 | shorter-heavier-deep-fork | fixed | [shorter-heavier-deep-fork.md](bugs/shorter-heavier-deep-fork.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
 | shortfall-blames-offers | fixed | [shortfall-blames-offers.md](bugs/shortfall-blames-offers.md) | `crates/wallet/tests/trading/telling.rs::a_shortfall_names_only_what_really_holds_funds` |
+| shortlists-fill-providers-lines | fixed | [shortlists-fill-providers-lines.md](bugs/shortlists-fill-providers-lines.md) | `crates/market/tests/market/shortlists.rs::a_preview_and_its_order_ask_providers_once_and_get_each_listing_once_at_most` |
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
 | signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
 | signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
@@ -916,12 +918,14 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | signer-sent-order-is-half-recorded | fixed | [signer-sent-order-is-half-recorded.md](bugs/signer-sent-order-is-half-recorded.md) | `crates/wallet/tests/trading/watching.rs::an_order_that_its_signer_has_sent_is_recorded_like_any_other` |
 | signers-old-transaction-lacks-its-key | fixed | [signers-old-transaction-lacks-its-key.md](bugs/signers-old-transaction-lacks-its-key.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_gives_the_item_of_a_signers_transaction_that_was_never_tied_to_it` |
 | silent-dissenters-are-forgotten | fixed | [silent-dissenters-are-forgotten.md](bugs/silent-dissenters-are-forgotten.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::one_no_holds_a_minoritys_block_until_two_lie_on_it` |
-| silent-liar-delays-restored-tokens | fixed | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens` |
-| silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers` |
+| silent-liar-delays-restored-tokens | fixed | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/liars.rs::a_silent_provider_with_a_false_commitment_delays_no_restored_tokens` |
+| silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/liars.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers` |
 | silent-outage-uses-up-a-round | fixed | [silent-outage-uses-up-a-round.md](bugs/silent-outage-uses-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_firewall_that_swallows_dials_lets_no_minority_carry_a_block` |
+| silent-provider-costs-whole-blocks | fixed | [silent-provider-costs-whole-blocks.md](bugs/silent-provider-costs-whole-blocks.md) | `crates/wallet/tests/trading/figures/short_gaps.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole` |
+| silent-provider-holds-older-coin | fixed | [silent-provider-holds-older-coin.md](bugs/silent-provider-holds-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total` |
 | sleep-leaves-list-half-paid | fixed | [sleep-leaves-list-half-paid.md](bugs/sleep-leaves-list-half-paid.md) | `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync` and `a_restore_that_finds_only_the_start_of_a_list_says_how_to_pay_the_rest_once` |
 | sleep-or-restart-forgets-dissents | fixed | [sleep-or-restart-forgets-dissents.md](bugs/sleep-or-restart-forgets-dissents.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::a_providers_later_word_ends_its_no_and_an_earlier_one_does_not`, `crates/node/src/driver/votes.rs::a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete` |
-| sleep-uses-up-providers-patience | fixed | [sleep-uses-up-providers-patience.md](bugs/sleep-uses-up-providers-patience.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_sleep_uses_up_none_of_a_providers_time` |
+| sleep-uses-up-providers-patience | fixed | [sleep-uses-up-providers-patience.md](bugs/sleep-uses-up-providers-patience.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_sleep_uses_up_none_of_a_providers_time` |
 | sleeping-makers-fail-purchase | fixed | [sleeping-makers-fail-purchase.md](bugs/sleeping-makers-fail-purchase.md) | `crates/market/tests/market/trading/faults/silence.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left` |
 | sleeping-makers-use-up-first-order | fixed | [sleeping-makers-use-up-first-order.md](bugs/sleeping-makers-use-up-first-order.md) | `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers` |
 | slow-disk-cuts-maker-off | fixed | [slow-disk-cuts-maker-off.md](bugs/slow-disk-cuts-maker-off.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_maker_whose_calls_leave_late_can_be_traded_with` |
@@ -929,20 +933,22 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | slow-full-node-stalls-provider | fixed | [slow-full-node-stalls-provider.md](bugs/slow-full-node-stalls-provider.md) | `crates/protocol/tests/rules/signing.rs::a_provider_waits_for_its_full_nodes_headers_longer_than_for_a_strangers` |
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | slow-heavier-branch-is-never-fetched | fixed | [slow-heavier-branch-is-never-fetched.md](bugs/slow-heavier-branch-is-never-fetched.md) | `crates/protocol/tests/rules/deep_forks.rs::one_provider_proves_a_branch_that_is_lighter_for_thousands_of_blocks` |
-| slow-helper-keeps-a-long-search | fixed | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one`, `crates/wallet/tests/trading/figures/hearings.rs::a_slow_helper_gives_way_to_a_quick_one` |
+| slow-helper-keeps-a-long-search | fixed | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_slow_helper_gives_way_to_a_quick_one` |
 | slow-liar-keeps-clock-offset | fixed | [slow-liar-keeps-clock-offset.md](bugs/slow-liar-keeps-clock-offset.md) | `crates/protocol/tests/rules/age.rs::one_slow_liar_keeps_no_offset_by_which_to_pass_off_an_old_tip_later` |
 | slow-maker-lets-rest-cross | fixed | [slow-maker-lets-rest-cross.md](bugs/slow-maker-lets-rest-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_a_maker_that_has_missed_a_call` |
-| slow-provider-signs-short-digest | fixed | [slow-provider-signs-short-digest.md](bugs/slow-provider-signs-short-digest.md) | `crates/provider/tests/together/filters.rs::a_provider_with_a_slow_full_node_signs_the_same_digest_as_another` |
+| slow-provider-signs-short-digest | fixed | [slow-provider-signs-short-digest.md](bugs/slow-provider-signs-short-digest.md) | `crates/provider/tests/together/roots.rs::a_provider_with_a_slow_full_node_signs_the_same_root_as_another` |
 | slow-resolver-keeps-node-unsynced | fixed | [slow-resolver-keeps-node-unsynced.md](bugs/slow-resolver-keeps-node-unsynced.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
 | slow-start-overshoots | fixed | [slow-start-overshoots.md](bugs/slow-start-overshoots.md) | `crates/node/src/net/quic/tests.rs::random_loss_costs_a_download_little_and_the_line_is_not_flooded` |
 | slow-streams-fill-memory | fixed | [slow-streams-fill-memory.md](bugs/slow-streams-fill-memory.md) | `crates/wallet/tests/trading/work.rs::a_stream_that_is_far_behind_gets_every_event_a_few_at_a_time` |
+| small-lots-cut-market-order | fixed | [small-lots-cut-market-order.md](bugs/small-lots-cut-market-order.md) | `crates/market/tests/market/shortlists.rs::small_lots_at_the_top_of_the_book_leave_an_order_the_swaps_to_finish` |
 | small-rows-hide-crossed-bid | fixed | [small-rows-hide-crossed-bid.md](bugs/small-rows-hide-crossed-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_ladder_of_small_bids_hides_a_large_one_from_a_new_ask` |
 | snapshot-after-damage-is-lost | fixed | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash`, `crates/store/tests/store/damage.rs::a_snapshot_that_the_store_goes_back_to_has_no_unread_damage` |
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spaced-heading-skips-unit-check | fixed | [spaced-heading-skips-unit-check.md](bugs/spaced-heading-skips-unit-check.md) | `crates/wallet/tests/trading/batches.rs::a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | spike-moves-order-to-dearer-row | fixed | [spike-moves-order-to-dearer-row.md](bugs/spike-moves-order-to-dearer-row.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_whose_swaps_a_fee_spike_has_dropped_takes_no_dearer_row` |
+| split-hides-agreed-tip | fixed | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
 | split-hides-answered-tips | fixed | [split-hides-answered-tips.md](bugs/split-hides-answered-tips.md) | `crates/protocol/tests/rules/unproven.rs::a_split_just_after_the_answers_to_a_tip_round_does_not_hide_their_tips` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | spoilt-ending-keeps-offer-open | fixed | [spoilt-ending-keeps-offer-open.md](bugs/spoilt-ending-keeps-offer-open.md) | `crates/wallet/tests/trading/endings.rs::no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach` |
@@ -991,6 +997,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | swap-with-removed-version-is-never-sent | fixed | [swap-with-removed-version-is-never-sent.md](bugs/swap-with-removed-version-is-never-sent.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_ends_although_a_fork_has_removed_its_unsigned_version` |
 | sweeps-key-stays-undecided | fixed | [sweeps-key-stays-undecided.md](bugs/sweeps-key-stays-undecided.md) | `crates/wallet/tests/trading/preview_keys.rs::a_sweep_and_a_merge_spend_their_keys_coin_at_any_fee_rate` |
 | synced-node-verifies-withdrawn-release | fixed | [synced-node-verifies-withdrawn-release.md](bugs/synced-node-verifies-withdrawn-release.md) | `tests/operator/downloads.rs::a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good` |
+| taken-fee-coin-holds-cancellation | fixed | [taken-fee-coin-holds-cancellation.md](bugs/taken-fee-coin-holds-cancellation.md) | `crates/wallet/tests/trading/sparing.rs::a_cancellation_whose_coin_another_copy_has_taken_is_signed_anew_from_the_next_coin` |
 | taken-offer-blocks-bids | fixed | [taken-offer-blocks-bids.md](bugs/taken-offer-blocks-bids.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | taker-behind-calls-swap-void | fixed | [taker-behind-calls-swap-void.md](bugs/taker-behind-calls-swap-void.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it` |
 | taker-crashes-maker | fixed | [taker-crashes-maker.md](bugs/taker-crashes-maker.md) | `crates/wallet/tests/trading/claims.rs::a_maker_refuses_a_coin_whose_claimed_value_no_full_node_would_take` |
@@ -1014,16 +1021,16 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::payments_that_run_on_past_the_ring_count_only_inside_it_and_can_all_be_moved_in`, since [only the rings count](counted-keys.md#only-the-rings-count) now |
 | total-waits-for-unnamed-provider | fixed | [total-waits-for-unnamed-provider.md](bugs/total-waits-for-unnamed-provider.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
 | trailing-liars-keep-node-synced | fixed | [trailing-liars-keep-node-synced.md](bugs/trailing-liars-keep-node-synced.md) | `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started` |
-| trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
+| trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/base/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
 | trims-stall-nodes-of-one-process | fixed | [trims-stall-nodes-of-one-process.md](bugs/trims-stall-nodes-of-one-process.md) | `crates/node/src/tuning.rs::no_trim_begins_during_another_or_soon_after_a_slow_one` |
 | true-monitors-hold-honest-rejecters | fixed | [true-monitors-hold-honest-rejecters.md](bugs/true-monitors-hold-honest-rejecters.md) | `crates/protocol/tests/rules/stale_minority.rs::monitors_hold_a_node_beside_a_rejecter_only_if_their_chain_is_over_two_blocks_from_its_tip`, `crates/protocol/tests/rules/stale_minority.rs::a_node_that_believes_a_rejecter_goes_on_asking_the_monitors` |
 | true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
-| two-chain-export-lacks-offers | fixed | [two-chain-export-lacks-offers.md](bugs/two-chain-export-lacks-offers.md) | `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them` |
+| two-chain-export-lacks-offers | fixed | [two-chain-export-lacks-offers.md](bugs/two-chain-export-lacks-offers.md) | `crates/wallet/src/keys/descriptor.rs::descriptors_are_read_as_people_keep_them` |
 | two-copies-at-once-repeat-a-key | fixed | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
 | two-forks-strand-a-batch-item | fixed | [two-forks-strand-a-batch-item.md](bugs/two-forks-strand-a-batch-item.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part` |
 | two-keys-share-one-payment | fixed | [two-keys-share-one-payment.md](bugs/two-keys-share-one-payment.md) | `crates/wallet/tests/trading/versions.rs::equal_orders_that_two_copies_place_with_different_keys_are_two_orders` |
-| two-liars-prolong-a-hearing | fixed | [two-liars-prolong-a-hearing.md](bugs/two-liars-prolong-a-hearing.md) | `crates/wallet/tests/trading/figures/hearings.rs::two_liars_that_hold_hearings_with_each_other_hold_no_search` |
+| two-liars-prolong-a-hearing | fixed | [two-liars-prolong-a-hearing.md](bugs/two-liars-prolong-a-hearing.md) | `crates/wallet/tests/trading/figures/liars.rs::a_false_commitment_that_most_providers_sign_holds_no_search` |
 | two-recoveries-name-one-entry | fixed | [two-recoveries-name-one-entry.md](bugs/two-recoveries-name-one-entry.md) | `crates/wallet/tests/trading/watching.rs::recoveries_that_wait_for_the_signer_never_name_one_entry_twice` |
 | two-splits-carry-a-block | fixed | [two-splits-carry-a-block.md](bugs/two-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::two_splits_within_one_round_carry_no_block`, `crates/protocol/tests/rules/splits.rs::no_number_of_splits_carries_a_block`, `crates/protocol/tests/rules/splits.rs::a_block_that_slips_through_a_long_split_is_not_carried` |
 | txindex-shows-dead-payment-as-held | fixed | [txindex-shows-dead-payment-as-held.md](bugs/txindex-shows-dead-payment-as-held.md) | `tests/launch/shops.rs::a_provider_with_txindex_does_not_hold_a_payment_that_has_left_its_mempool` |
@@ -1046,6 +1053,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | unopenable-index-file-freezes-totals | fixed | [unopenable-index-file-freezes-totals.md](bugs/unopenable-index-file-freezes-totals.md) | `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
 | unpinned-release-is-confirmed | fixed | [unpinned-release-is-confirmed.md](bugs/unpinned-release-is-confirmed.md) | `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
+| unproven-tip-never-expires | fixed | [unproven-tip-never-expires.md](bugs/unproven-tip-never-expires.md) | `crates/protocol/tests/rules/noes.rs::half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each`, `crates/protocol/tests/rules/unproven.rs::a_made_up_tip_holds_a_node_for_100_new_blocks_however_high_it_is`, `crates/protocol/tests/rules/unproven.rs::liars_that_name_a_new_made_up_tip_every_second_are_barred` |
 | unpublished-roster-stops-nodes | fixed | [unpublished-roster-stops-nodes.md](bugs/unpublished-roster-stops-nodes.md) | `crates/protocol/tests/rules/main.rs::a_provider_that_passes_on_the_word_of_an_unpublished_one_is_kept` |
 | unreadable-answers-escape-waste-limit | fixed | [unreadable-answers-escape-waste-limit.md](bugs/unreadable-answers-escape-waste-limit.md) | `crates/messages/src/waste.rs::a_provider_rests_after_padding_garbage_or_a_large_answer_of_another_kind` |
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
@@ -1062,12 +1070,13 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | unsynced-birth-misses-deposit | fixed | [unsynced-birth-misses-deposit.md](bugs/unsynced-birth-misses-deposit.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync` |
 | untied-swap-overfills-order | fixed | [untied-swap-overfills-order.md](bugs/untied-swap-overfills-order.md) | `crates/market/tests/market/trading/losers.rs::no_live_swap_follows_a_replacement_without_spending_its_change` |
 | unwaiting-order-replaces-lost-one | fixed | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, and the others in that file |
-| upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
+| upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/intents/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
 | upgrade-erases-token-amounts | fixed | [upgrade-erases-token-amounts.md](bugs/upgrade-erases-token-amounts.md) | `crates/wallet/tests/trading/revoked.rs::a_revocation_erases_no_amounts_that_the_new_ledger_bears_out`, `crates/wallet/tests/trading/revoked.rs::nor_those_of_tokens_that_are_gone_if_the_release_was_pinned_and_never_used` |
 | upgrade-leaves-dead-deposit-reorged | fixed | [upgrade-leaves-dead-deposit-reorged.md](bugs/upgrade-leaves-dead-deposit-reorged.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_whose_deposit_a_fork_has_replaced_before_an_upgrade` |
 | upgrade-loses-votes | fixed | [upgrade-loses-votes.md](bugs/upgrade-loses-votes.md) | None, since the field is gone |
 | upgrade-of-program-alone-loses-ledger | fixed | [upgrade-of-program-alone-loses-ledger.md](bugs/upgrade-of-program-alone-loses-ledger.md) | `crates/provider/tests/together/release/signatures.rs::a_trader_who_upgrades_only_the_program_keeps_the_ledger_once_its_release_is_signed` |
 | upgrade-refuses-paid-lists-key | fixed | [upgrade-refuses-paid-lists-key.md](bugs/upgrade-refuses-paid-lists-key.md) | `tests/launch/shops.rs::one_order_pays_two_hundred_payees_in_one_block` |
+| upgraded-restore-repeats-invoice | fixed | [upgraded-restore-repeats-invoice.md](bugs/upgraded-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::a_wallet_that_went_round_its_ring_keeps_each_payers_deposits_and_gives_no_address_again`, `crates/wallet/tests/trading/addresses.rs::a_watch_only_wallet_of_the_last_release_needs_no_resumption_unless_it_began_with_a_past`, `crates/wallet/tests/trading/upgrading.rs::journals_and_backups_open_whole_and_go_on_trading` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | upnp-laptops-trade-one-port | fixed | [upnp-laptops-trade-one-port.md](bugs/upnp-laptops-trade-one-port.md) | `crates/node/src/net/mapping/tests.rs::a_laptop_that_slept_past_its_lease_leaves_the_port_to_its_new_holder` |
 | usual-address-is-a-payers | fixed | [usual-address-is-a-payers.md](bugs/usual-address-is-a-payers.md) | `crates/wallet/tests/trading/addresses.rs::a_labelled_address_is_given_to_nobody_else` |
@@ -1079,6 +1088,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | verify-passes-older-than-installed | fixed | [verify-passes-older-than-installed.md](bugs/verify-passes-older-than-installed.md) | `tests/operator/installed.rs::a_new_package_counts_as_installed_before_its_first_start` |
 | verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release/audits.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |
 | version-3-parent-reads-as-missing | fixed | [version-3-parent-reads-as-missing.md](bugs/version-3-parent-reads-as-missing.md) | `crates/wallet/tests/trading/ancestors.rs::a_refusal_that_shows_a_removed_deposit_to_be_in_the_mempool_does_not_make_it_missing`, `crates/wallet/tests/trading/ancestors.rs::no_swap_is_signed_on_an_unconfirmed_parent_of_version_3` |
+| very-deep-fork-swamps-providers | fixed | [very-deep-fork-swamps-providers.md](bugs/very-deep-fork-swamps-providers.md) | `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up` |
 | void-output-passed-on-reads-as-receipt | fixed | [void-output-passed-on-reads-as-receipt.md](bugs/void-output-passed-on-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens`, `crates/wallet/tests/trading/guesses.rs::a_restore_states_no_wrong_amount_after_random_void_payments_and_other_softwares_transfers` |
 | void-recovery-reads-as-reattach | fixed | [void-recovery-reads-as-reattach.md](bugs/void-recovery-reads-as-reattach.md) | `crates/wallet/tests/trading/guesses.rs::a_payment_with_a_void_recovery_is_a_receipt` |
 | void-transfer-reads-as-receipt | fixed | [void-transfer-reads-as-receipt.md](bugs/void-transfer-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::void_recoveries_do_not_make_a_void_transfer_a_receipt_of_tokens`, `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_receipt_of_tokens` |
@@ -1091,7 +1101,7 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | wake-bars-honest-majority | fixed | [wake-bars-honest-majority.md](bugs/wake-bars-honest-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_wake_bars_no_dissenter_whose_headers_are_still_to_come` |
 | watch-only-ending-shares-change | fixed | [watch-only-ending-shares-change.md](bugs/watch-only-ending-shares-change.md) | `crates/wallet/tests/trading/watching.rs::an_unsigned_opening_its_ending_and_the_next_order_share_no_key` and `crates/wallet/tests/trading/reserves.rs::no_two_lots_cancellations_share_a_key_whether_they_are_sent_or_kept_back` |
 | watch-only-previews-market-order | fixed | [watch-only-previews-market-order.md](bugs/watch-only-previews-market-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_watch_only_wallet_previews_nothing_that_it_would_refuse` |
-| whole-block-ration-hides-new-deposit | fixed | [whole-block-ration-hides-new-deposit.md](bugs/whole-block-ration-hides-new-deposit.md) | `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks` |
+| whole-block-ration-hides-new-deposit | fixed | [whole-block-ration-hides-new-deposit.md](bugs/whole-block-ration-hides-new-deposit.md) | `crates/wallet/tests/trading/figures/short_gaps.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks` |
 | whole-table-tests-fail-under-load | fixed | [whole-table-tests-fail-under-load.md](bugs/whole-table-tests-fail-under-load.md) | `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
 | wide-brackets-hide-a-unit | fixed | [wide-brackets-hide-a-unit.md](bugs/wide-brackets-hide-a-unit.md) | `crates/wallet/tests/trading/batches.rs::wide_brackets_and_letters_hide_no_unit` |
 | windows-misses-log-off | fixed | [windows-misses-log-off.md](bugs/windows-misses-log-off.md) | `crates/os/src/session.rs::the_end_of_a_session_is_heard_unless_it_is_called_off`, under Wine |
@@ -1107,5 +1117,5 @@ The index of every known bug: 24 open, 27 no fix possible, 17 not a bug, 1,037 f
 | words-restore-cancelled-offer-is-sold | fixed | [words-restore-cancelled-offer-is-sold.md](bugs/words-restore-cancelled-offer-is-sold.md) | `crates/wallet/tests/trading/versions.rs::a_restored_wallets_cancelled_offer_stays_cancelled_if_a_fork_mines_its_other_opening` |
 | words-with-a-title-are-refused | fixed | [words-with-a-title-are-refused.md](bugs/words-with-a-title-are-refused.md) | `crates/wallet/tests/words.rs::a_title_on_the_same_line_and_a_closing_note_are_passed_over` |
 | wrong-block-condemns-true-release | fixed | [wrong-block-condemns-true-release.md](bugs/wrong-block-condemns-true-release.md) | `crates/provider/tests/together/release/audits.rs::a_wrong_block_in_the_network_file_does_not_make_a_true_snapshot_false`, `crates/provider/tests/together/release/audits.rs::a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again`, `tests/snapshot.rs::two_unlike_nodes_build_the_same_bytes_and_verify_accepts_only_those` |
-| young-network-signs-short-digest | fixed | [young-network-signs-short-digest.md](bugs/young-network-signs-short-digest.md) | `crates/provider/tests/together/filters.rs::a_failed_read_of_the_genesis_block_does_not_shorten_a_young_networks_digest`, `crates/provider/tests/together/filters.rs::a_failed_read_below_the_genesis_block_does_not_shorten_a_young_networks_digest` |
+| young-network-signs-short-digest | fixed | [young-network-signs-short-digest.md](bugs/young-network-signs-short-digest.md) | `crates/provider/tests/together/roots.rs::a_failed_read_of_the_genesis_block_does_not_shorten_a_young_networks_root` |
 | zero-budget-quote-is-split | fixed | [zero-budget-quote-is-split.md](bugs/zero-budget-quote-is-split.md) | `crates/wallet/tests/trading/changes.rs::one_quotes_budget_pays_for_no_split_that_only_another_needs` |
