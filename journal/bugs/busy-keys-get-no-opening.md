@@ -1,7 +1,7 @@
 # busy-keys-get-no-opening: nobody can stand in for a wallet whose keys have over 300,000 hits in one part
 
 - **State:** fixed
-- **Test:** `crates/messages/src/commitment/tests.rs::hits_before_a_lookups_first_block_do_not_keep_it_from_being_opened`, `crates/wallet/tests/trading/figures/unhelpful.rs::liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_holds`
+- **Test:** `crates/index/src/tests/searches.rs::the_hits_of_busy_keys_come_in_pages_with_exact_counts_and_each_once`, `crates/wallet/tests/trading/figures/unhelpful.rs::liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_holds`
 - **Found by:** a model that read the commitment; it has not been shown on real nodes
 
 An opening held all of a part's hits on the keys that were asked about, even in blocks that the wallet had searched, and a helper gave none of over 300,000 entries.

@@ -1,7 +1,7 @@
 # opening-decodes-into-300-mb: one junk answer took 300 MB to decode
 
 - **State:** fixed
-- **Test:** `crates/messages/src/commitment/tests.rs::an_opening_is_refused_whose_lists_are_longer_than_any_honest_ones`
+- **Test:** that decoder went with the old index. The fuzz target `index_lookup` covers the one that replaced it
 - **Found by:** a model that read the packing of openings; it is in no release, and has not been shown on real nodes
 
 A sketch's step takes as little as one bit in a message, and 8 bytes in memory. An opening of 4.7 MB with 2,300 sketches of 16,384 steps decoded into about 310 MB, in 0.8 s on a busy machine.

@@ -1,7 +1,7 @@
 # overruled-majority: a node confirms an invalid block while most of the roster dissents from it
 
 - **State:** fixed
-- **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one`
+- **Test:** `crates/protocol/tests/rules/dissent.rs::providers_that_were_overruled_one_by_one_still_make_a_majority`
 - **Found by:** a model that tested the core
 
 Two of three providers had each had a stalled full node once, and had been overruled. Both later dissented from an invalid block that led by 1. After 45 s the node confirmed it.

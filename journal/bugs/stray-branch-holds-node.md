@@ -1,7 +1,7 @@
 # stray-branch-holds-node: a stranger's heavier branch holds a node in conflict, although no provider backs it
 
 - **State:** no fix possible
-- **Test:** `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three`
+- **Test:** `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_is_heavier`
 - **Found by:** a model that traced a [failure of the operator's tests](operator-tests-fail-by-chance.md)
 
 Two networks had one genesis and one provider each, and their chains forked. A node of the second took the port that a node of the first had left, and so the first network heard of a branch that led by 30 blocks.
