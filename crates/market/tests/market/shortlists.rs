@@ -320,11 +320,11 @@ fn providers_that_name_the_best_offers_and_sit_on_them_hide_none() {
 
 #[test]
 fn small_lots_at_the_top_of_the_book_leave_an_order_the_swaps_to_finish() {
-    let small = [(5, 500); 10];
+    let small = [(5, 2_500); 10];
     // Seven small lots would leave a rest that the large one does not fit.
     let mut scene =
-        Scene { has_book: true, ..Scene::with(0, &[&small[..], &[(90, 9_900)]].concat(), &[]) };
-    assert_eq!(scene.prices(0, &naming(&[])), [2 * 500 + 9_900]);
+        Scene { has_book: true, ..Scene::with(0, &[&small[..], &[(90, 171_000)]].concat(), &[]) };
+    assert_eq!(scene.prices(0, &naming(&[])), [2 * 2_500 + 171_000]);
 }
 
 #[test]
