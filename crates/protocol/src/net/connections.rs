@@ -377,7 +377,8 @@ impl Machine {
             let owes = fills || self.downloads.is_owed_by(id) || self.uploads.owes(id);
             let is_asked = self.calls.is_calling(id) || self.exchanges.is_using(id);
             let shows_drops = peer.provider().is_some() && self.check.keeps_visits();
-            if peer.is_greeted() && (peer.is_busy() || owes || is_asked || shows_drops) {
+            let may_stay = peer.is_greeted() && !peer.is_unseated;
+            if may_stay && (peer.is_busy() || owes || is_asked || shows_drops) {
                 self.peers.review_at(id, now + SLOW_DIAL);
             } else {
                 self.close_for(id, CloseReason::TimedOut);

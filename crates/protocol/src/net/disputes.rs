@@ -5,7 +5,7 @@ use kestrel_chain::BlockId;
 
 use super::peer::Phase;
 use crate::check::Question;
-use crate::limits::{HEADER_READ_EFFORT, LONGEST_RETRY, MAX_BUNDLE_BYTES};
+use crate::limits::{HEADER_READ_EFFORT, LONGEST_RETRY, MAX_BUNDLE_BYTES, ROUND_DEADLINE};
 use crate::timing::Backoff;
 use crate::{
     Evidence, Finding, Heights, Job, Machine, Message, PastBlock, PastHashes, PeerId, ProviderId,
@@ -190,10 +190,21 @@ impl Machine {
         if self.signer.is_none() {
             self.expel(id);
         } else if self.effort.take(self.out.now, peer, HEADER_READ_EFFORT) {
+            let ends = self.out.now + ROUND_DEADLINE;
+            self.peers.update(id, |peer| _ = peer.dispute_ends.get_or_insert(ends));
             self.out.job(Job::ReadPast { peer: id, heights });
         } else {
             self.close(id);
         }
+    }
+
+    /// Closes a member that has lost its place. A slow provider that hung up in mid-dispute would forfeit it,
+    /// and the node would take its blocks again, so such a member stays until the deadline.
+    pub(crate) fn unseat(&mut self, id: PeerId) {
+        let ends = self.peers.get(&id).and_then(|peer| peer.dispute_ends);
+        let Some(ends) = ends.filter(|ends| *ends > self.out.now) else { return self.close(id) };
+        self.peers.update(id, |peer| peer.is_unseated = true);
+        self.peers.review_at(id, ends);
     }
 
     pub(crate) fn on_past_read(&mut self, id: PeerId, heights: Heights, blocks: &[PastBlock]) {

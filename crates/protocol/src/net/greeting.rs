@@ -163,7 +163,7 @@ impl Machine {
         twin.into_iter().for_each(|twin| self.close(twin));
         let Some(members) = &mut self.host else { return Admission::Visitor };
         let (admission, displaced) = members.admit(&Applicant { id, seat, ip: from.ip(), needy });
-        displaced.into_iter().for_each(|member| self.close(member));
+        displaced.into_iter().for_each(|member| self.unseat(member));
         if takes_blocks && admission != Admission::Visitor {
             self.serve(Uploader::on_admitted);
         }

@@ -87,6 +87,10 @@ pub(crate) struct Peer {
     /// When the table of peers next looks whether it has expired.
     pub(super) reviewed_at: Duration,
     pub last_message_at: Duration,
+    /// When its first dispute with this provider runs out.
+    pub(super) dispute_ends: Option<Duration>,
+    /// It has lost its place, and stays only for that dispute.
+    pub(super) is_unseated: bool,
     /// What to say once the dial succeeds.
     pub(super) hello: Option<Box<Hello>>,
     /// What this node last said of itself, and whether it asked for a place over the cap.
@@ -129,6 +133,8 @@ impl Peer {
             phase: Phase::Greeting,
             since: now,
             kept_until: now + GREETING_TIMEOUT,
+            dispute_ends: None,
+            is_unseated: false,
             reviewed_at: Duration::MAX,
             last_message_at: now,
             hello: None,
@@ -149,7 +155,9 @@ impl Peer {
     /// When it is closed, unless it is busy.
     pub fn expires(&self) -> Duration {
         match self.phase {
-            Phase::Member => Duration::MAX,
+            Phase::Member => {
+                self.dispute_ends.filter(|_| self.is_unseated).unwrap_or(Duration::MAX)
+            }
             Phase::Visitor if self.dialled.is_none() => self.last_message_at + VISITOR_IDLE,
             Phase::Visitor if self.supplies() => self.last_message_at + VISIT_LINGER,
             _ => self.kept_until,

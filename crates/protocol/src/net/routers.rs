@@ -96,7 +96,7 @@ impl Machine {
         self.balancer.on_members_changed();
         let seat = self.seat_for(id, false);
         let displaced = self.host.as_mut().and_then(|members| members.reseat(id, origin, seat));
-        displaced.into_iter().for_each(|member| self.close(member));
+        displaced.into_iter().for_each(|member| self.unseat(member));
         if let Some(address) = self.peers.get(&id).and_then(|peer| peer.dialable_at())
             && self.signer.is_some()
         {
