@@ -122,7 +122,3 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 - By reading, a shipped correction is ignored if the folder's network file has a later roster. `snapshot gather` may judge replies otherwise one by one than together, after a rebuild with another ledger.
 - A node that is upgraded before its providers says only that no provider has been heard.
 
-## Since 0.6.0
-
-None of these has a test yet.
-

@@ -1,6 +1,6 @@
 # lapsing-provider-holds-coin-total: A provider that keeps lapsing holds the base-coin total for minutes
 
-- **State:** fixed
+- **State:** open, on a network without monitors
 - **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most`
 - **Found by:** a model that followed up leads
 
@@ -17,3 +17,5 @@ In return, a search of under 425 blocks is read whole sooner beside a very slow 
 That bug's case allows no whole block of 500 within 241 s, so no one patience passes both at that size.
 
 **Fix.** With [one search of tables](../search-by-tables.md), two monitors report a root that has lacked some blocks for 45 s, and their word outlasts a lapse. That ends the wait at any length of gap, with no whole block.
+
+**Only with monitors.** The outside reproduction has none, and still fails. The fix also rests on the rule that reopened [rebuilding-provider-lets-liars-hide](rebuilding-provider-lets-liars-hide.md).

@@ -17,7 +17,9 @@ A short gap below such a root is skipped too, if the report comes before the wal
 **The choice.** A liar can sign what an honest builder does. So a wallet must read the blocks, or wait until the maintainer drops that provider, or go on without it. The first had the costs of [two](index-rebuild-sends-wallets-for-blocks.md) [bugs](rescan-beside-rebuild-reads-whole-past.md),
 and the second is [a third](returning-provider-holds-coin-total.md). The product does the last, which 0.6.0 did not.
 
-**Fixed in part.** One liar was enough if it alone offered the blocks. Monitors now call nobody lacking unless most of the roster sign a whole index, so it takes a majority of liars, or of liars and pruned providers.
+**Fixed in part.** One liar was enough if it alone offered the blocks. Monitors now call nobody lacking unless most of the roster sign a whole index, so one liar is no longer enough while most are up and building.
+A second reader found that it still is if the roots of providers that are down make up that majority, or if every honest index stalls while the liar's grows by 17 blocks. The height that most reach should count, and not the highest.
+The rule has a cost: while half of the roster sign no whole index, a provider with no root holds every gap of over 16 blocks.
 `crates/messages/tests/swarm/disputes.rs::nobody_is_lacking_while_most_providers_build_their_indexes` tests that. The wallet's tests model the monitors, and their model lacks this rule.
 
 **Left to do.** No wait should end for a provider that is heard and only lacks blocks. A provider with no root would then hold every gap of over 16 blocks, so wallets must first be able to read longer gaps from relays.

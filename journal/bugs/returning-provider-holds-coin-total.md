@@ -1,6 +1,6 @@
 # returning-provider-holds-coin-total: One returning provider takes the base-coin total back, and holds it
 
-- **State:** fixed
+- **State:** open, on a network without monitors
 - **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total`
 - **Found by:** a model that followed up leads
 
@@ -11,3 +11,5 @@ A provider returned after 1,100 blocks without its index. The total went back to
 **What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out. It seems that [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
 
 **Fix.** With [one search of tables](../search-by-tables.md), a provider that returns with the root that the wallet has searched vouches for its whole absence at once. One that returns without its index holds the total until two monitors report that, which takes 45 s from its return.
+
+**Only with monitors.** The outside reproduction has none, and still fails. The fix also rests on the rule that reopened [rebuilding-provider-lets-liars-hide](rebuilding-provider-lets-liars-hide.md).
