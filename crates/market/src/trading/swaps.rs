@@ -76,7 +76,8 @@ pub(super) struct OlderSwaps {
     answered: ProviderSet,
     proofs: Proofs,
     open: Option<Gathering<Proofs>>,
-    /// Until when previews wait for the rest of that poll. It is set once most providers have replied.
+    /// Until when previews wait for the rest of that poll. It is set once most providers have replied,
+    /// and the swaps that they name have come.
     grace: Option<Duration>,
 }
 
@@ -112,7 +113,7 @@ impl OlderSwaps {
             self.proofs = self.open.take().map(|open| open.items).unwrap_or_default();
         } else {
             // Refusals count too. Providers that lack the blocks themselves give one.
-            if 2 * open.poll().awaited().len() < self.subject.1.len() {
+            if 2 * open.poll().awaited().len() < self.subject.1.len() && !open.is_fetching() {
                 self.grace.get_or_insert(turn.now() + SWAPS_GRACE);
             }
             open.fetch(turn);
