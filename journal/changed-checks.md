@@ -735,3 +735,15 @@ A model that wrote none of them read these changes, and tried to refute each wit
 | The wallet's tests of a refused child, a restore's addresses and cancellations | As strict, by reading |
 | `home-fleet` | Installs start beside the provider that omits again, and purchases overlap wakes |
 | [The maintainer's keys](root-keys.md#wrong-guesses) | A theft of both daily keys was undone beside `litecoind`, and a network of 0.6.0 was upgraded. Four slips of the hand were mended, and six checks gained tests |
+
+## Late changes
+
+A model read these in a few minutes, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| A preview's grace of 250 ms needs a lying majority to hide a far price | **Refuted.** One liar could sit on the proofs. The grace now waits for them, with no test. The rest is [a lead](leads.md#since-060) |
+| Monitors excuse builders only beside a lying majority | **Refuted,** as [the bug](bugs/rebuilding-provider-lets-liars-hide.md) now says |
+| Each bisection is timed by itself | Weaker in time, and sound |
+| The early poll, and the tests of the pin and of unsure totals | As strict |
+| The lab's rosters have a poll window | It eases the workload, so those gains are the setting's |
