@@ -66,6 +66,7 @@ These ran while the rule was being mended, so only some of them saw its last for
 - `broad` 9800037, which 0.6.0 passes: one of two providers replays an old statement for good, and the nodes stay on an old block beside the other. The trace shows [a stated limit](bugs/dead-providers-no-holds-node.md), and no bug. That provider announced block 28, signed block 27 about 5 ms later, and never gave a fresh word again. Its note is one no against one backer, and the run ends 43 blocks later, where the note lasts for 102. The family leaves such a liar in place, since it can't know that the liar has been heard without a block.
 - `broad` 14001597, drawn later, is the same limit. Of three providers one is silent, and one lacked block 49 and then signed only false tips. One node in three had noted that lack.
 - `long-lead` 9600026, which 0.6.0 passes: after damage and two power cuts, a node reopens an older snapshot of an invalid branch, and not its newer one of the valid chain. That was [a fault in the store](bugs/rebuilt-table-revives-old-branch.md), and is fixed.
+- Drawn split 15002096, by datagram, showed an invalid block. One backer answered a wake by datagram, and another on a dial that TCP repeated a second later, in another split. That dial was the node's only one, so it passed for the quickest. Answers now count towards that time too.
 
 ## The first block after a sudden loss
 

@@ -343,6 +343,8 @@ impl CrossCheck {
         answer: Statement,
     ) {
         let (provider, block) = (answer.claim.provider, answer.claim.block);
+        // The others may all answer by datagram, and a dial that has met a split would then be the quickest.
+        self.quickest_dial = self.quickest_dial.min(now.saturating_sub(dialled_at));
         self.polls
             .open_mut()
             .for_each(|round| round.on_answer(provider, dialled_at, asked_at, block));

@@ -82,6 +82,12 @@ fn no_splits_sleeps_or_restarts_carry_a_branch() {
     assert_all_pass(play);
 }
 
+/// One backer answers a wake by datagram, and another on a dial that TCP repeats after the split has changed.
+#[test]
+fn a_late_dial_is_late_although_it_is_the_only_one() {
+    assert_eq!(play(15_002_096), Ok(()));
+}
+
 /// The honest providers outnumber the backers, answer each wake with a new tip, and are lost at any moment after.
 /// The backers name that tip or their own, and give or withhold its headers.
 fn play_with_unproven_tips(seed: u64) -> Result<(), &'static str> {
