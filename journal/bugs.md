@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 14 open, 28 no fix possible, 17 not a bug, 1,058 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 16 open, 28 no fix possible, 17 not a bug, 1,059 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,10 +9,12 @@ The index of every known bug: 14 open, 28 no fix possible, 17 not a bug, 1,058 f
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| babblers-keep-stale-node-synced | open | [babblers-keep-stale-node-synced.md](bugs/babblers-keep-stale-node-synced.md) | `lab/model/tests/model.rs::babblers_keep_no_stale_node_synced` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most` |
 | liar-revives-older-coin | open | [liar-revives-older-coin.md](bugs/liar-revives-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::monitors_let_liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks`, `crates/wallet/tests/trading/figures/older.rs::liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks` |
 | liar-shows-monitors-another-index | open | [liar-shows-monitors-another-index.md](bugs/liar-shows-monitors-another-index.md) | `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_gives_monitors_no_root_and_wallets_a_false_one_holds_no_total`, `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_tells_only_monitors_that_it_is_pruned_holds_no_total` |
+| lone-babbler-holds-a-node | open | [lone-babbler-holds-a-node.md](bugs/lone-babbler-holds-a-node.md) | `lab/model/tests/model.rs::one_babbler_keeps_no_node_from_being_ready` |
 | pruned-liar-holds-long-search | open | [pruned-liar-holds-long-search.md](bugs/pruned-liar-holds-long-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_liar_that_claims_to_be_pruned_holds_no_restore_by_tables_that_nobody_else_has` |
 | rebuilding-provider-lets-liars-hide | open | [rebuilding-provider-lets-liars-hide.md](bugs/rebuilding-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/monitored.rs::one_liar_hides_nothing_while_the_honest_providers_build_their_indexes`, `crates/wallet/tests/trading/figures/monitored.rs::a_metered_nap_is_read_whole_beside_an_honest_provider_that_has_begun_to_build_its_index`, `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index` |
 | returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total` |
@@ -809,6 +811,7 @@ The index of every known bug: 14 open, 28 no fix possible, 17 not a bug, 1,058 f
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
 | repeat-without-agreed-pays-twice | fixed | [repeat-without-agreed-pays-twice.md](bugs/repeat-without-agreed-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_bare_key_changes_no_orders_coins` |
 | repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
+| repeated-dial-passes-for-prompt | fixed | [repeated-dial-passes-for-prompt.md](bugs/repeated-dial-passes-for-prompt.md) | `crates/protocol/tests/rules/changing_splits.rs::a_late_dial_is_late_although_it_is_the_only_one` |
 | repeated-proofs-fill-memory | fixed | [repeated-proofs-fill-memory.md](bugs/repeated-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_repeats_proofs_or_pages_is_asked_once` |
 | replaced-deposit-frees-unpaid-address | fixed | [replaced-deposit-frees-unpaid-address.md](bugs/replaced-deposit-frees-unpaid-address.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](one-payer-per-address.md) any more |
 | replaced-lots-cost-more-than-previewed | fixed | [replaced-lots-cost-more-than-previewed.md](bugs/replaced-lots-cost-more-than-previewed.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_all` |
