@@ -132,4 +132,3 @@ None of these has a test yet.
 - In the model's `storm-wake`, the slowest night on cable took 7 s in two seeds of three, where it took 3.3 to 5.2 s before the tables. The slowest nap of `day-ignoring` takes 5.17 s against its limit of 5, probably from the 3 s wait for a first relay.
 - In an upgrade from 0.6.0, the audit's `key_refusals_are_true` failed 103 times. Its three samples were bare keys refused in a pruned gap, a cause that the rule lacks.
 - Three of 13 faults that were planted in the search survive its tests.
-- The store's test `tasks_and_readers_on_other_threads_change_nothing` failed in one full run, and in 1 of 24 runs side by side. In the first, a background task did not find a table. Probably a rewind removed it between its save and its opening. Nobody has checked whether earlier builds do the same.

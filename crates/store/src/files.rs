@@ -74,16 +74,21 @@ impl Files {
     }
 
     pub fn open(&self, name: &str) -> Result<Table> {
-        match map_with_retries(&*self.disk, name) {
+        self.open_as(name, name)
+    }
+
+    /// Opens `file` as the table that will be called `name`.
+    fn open_as(&self, file: &str, name: &str) -> Result<Table> {
+        match map_with_retries(&*self.disk, file) {
             Err(error) if is_unreadable(&error) => {
-                Err(Error::damaged(name, "the device can't read all of it"))
+                Err(Error::damaged(file, "the device can't read all of it"))
             }
-            bytes => Table::open(name, bytes.during("read", name)?),
+            bytes => Table::open(name, bytes.during("read", file)?),
         }
     }
 
-    fn open_just_written(&self, name: &str) -> Result<Table> {
-        self.open(name).inspect(|table| table.pages().assume_checked())
+    fn open_just_written(&self, file: &str, name: &str) -> Result<Table> {
+        self.open_as(file, name).inspect(|table| table.pages().assume_checked())
     }
 
     /// Moves layers out of memory, without waiting for the disk. The file has no name afterwards,
@@ -93,7 +98,7 @@ impl Files {
         let name = self.scratch_name();
         let table = Draft::new(SumKind::Fast, span, source)
             .write(&*self.disk, &name)
-            .and_then(|_| self.open_just_written(&name));
+            .and_then(|_| self.open_just_written(&name, &name));
         discard(&*self.disk, &name);
         table
     }
@@ -101,10 +106,10 @@ impl Files {
     /// Writes layers as one durable table. A crash leaves all of it or nothing.
     pub fn write_snapshot(&self, layers: &[Arc<Layer>]) -> Result<Table> {
         let (span, source) = combine(layers)?;
-        let name = snapshot_name(&span);
+        let (draft, name) = (self.scratch_name(), snapshot_name(&span));
         self.retire_rivals(span.to.id)?;
-        Draft::new(SumKind::Fast, span, source).save(&*self.disk, &self.scratch_name(), &name)?;
-        self.open_just_written(&name)
+        let open = || self.open_just_written(&draft, &name);
+        Draft::new(SumKind::Fast, span, source).save(&*self.disk, &draft, &name, open)
     }
 
     /// Removes the durable tables that have another block in the place of `block`. One that was kept

@@ -224,7 +224,7 @@ impl Undo {
         let source =
             Source::Difference { more: vec![release], less: tables.iter().collect(), heights };
         let draft = format!("{name}{SCRATCH_SUFFIX}");
-        Draft::new(SumKind::Fast, span, source).save(&*self.disk, &draft, &name)
+        Draft::new(SumKind::Fast, span, source).save(&*self.disk, &draft, &name, || Ok(()))
     }
 
     fn open(&self, step: &UndoStep) -> Result<Table> {

@@ -62,10 +62,21 @@ impl<'a> Draft<'a> {
     }
 
     /// Writes the file `name` by way of the file `draft`. A crash leaves all of it or nothing.
-    pub fn save(&self, disk: &dyn Disk, draft: &str, name: &str) -> Result<()> {
-        self.write(disk, draft)
-            .and_then(|file| publish(disk, file, draft, name).during("save", name))
-            .inspect_err(|_| discard(disk, draft))
+    ///
+    /// It gives what `written` makes of the whole draft, since another thread may remove the file
+    /// as soon as that has its name.
+    pub fn save<T>(
+        &self,
+        disk: &dyn Disk,
+        draft: &str,
+        name: &str,
+        written: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let saved = self.write(disk, draft).and_then(|file| {
+            let made = written()?;
+            publish(disk, file, draft, name).during("save", name).map(|()| made)
+        });
+        saved.inspect_err(|_| discard(disk, draft))
     }
 }
 

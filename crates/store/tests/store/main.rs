@@ -7,6 +7,7 @@ mod false_release;
 mod format;
 mod journal;
 mod orphans;
+mod overtaken;
 mod power;
 mod release;
 mod routes;
