@@ -48,7 +48,7 @@ second, because it received 49.5 MB and 44.6 MB. Other nodes differ by as much i
 
 ## An hour of full blocks
 
-`trading-hour` has 63 modelled traders a second buy from the best rows. [The model's page](../docs/model.md#the-market) says what it plays and what stands in. Purchases go to the providers, so their load
+`trading-hour` has 63 modelled traders a second buy from the best rows. [The model's page](../docs/lab/model.md#the-market) says what it plays and what stands in. Purchases go to the providers, so their load
 follows the rate of purchases and hardly the size of the fleet.
 
 With 8,000 nodes, 4,560 purchases in 72 s put 3,023 swaps in the one block of that time. The p99 from an order to the mempool was 0.82 s. The busiest provider sent 3.7 Mbit/s on average and 31 Mbit in its

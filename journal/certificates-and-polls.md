@@ -9,7 +9,7 @@ Four kinds of round, an inquiry and two kinds of overruling had grown around [th
 ## The decision
 
 A block that most of the roster back is certified, and needs nothing else. Any other must win one poll. A note covers one block, so nothing is ever spent. One pure function gives the verdict, and an exhaustive search drives that function.
-[The manual](../docs/cross-check.md) has the rule.
+[The manual](../docs/spec/cross-check.md) has the rule.
 
 | Option | Result |
 |---|---|

@@ -127,11 +127,11 @@ The reviewer then changed these rules after they had failed. Each rule has new f
 
 | Rule | Change, and its ground |
 |---|---|
-| `restarts_keep_the_newest_snapshot` | An upgraded node that calls its release `unsigned` is judged a second after it last does, and at most 56 s after its start. [Its ledger is in quarantine](../docs/storage.md#signatures) until then, and must still come back |
-| `key_refusals_are_true` | Cancelling a quote counts as [a change to one](../docs/idempotency.md#why-it-holds) |
-| `keys_give_the_same_items` | A repeat must name all its first items, and may add those whose txids another copy gave for that key. [The reply is the version that was mined](../docs/idempotency.md#what-a-repeat-gets) |
+| `restarts_keep_the_newest_snapshot` | An upgraded node that calls its release `unsigned` is judged a second after it last does, and at most 56 s after its start. [Its ledger is in quarantine](../docs/spec/storage.md#signatures) until then, and must still come back |
+| `key_refusals_are_true` | Cancelling a quote counts as [a change to one](../docs/reference/idempotency.md#why-it-holds) |
+| `keys_give_the_same_items` | A repeat must name all its first items, and may add those whose txids another copy gave for that key. [The reply is the version that was mined](../docs/reference/idempotency.md#what-a-repeat-gets) |
 | `fills_keep_to_the_limit`, `fills_add_up` | The judge died on an unknown leg. Only another copy's swap may have one, or an unknown fee, and the sum must then be unknown too |
-| The makers' acts wait until the maker knows the book | On 9b50339b a maker that had run for 7 s was refused its quote with `unsynced`, [as the manual now allows](../docs/market.md#a-price-that-crosses-the-book). Why the book took that long was not traced |
+| The makers' acts wait until the maker knows the book | On 9b50339b a maker that had run for 7 s was refused its quote with `unsynced`, [as the manual now allows](../docs/spec/market.md#a-price-that-crosses-the-book). Why the book took that long was not traced |
 
 The new rules `restarts_pause_quotes` and `fresh_addresses_await_no_payer` catch a real build too: a42652a4, which made neither promise, breaks both.
 

@@ -81,7 +81,7 @@ the run unless that provider had told a lie that leaves proof. The first 3,000 r
 
 ## Is the reference a real second opinion?
 
-It was written from `docs/protocol.md` by an author who did not read `crates/chain` or `crates/ledger`, and it parses
+It was written from `docs/spec/protocol.md` by an author who did not read `crates/chain` or `crates/ledger`, and it parses
 with `rust-bitcoin`. The page left two small doubts, both since reworded: whether a script with bytes after its push is
 a malformed carrier or none, and which rows an outpoint gets when one block empties and refills it.
 

@@ -1,6 +1,6 @@
 # A wake is one datagram each way
 
-[The manual](../docs/datagrams.md) has the rules.
+[The manual](../docs/spec/datagrams.md) has the rules.
 
 ## The problem
 

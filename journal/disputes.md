@@ -5,7 +5,7 @@
 With plain bundles a node's replay is right whatever the providers say, so a provider that contradicts it is blamed as soon as another agrees. With
 [run proofs](run-proofs.md) the replay is only as good as a young proof system. If that is broken, thirteen liars can serve a false run and sign the matching hashes,
 and the old rule blames the one honest provider. The goal is that a wrong balance needs both a broken proof system and no honest provider being heard, and that
-liars who dispute true runs cost little. [disputes.md](../docs/disputes.md) has the rules.
+liars who dispute true runs cost little. [disputes.md](../docs/spec/disputes.md) has the rules.
 
 ## What was weighed
 

@@ -5,7 +5,7 @@ This is the manual's performance page as it stood at commit `ee1cdeb`, without i
 
 ## The home world
 
-Modelled, in [the home world](../docs/lab.md#homes), with one run each. Every promise held in the runs that ended. All other figures on this page are from the standard world.
+Modelled, in [the home world](../docs/lab/README.md#homes), with one run each. Every promise held in the runs that ended. All other figures on this page are from the standard world.
 
 ```sh
 kestrel lab model scenarios/NAME.toml --out out --nodes 2000    # seed 1
@@ -44,7 +44,7 @@ and one run each on an 8-core machine of its own. Every promise held. With so fe
 | `home-reorg` | 3.02 s | 2 s, **missed** |
 | `home-wake` on fibre, cable, DSL and mobile | 2.4, 6.0, 14.3 and 42.2 s | As above, **missed** |
 
-**The home world has not been run with 200,000 nodes.** [The model](../docs/model.md#the-home-world) is somewhat faster than real lines, most of all for mobile nodes.
+**The home world has not been run with 200,000 nodes.** [The model](../docs/lab/model.md#the-home-world) is somewhat faster than real lines, most of all for mobile nodes.
 
 ## Wait until ready
 
@@ -54,7 +54,7 @@ Measured with 2,000 real nodes on commit `7fef983`, on one 32-core AMD EPYC virt
 kestrel lab run scenarios/NAME.toml --out out --nodes 2000 --seed S    # release build; S = 1201, 1202, 1203
 ```
 
-The scenarios have their [small size](../docs/lab.md#scenarios), and the lines are shaped inside each process. Other runs
+The scenarios have their [small size](../docs/lab/README.md#scenarios), and the lines are shaped inside each process. Other runs
 came first, because a fresh virtual machine is slow the first time that it touches its memory. Every promise held
 in all 21 runs, every node became ready, and none of the 389,717 replies had a wrong balance. Best and worst are over the three seeds.
 
@@ -196,7 +196,7 @@ for seeds 1 to 3, on a 32-core AMD EPYC with AVX-512 that other builds were shar
 
 ## The wallet's search
 
-A [lookup](../docs/search.md#what-the-wallet-has-seen) for a night of 514 blocks sends 5.2 KB to each provider and gets 4.3 KB back, which is 260 bytes a block for all 14. One for
+A [lookup](../docs/spec/search.md#what-the-wallet-has-seen) for a night of 514 blocks sends 5.2 KB to each provider and gets 4.3 KB back, which is 260 bytes a block for all 14. One for
 65,536 blocks sends 7.4 KB and gets 8.2 KB, so a restore of two years takes 3.5 MB, by arithmetic. Each of the wallet's transactions adds a proof of 1 to 3 KB.
 The time of such a restore has not been measured. In one run of 120 real nodes on a saturated machine, twelve that woke after 510 blocks had their base coin
 at most 0.12 s after their tokens. [The journal](wallet-lookups.md) has the method, the providers' load, and runs with real processes.
@@ -222,7 +222,7 @@ takes one synced write more.
 With this wallet a node on loopback was synced 0.10 to 0.23 s after a restart, in four runs. Wallet calls wait for the last two rows,
 and so **miss the 0.5 s** of a restart.
 
-A new wallet derives its [rings of keys](../docs/wallet.md#keys) in 0.16 s, and looks them up in a ledger of 2,000,000 entries in 0.04 s at each start. A restore or
+A new wallet derives its [rings of keys](../docs/reference/wallet.md#keys) in 0.16 s, and looks them up in a ledger of 2,000,000 entries in 0.04 s at each start. A restore or
 an upgrade also derives the far keys, which takes 3.4 s once, and such a wallet's lookup takes 0.6 s. [The journal](key-ring.md#the-size) has the method.
 
 ## The market
@@ -296,7 +296,7 @@ Measured with `kestrel lab bench bytes --load mean|full --blocks 20`. They depen
 
 ## Run proofs
 
-Nodes don't use [run proofs](../docs/run-proofs.md) yet. These are the costs of one proof for 30 mean blocks, which is the most that it holds. They were measured once for each build, as CPU
+Nodes don't use [run proofs](../docs/spec/run-proofs.md) yet. These are the costs of one proof for 30 mean blocks, which is the most that it holds. They were measured once for each build, as CPU
 time on one thread of a busy AMD EPYC. `kestrel lab bench run --load mean --blocks 30` does the same work, and gives wall time.
 
 | | Ordinary x86-64 build | With `RUSTFLAGS="-C target-feature=+pclmulqdq,+sse4.2"` |
@@ -362,7 +362,7 @@ This is one run at commit `557e1e6`, on an idle 32-core AMD EPYC virtual machine
 On a machine with no idle core, the p99 with full blocks was 0.6 to **4.5 ms**, and missed in two runs of three. Before Linux 6.12 the API
 thread can't ask for short turns on the CPU; without them it was 3.3 to 3.7 ms when idle. The node here has one peer.
 
-The restart with full blocks is the best case: the node had [rested](../docs/storage.md#work-that-waits) and taken a snapshot at its tip.
+The restart with full blocks is the best case: the node had [rested](../docs/spec/storage.md#work-that-waits) and taken a snapshot at its tip.
 It may have up to 12 full blocks to replay, at about 13 ms each. Killed during a catch-up, it can have 99, which took 1.3 to 1.4 s.
 
 The provider took 3,900 visits a second on its one network thread, at 244 µs of CPU each. A visit is a
@@ -372,7 +372,7 @@ TCP connection, a TLS handshake and a freshly signed statement.
 
 Modelled on commit `557e1e6`, with `kestrel lab model scenarios/NAME.toml --out DIR`: one whole run each, at full size, with seed 1.
 A seed gives the same figures on any machine. All 13,689,064 replies matched the reference, and every promise held.
-[model.md](../docs/model.md) says what is left out.
+[model.md](../docs/lab/model.md) says what is left out.
 
 | Scenario | Nodes | p50 | p99 | Slowest | Target | Copies in 30 s, and in all (limit 20) | Bytes ratio | Time synced (99.9%) |
 |---|---|---|---|---|---|---|---|---|
@@ -443,7 +443,7 @@ The model gives each node a processor of its own. It agrees where lines set the 
 
 ## On many machines
 
-Measured with `kestrel lab run --real-delay --hosts ...` and `kestrel lab merge` ([lab.md](../docs/lab.md#on-many-machines)), on AMD EPYC
+Measured with `kestrel lab run --real-delay --hosts ...` and `kestrel lab merge` ([lab.md](../docs/lab/README.md#on-many-machines)), on AMD EPYC
 virtual machines with a real 80 ms round trip between them and shaped line speeds. Their traffic goes through tunnels that use the same
 cores, and their processors differ in speed by up to a factor of two. **Each figure is from one run**, with seed 1, so there is no
 spread. No reply had a wrong balance.
@@ -514,11 +514,11 @@ That commit lacks the [cure for slow catch-up](#catching-up-on-a-slow-machine), 
 
 Replay took **2.2 to 2.6 µs** a transaction on one core against 1.9 to 2.2, since it checks a page for each row that it finds. A live swap now takes one more round trip from its maker to a provider, which was not timed.
 One provider that hangs delays each start and wake by **8 to 10 s**, where `7457b59` waited 1.5 s. The model gives 8.0 s.
-It also delays an order with [a new bare key](../docs/idempotency.md#keys-of-your-own) by up to 5 s.
+It also delays an order with [a new bare key](../docs/reference/idempotency.md#keys-of-your-own) by up to 5 s.
 
 ## Catching up before runs had names
 
-Each cell gives cable, DSL and mobile lines. Nodes use [run proofs](../docs/run-proofs.md), as they do by default. The floors are for 30 KB a block.
+Each cell gives cable, DSL and mobile lines. Nodes use [run proofs](../docs/spec/run-proofs.md), as they do by default. The floors are for 30 KB a block.
 
 | Scenario | Target | Floor | Modelled, 2,000 nodes | Release |
 |---|---|---|---|---|
@@ -580,7 +580,7 @@ In [one run of 40 nodes](wake-ups.md#a-second-pass) on a busy machine, a followi
 
 ### The home world, from 0.3.0 on
 
-[The home world](../docs/lab.md#homes) has uneven lines that lose packets, routers in front of most laptops, and a wallet in every node. Measured runs used 8-core machines.
+[The home world](../docs/lab/README.md#homes) has uneven lines that lose packets, routers in front of most laptops, and a wallet in every node. Measured runs used 8-core machines.
 0.2.0's figures are modelled with 2,000 nodes and no wallets. Where the model was compared with real lines, its waits were 2 to 15% too short.
 
 #### New blocks
@@ -591,7 +591,7 @@ In [one run of 40 nodes](wake-ups.md#a-second-pass) on a busy machine, a followi
 | A full block, in `home-block` | 2 | 0.80 | 1.40 | 1.64 | 1.62, with 200,000 | 18 |
 | `home-reorg`: 7 blocks replace 6, and 6 providers lie | 2 | About 0.8 | 1.42, 1.65, 1.94 | **2.05** | 1.72, with 60,000 | 20 |
 
-The 160 nodes ran with seed 59101 on [two machines](../docs/lab.md#on-many-machines), and their providers on a third. Those hosts peaked at 97 to 100% CPU.
+The 160 nodes ran with seed 59101 on [two machines](../docs/lab/README.md#on-many-machines), and their providers on a third. Those hosts peaked at 97 to 100% CPU.
 That build had a change for late providers, `5163445`, which has since been removed.
 The runs with 200,000 nodes are of a build just before `be2e28e`. A measured reorganisation at `d57aea7` took **2.12 s**. Modelled nodes that block UDP took 0.76, 1.61 and 1.75 s. A provider sent at most 16.6 copies of a block, against a limit of 20.
 
@@ -632,7 +632,7 @@ These are [larger modelled runs](large-model-runs.md):
 
 #### Catching up
 
-Each cell gives cable, DSL and mobile lines. Nodes use [run proofs](../docs/run-proofs.md), as they do by default. These are [single modelled runs](names.md) at full size, with up to 2,000 nodes. The floors are for 16 KB a block.
+Each cell gives cable, DSL and mobile lines. Nodes use [run proofs](../docs/spec/run-proofs.md), as they do by default. These are [single modelled runs](names.md) at full size, with up to 2,000 nodes. The floors are for 16 KB a block.
 
 | Scenario | Target | Floor | Now | KB a block (target 18) | 0.4.0 |
 |---|---|---|---|---|---|
@@ -690,7 +690,7 @@ The host peaked at 100% CPU under `b72c6db`, so those waits partly measure the h
 | Delay that serving history adds, on uplinks of 2 to 100 Mbit/s | 50 ms | 10 to 41 ms; **112 ms** at worst | Not measured | [Measured](uplink.md#results) behind a deep queue, `b4aadb7` |
 | Private memory of a following node with a wallet | 25 MB | 7 to 10.5 MB | 10 to 18 MB | Measured at rest, `b4aadb7` |
 
-The first row misses because the base-coin total [waits 45 s from a silent provider's last statement](../docs/search.md#slow-providers). That provider may be the only honest one.
+The first row misses because the base-coin total [waits 45 s from a silent provider's last statement](../docs/spec/search.md#slow-providers). That provider may be the only honest one.
 An upload that begins while history fills the line waits up to **200 ms** during its first two seconds.
 One provider that [disputes a proof](disputes.md) and falls silent adds **10 s** to a catch-up.
 

@@ -2,7 +2,7 @@
 
 In 0.6.0 a wallet that was over 16 blocks behind asked all 14 providers, and a night cost each of them about 12 KB and a handshake. Relays passed on only the newest filters, by four mechanisms:
 digests, addenda for late providers, waypoints for deep forks, and relayed steps for hearings. Now that everything under a root is immutable and named by its hash, one query and one cache do all four jobs.
-[The manual](../docs/swarm.md#the-indexs-objects) has the rules.
+[The manual](../docs/spec/swarm.md#the-indexs-objects) has the rules.
 
 ## What a relay keeps
 

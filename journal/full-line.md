@@ -1,6 +1,6 @@
 # Blocks pass a provider's full line
 
-[Connections](../docs/connections.md#a-full-line) and [datagrams](../docs/datagrams.md#a-provider-that-is-down) have the rules. Every figure is from one run on six shared cores, in a development build unless it says otherwise.
+[Connections](../docs/spec/connections.md#a-full-line) and [datagrams](../docs/spec/datagrams.md#a-provider-that-is-down) have the rules. Every figure is from one run on six shared cores, in a development build unless it says otherwise.
 "Modelled" is 1,000 nodes that stand for 200,000, and "real" is 220 processes that do.
 
 ## The problem

@@ -1,7 +1,7 @@
 # One gate for every dial to a provider
 
 **Problem.** At 200,000 nodes, a line of 100 Mbit/s gives each node 62 bytes a second. A visit costs up to 2,900 bytes and an unanswered dial 12,900. A node had 22 reasons to dial, and most shared no back-off.
-[Connections](../docs/connections.md#the-gate) has the rules that replace that.
+[Connections](../docs/spec/connections.md#the-gate) has the rules that replace that.
 
 ## The budget
 

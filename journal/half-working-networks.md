@@ -1,7 +1,7 @@
 # Networks that half work
 
 A node knew two kinds of network: one that passes UDP and one that blocks it. A model that put laptops behind faulty routers found others, on which the node never synced while other programs worked.
-[The manual](../docs/connections.md#networks-that-half-work) has today's rules.
+[The manual](../docs/spec/connections.md#networks-that-half-work) has today's rules.
 
 These are seconds until a real node with a wallet had both totals. It had three providers and one relay, and nftables in its router. Each is one run on 32 cores with a load average of about 130.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Relays kept the last 2 GB of bundles, which is 16 days. When 2% of 20,000 nodes returned after three weeks, they all waited on 14 providers for the first five days, and p99 was
-1,532 s (modelled). That grows with the fleet and with the absence. [The manual](../docs/history.md) describes what was built.
+1,532 s (modelled). That grows with the fleet and with the absence. [The manual](../docs/spec/history.md) describes what was built.
 
 ## Which spans a relay keeps
 

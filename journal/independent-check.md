@@ -37,7 +37,7 @@ killed, stopped, paused, or restarted with flipped, cut, missing or old files. E
 cancelled throughout, over HTTP and the command line. Then only liars were left, then nobody, then one honest provider. Last,
 three wallets were restored from their words.
 
-A second script computed the ledger, its hash and each wallet's base coin on every fork, from raw blocks and `docs/protocol.md`
+A second script computed the ledger, its hash and each wallet's base coin on every fork, from raw blocks and `docs/spec/protocol.md`
 alone, and judged the record. The *probe* is a fixed walk through the rest on a quiet network.
 
 | Commit | Replies | Kills | Swaps mined | Five promises | Wrong answers |
@@ -278,7 +278,7 @@ excuses only a payment that spent the lot and has its own item.
 | `wallets_always_open` | A 507 while that host's disk is full | It is a refusal, and no wrong answer |
 | `histories_add_up` | An unknown token leg in a restored wallet that reports gaps | The API allows null |
 | `wallet_coin_is_right` | A wrong total whose reply counts every honest provider as possibly unheard, unless the node too has been up for 55 s | The manual promises no more. One wallet, restarted every few seconds, was up to half a coin too high for 20 s |
-| `codes_are_those_of_the_manual` | For a 400 from `/v1/balances`, the four codes of its OpenAPI description, and no others | `docs/api.md` refers to that description, and does not itself list `too_many_addresses`. That one reply failed each run of b09afa5 |
+| `codes_are_those_of_the_manual` | For a 400 from `/v1/balances`, the four codes of its OpenAPI description, and no others | `docs/reference/api.md` refers to that description, and does not itself list `too_many_addresses`. That one reply failed each run of b09afa5 |
 | `unsold_offers_have_their_amounts` | An offer without the fee of the transaction that ended it, if that has an item of its own. It then refuses that fee in the offer | It asked for one fee twice. Two old folders on seed 146424 spent a lot before they knew of its offer, and 5050cda left such items after late restores. It still finds 10 in that seed's record of b09afa5 |
 | `failed_items_moved_nothing` | A cancelled offer whose lot was spent by a payment, if that is listed once as a mined `send` of the right or an unknown amount | The manual says so since 9a6e0f0 |
 
@@ -599,7 +599,7 @@ No rule was changed after it failed, so the records still fail.
 |---|---|---|---|
 | 31 | `no_fee_is_paid_for_nothing`, 1 of 430 | A taker lost a race beside a fork, and paid to cancel. The cause is not established | [An open bug](bugs/beaten-taker-pays-beside-a-fork.md) |
 | 32 | `pruning_is_named`, 14 and 23 readings | The act's RPC proxy runs in the starved player. Providers took 55 s and 36 s to replay 100 blocks through it, and the search stood at the first unpruned block until the proxy went. A wallet names skipped blocks only when its search ends, and said that it was still searching | Played again with a player of its own, to test that cause, the restore named the pruning within 9 s |
-| 33 | `restarts_keep_the_newest_snapshot`, at the first or second start after 5b2e521, and after 7457b59 in `old_folders` | Those tables name no origin, so the node replays from the signed release | Promise 4 and [storage](../docs/storage.md#signatures) state it. The rule has no allowance |
+| 33 | `restarts_keep_the_newest_snapshot`, at the first or second start after 5b2e521, and after 7457b59 in `old_folders` | Those tables name no origin, so the node replays from the signed release | Promise 4 and [storage](../docs/spec/storage.md#signatures) state it. The rule has no allowance |
 | 34 | The same rule, twice | The first status came 28 and 41 ms after the node had got the release's signatures. Its ledger was back from quarantine within 0.2 s, and it confirmed nothing before | The rule waits only if it has seen `unsigned` |
 | 35 | `key_refusals_are_true` and `events_tell_the_history`, for three wallets, and one in a rehearsal | An upgrade takes the original for a copy if no file of its journal has grown. Three wallets were a second old, and the fourth had just been opened with a damaged journal, which rewrites it. Each refused bare keys, and two event streams ended | It is [a known cost](bugs/copy-from-before-upgrade-skips-events.md), which the manual now states |
 | 36 | `key_refusals_are_true`, once | The preview of an offer that the wallet had already taken gave a key with no coin. The node was killed, and then refused that key. The first purchase stood | The manual now lists that key |
@@ -648,7 +648,7 @@ No token balance, base-coin total or ledger hash was wrong, no invalid block was
 | | Rule | Trace | What it is |
 |---|---|---|---|
 | A | `histories_end_complete` and `histories_add_up` twice each, and `exports_add_up` once, for one wallet in `proofs` | It was restored from a backup 5 s after a fork of 129 blocks. For the last eight minutes it said that its search had not found everything. It gave no base-coin total or CSV, and a final receipt became `unknown`. The true coin of its `unknown` items is exactly what the history lacks, so the alarm looks false | **[A new bug](bugs/restored-backup-suspects-a-gap.md),** seen once. Its cause in `find_gap` is **not traced**, and no script shows it |
-| B | `restarts_keep_the_newest_snapshot`: 12 starts after 7457b59 in `old_folders`, and 26 after 5b2e521 | The 24 that were read are all starts at the upgrade. Those releases' tables name no origin, so the node replays from the signed release | [A stated limit](../docs/storage.md#signatures), as in 33 |
+| B | `restarts_keep_the_newest_snapshot`: 12 starts after 7457b59 in `old_folders`, and 26 after 5b2e521 | The 24 that were read are all starts at the upgrade. Those releases' tables name no origin, so the node replays from the signed release | [A stated limit](../docs/spec/storage.md#signatures), as in 33 |
 | C | The same rule, once, in `twins` | The node's network file lacked the release's signatures. Its first status came 0.1 s after it had got them, and before it had used them. It was synced 0.8 s later | The checker, as in 34. The rule waits only if it has seen `unsigned` |
 | D | `keys_hold_across_copies`, 16 checks, in `old_folders` | The 8 that were read name two keys of one restored wallet. 7457b59 paid each twice, before the upgrade. The new build only named the existing items | The checker dates the fault by a key's last repeat. The changelog says that 0.3.0 paid again after a restore |
 | E | `key_refusals_are_true` 10 times and `event_numbers_rise_by_one` once, for one wallet in `twins` | 7457b59 opened it with damaged mirrors a second before it stopped for the upgrade. That rewrites the journal, so the new build took it for a copy. It refused bare keys and renumbered its events | [A known cost](bugs/copy-from-before-upgrade-skips-events.md), as in 35 |

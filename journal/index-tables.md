@@ -6,7 +6,7 @@ In 0.6.0 a wallet asked every provider to look its keys up, since nothing but a 
 A provider that did not answer cost far more: another had to stand in for it, or the wallet read whole blocks, which is 300 GB for a restore. Filters, lookups, commitments, addenda and hearings were five mechanisms for one question.
 
 The aim was one structure that any host can serve, that honest providers agree on, and in which any difference convicts someone. A spike had measured the sizes: 12 KB for the lab's mean block, 0.5 MB for a night and 6.1 MB for two years.
-It had no disputes, and no liars. [The manual](../docs/index.md) has what was built.
+It had no disputes, and no liars. [The manual](../docs/spec/index.md) has what was built.
 
 ## The shape of a table
 

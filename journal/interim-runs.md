@@ -1,6 +1,6 @@
 # The two ends of a night
 
-[The swarm](../docs/swarm.md#runs) describes interim runs, and [the protocol](../docs/protocol.md#9-runs) has their format.
+[The swarm](../docs/spec/swarm.md#runs) describes interim runs, and [the protocol](../docs/spec/protocol.md#9-runs) has their format.
 
 ## The problem
 

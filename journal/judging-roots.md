@@ -1,7 +1,7 @@
 # Who judges a root, and what a monitor says of it
 
 A wallet that is far behind waits for every provider's root, since the slowest may be the only honest one. Something must end the wait for a liar, and never for an honest provider that anybody can reach.
-[The manual](../docs/monitor.md#providers-indexes) has the rules. This replaces [hearings](hearings.md).
+[The manual](../docs/operate/monitor.md#providers-indexes) has the rules. This replaces [hearings](hearings.md).
 
 ## What the plan had, and what was left out
 

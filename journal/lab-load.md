@@ -2,7 +2,7 @@
 
 The one run of [200,000 nodes](scale.md#two-hundred-thousand-nodes) collapsed, and could not say why. It had no figure for what a provider's line was offered,
 none for why nodes called, and none that told a slow product from a slow host. Its `busiest_host_cpu` even counted cores that the run could not use: a run of 1,500 nodes
-on nine cores of 32 read 0.74 while a process stood still for 14 s. [docs/lab.md](../docs/lab.md#load) describes what is measured now.
+on nine cores of 32 read 0.74 while a process stood still for 14 s. [docs/lab/README.md](../docs/lab/README.md#load) describes what is measured now.
 
 ## A form that stays small
 

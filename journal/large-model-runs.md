@@ -119,5 +119,5 @@ These ran at eddf1f28 with the full ledger and seed 1.
 ### Rollbacks with no reorganisation
 
 That run of `storm-wake` printed each rollback's cause, and each dispute that ran out of time. Its 1,328 rollbacks all went back below run proofs, and there were exactly as many forfeits. All of those were by the provider that signs false ledger hashes.
-A node [takes its night again without proofs](../docs/disputes.md#what-the-node-shows-meanwhile) after a forfeit, which is [N30](bugs/N30.md).
+A node [takes its night again without proofs](../docs/spec/disputes.md#what-the-node-shows-meanwhile) after a forfeit, which is [N30](bugs/N30.md).
 They came in bursts after two blocks, when that provider's line was probably full. With the providers on 1 Mbit/s, 200 wakes give 137 such forfeits and 137 rollbacks.

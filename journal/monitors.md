@@ -1,7 +1,7 @@
 # Monitors
 
 With one provider down, every start and wake took 45 s until the base-coin total was current, where a good day took 2.3 s. Each node timed the same outage again, because a dead provider looks like a slow one.
-[The manual](../docs/monitor.md) has the rules that came of this.
+[The manual](../docs/operate/monitor.md) has the rules that came of this.
 
 ## Who may say that a provider is down
 

@@ -1,6 +1,6 @@
 # Naming what the node already has
 
-[The protocol](../docs/protocol.md#names) has the format, and [the swarm](../docs/swarm.md#runs) says how runs travel.
+[The protocol](../docs/spec/protocol.md#names) has the format, and [the swarm](../docs/spec/swarm.md#runs) says how runs travel.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Base coin from before the genesis
 
-A restore [left out](bugs/restore-misses-coin-before-genesis.md) what its words had received before the token existed. [The manual](../docs/search.md#before-the-genesis) has the rule that replaced that.
+A restore [left out](bugs/restore-misses-coin-before-genesis.md) what its words had received before the token existed. [The manual](../docs/spec/search.md#before-the-genesis) has the rule that replaced that.
 
 ## Options
 

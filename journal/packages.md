@@ -3,7 +3,7 @@
 ## The problem
 
 The manual told a trader to build with cargo, to name a network file, to keep a terminal open, and to copy a link from a second one.
-The only package was an archive, whose manual linked to files that it lacked. [Running a node](../docs/node.md) says how it works now.
+The only package was an archive, whose manual linked to files that it lacked. [Running a node](../docs/operate/node.md) says how it works now.
 
 ## Finding the shipped files
 

@@ -1,7 +1,7 @@
 # Other platforms
 
 Most traders' laptops run Windows or macOS, and the code for those had only been type-checked. A model read it against those systems' manuals and issue threads, and listed 18 mismatches.
-The worst could show secrets to other accounts, abandon swaps, or take a restored folder for its original. Each has a file in `bugs/`. This entry has the choices. [The manual](../docs/platforms.md) says what has run where.
+The worst could show secrets to other accounts, abandon swaps, or take a restored folder for its original. Each has a file in `bugs/`. This entry has the choices. [The manual](../docs/reference/platforms.md) says what has run where.
 
 ## One crate
 

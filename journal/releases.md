@@ -3,7 +3,7 @@
 ## The problem
 
 Four releases called themselves 0.1.0, so the manual named them by commit. Each later one raised the wire's version, which stops every node that lacks it, and that stop was the only way for a trader to learn of a release.
-A package had a bare hash beside it, which whoever could replace the package could replace too. [Releases](../docs/releases.md) says how it works now.
+A package had a bare hash beside it, which whoever could replace the package could replace too. [Releases](../docs/operate/releases.md) says how it works now.
 
 ## Additions to the wire
 

@@ -94,7 +94,7 @@ It only read them. It ran no test, so it has not seen any of them fail.
 | `reach.rs`: a new relay tells its peers, and does not join them again | The behaviour changed. The test asserts the new message, the announcement and the exact set of closed connections |
 | `swarm.rs`: a takeover asks for the whole stripe within 150 ms, and cancels each slice as its copy comes | It follows from the scheduler's one rule, and the assertions are exact. The exception for a relay that owes few slices went with its code; one that keeps delivering is now tested |
 | `catching_up.rs`: a second copy waits for an idle line, and windows are in bytes | As strict for the new rules. The test of a cancelled bundle that comes late was removed, since nothing is cancelled before a good copy. `lines.rs` checks that a full line asks for nothing twice, and a refused bundle has its own test |
-| `line/spike.rs` and the flow's tests use the product's datagrams | Stricter: the main table has no allowed miss now. The mobile test pins one miss of 27% as expected, which `docs/model.md` states |
+| `line/spike.rs` and the flow's tests use the product's datagrams | Stricter: the main table has no allowed miss now. The mobile test pins one miss of 27% as expected, which `docs/lab/model.md` states |
 | `at_home_a_wait_and_its_bytes_include_the_wallets_search` | It is new, and replaces the assertion that wallets go unmeasured. It compares only the wait for a block and the bytes of filters, so nothing shows that a return's wait includes a lookup. Only its committed form could be judged |
 | Wallet: late restores are now made by a pruned provider, and `Trader::sync` runs the real `Searcher` | As strict. A restore has no height any more, and the same gaps are tested. The random test lost its rescue by a rescan, and a restore with too late a height must now be whole |
 | Provider: the tests of filters rescan 16 blocks, and count filters with hashes | As strict. Longer spans use lookups, and the counts are exact |

@@ -2,7 +2,7 @@
 
 Models did this review, and no person. None of them wrote the code. It is not an audit, and no cryptographer has seen the construction.
 
-A first model only read `crates/proof` at `97a777f`. It left seven points about tests and limits, which the author closed, and it corrected [the specification](../docs/run-proofs.md).
+A first model only read `crates/proof` at `97a777f`. It left seven points about tests and limits, which the author closed, and it corrected [the specification](../docs/spec/run-proofs.md).
 A second model read and ran the code at `69bcc90`: the proof, the run's format, the parts of Plonky3 that the verifier calls, and the guards. The rest of this page is the second review, except where it says otherwise.
 
 **In the construction it found nothing open.** It found no way to prove a false statement, to pass a true proof off as false, or to panic or exhaust a node. That rests on a library and on
@@ -89,7 +89,7 @@ The first four matter only once the proof system is broken. The reviewer showed 
 | A false run could repeat a wallet's old receipt. Its inputs are spent, so no ledger hash differs, but the history then gave 0 tokens for 500, for good | A proven transaction with no effect overwrites nothing |
 | A provider has past hashes only from its first snapshot or its upgrade, and lost every dispute about an earlier block. Just after an upgrade, one backer of a false run would have beaten thirteen honest providers | The node takes those blocks plain, if such providers are as many as the backers |
 | A node that was killed between learning of a false proof and going back gave the false ledger as its last verified one | Learning that withdraws the confirmations |
-| Any peer could offer a valid run that proves one block. Providers then counted the span as proven, and most of the gain was lost | A proven run must be [lean](../docs/wire.md#runs) |
+| Any peer could offer a valid run that proves one block. Providers then counted the span as proven, and most of the gain was lost | A proven run must be [lean](../docs/spec/wire.md#runs) |
 | A node's tables said that its ledger rests on proofs in bytes that release 5b2e521 passes over, under the same version | They have version 2 |
 | The specification excused a run of another version, and the code did not | The specification now follows the code |
 

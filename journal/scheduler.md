@@ -52,7 +52,7 @@ So fetching came out smaller and `Machine` half as large, but **the protocol as 
 parts to leave `Machine`. It now routes inputs and carries out events, with three exceptions that still decide things in its methods: the greeting, disputes and the evidence of false proofs.
 
 The scheduler has two clocks for a block that does not come. One restarts at any good piece, and starts a rescue within seconds. The other restarts only at a piece of the next block, and bounds how long a liar
-can keep the first from running. Either alone would be wrong: the first never ends under such a liar, and the second would send nodes in a storm to the providers. [The specification](../docs/standings.md#standing) has the rule.
+can keep the first from running. Either alone would be wrong: the first never ends under such a liar, and the second would send nodes in a storm to the providers. [The specification](../docs/spec/standings.md#standing) has the rule.
 
 ## Results
 

@@ -4,7 +4,7 @@
 
 Release 0.6.0 searched with each of the 14 providers apart. A night cost every one of them a lookup, so more providers added no capacity. A provider that did not answer needed a helper, a helper that could not open its
 commitment needed a hearing, and a hearing that failed needed whole blocks. Ten open bugs came from those waits. [The index is now tables under one signed root](index-tables.md), and this entry is about the wallet's side.
-[The manual](../docs/search.md) has the rules.
+[The manual](../docs/spec/search.md) has the rules.
 
 ## What a provider's word is worth
 

@@ -3,7 +3,7 @@
 [Certificates, notes and one poll](certificates-and-polls.md) have replaced the rules of this page. It records how release 0.6.0 came by them.
 
 **Problem.** The vote added signatures of one instant to silences of another. [Witnesses](votes.md#only-witnesses-outvote-the-absent) tried to show afterwards that those instants were alike, and each mend only narrowed a window.
-A dissent also lapsed with 45 s of silence, a sleep or a restart. [The cross-check](../docs/cross-check.md#notes) has the rules that replace both.
+A dissent also lapsed with 45 s of silence, a sleep or a restart. [The cross-check](../docs/spec/cross-check.md#notes) has the rules that replace both.
 
 ## Noes
 

@@ -1,7 +1,7 @@
 # Token rules: what the invariants forced
 
 A swap is safe only if what a transfer does can't change after the buyer has signed. Two invariants give
-that (`docs/protocol.md`, "What follows"). Both are properties over random histories with racing recoveries
+that (`docs/spec/protocol.md`, "What follows"). Both are properties over random histories with racing recoveries
 and forks of up to 99 blocks. Each was shown able to fail by a fault planted in the rules:
 
 | Planted fault | Caught by |

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Launches a token as docs/launching.md says, packs and signs two releases of it, and uses each package outside the checkout
+# Launches a token as docs/operate/launching.md says, packs and signs two releases of it, and uses each package outside the checkout
 # as a new trader would. It installs no package on this machine: the Debian one is unpacked, and the installer runs under Wine.
 #
 #   scripts/check-install.sh [--binary FILE [--windows-binary FILE]]
@@ -49,7 +49,7 @@ done
 export PATH=$work/maintainer:$work/browser:$PATH KESTREL_PASSPHRASE='what a user would type'
 unset XDG_DATA_HOME XDG_CONFIG_HOME KESTREL_DATA_DIR KESTREL_API KESTREL_NETWORK KESTREL_CONFIG
 # shellcheck disable=SC1090
-. <(awk '/^```$/ { on = 0 } on; /^```sh$/ { on = 1 }' maintainer/docs/launching.md)
+. <(awk '/^```$/ { on = 0 } on; /^```sh$/ { on = 1 }' maintainer/docs/operate/launching.md)
 release_files=(--network "$work/launch/network.toml" --snapshot "$work/launch/release.snapshot")
 pack first "${release_files[@]}"
 kestrel release sign first
@@ -63,7 +63,7 @@ pack second "${release_files[@]}"
 kestrel release sign second --text 'It has a newer snapshot.'
 kestrel release publish second --data-dir provider
 kestrel release key --network launch/network.toml >first/maintainer.txt
-sed -n '/^ssh-keygen/,/^```$/p' maintainer/docs/releases.md | sed '$d' | (cd first && bash)
+sed -n '/^ssh-keygen/,/^```$/p' maintainer/docs/operate/releases.md | sed '$d' | (cd first && bash)
 
 mkdir browser
 printf '#!/bin/sh\necho "$@" >"%s"\n' "$work/opened" >browser/xdg-open

@@ -65,7 +65,7 @@ start_tor client "SocksPort $proxy"
 
 # The full node and the genesis are those of the manual's walk-through.
 # shellcheck disable=SC1090
-. <(awk '/^### 3/ { exit } /^```$/ { on = 0 } on; /^```sh$/ { on = 1 }' "$repo/docs/launching.md") >launch.log
+. <(awk '/^### 3/ { exit } /^```$/ { on = 0 } on; /^```sh$/ { on = 1 }' "$repo/docs/operate/launching.md") >launch.log
 key_of() { kestrel provider init --data-dir "$1" --json | jq -r .key; }
 until [ -s tor/onion/hostname ] || ((SECONDS > 120)); do sleep 1; done
 kestrel network new --name Tor --private-addresses \

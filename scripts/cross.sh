@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # What the checks of other platforms share. A check sets $target, and reads this in the checkout's root.
-# docs/platforms.md says how to use them.
+# docs/reference/platforms.md says how to use them.
 
 # shellcheck source=scripts/need.sh
 . scripts/need.sh

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Makes a release's packages, and prints the path of the archive for this machine. The others lie beside it:
-# a Debian package, and an installer and an archive for Windows. docs/launching.md says what each needs.
+# a Debian package, and an installer and an archive for Windows. docs/operate/launching.md says what each needs.
 #
 #   scripts/release.sh [--out DIR] [--binary FILE] [--windows-binary FILE] [--network FILE [--snapshot FILE]]
 #

@@ -1,4 +1,4 @@
-"""A wallet's keys from its words, by BIP39, BIP32 and BIP86 and the paths in docs/wallet.md."""
+"""A wallet's keys from its words, by BIP39, BIP32, BIP86 and docs/reference/wallet.md."""
 
 import hashlib
 import hmac

@@ -9,7 +9,7 @@ from kestrel_audit.bitcoin import MalformedError, Output, Reader, Tx, parse_bloc
 from kestrel_audit.judge.ledger import Ledger
 from kestrel_audit.judge.payload import Transfer, payload, varint
 
-VECTORS = json.loads((Path(__file__).parents[2] / "docs" / "vectors.json").read_text())
+VECTORS = json.loads((Path(__file__).parents[2] / "docs" / "spec" / "vectors.json").read_text())
 
 
 class Vectors(unittest.TestCase):

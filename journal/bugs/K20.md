@@ -5,7 +5,7 @@
 - **Found by:** a model that read the code
 
 The code for these systems had never been compiled. Now the Windows build passes the crates' tests and the main job under Wine, and the macOS build compiles and links.
-[Platforms](../../docs/platforms.md) says what that shows and what it leaves out.
+[Platforms](../../docs/reference/platforms.md) says what that shows and what it leaves out.
 
 On Windows an unreadable page ended the process, and every later start too. Each start there now reads its files through, as a restart after such a page does on Unix, and so meets the page as damage.
 That pass has run under Wine, but never over a bad page.

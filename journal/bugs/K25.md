@@ -6,7 +6,7 @@
 
 A reading found twenty disagreements, and seventeen places where the manual promised less than the five promises. The page of promises had been narrowed after failing runs, and mixed them with what the lab's checker allows.
 
-[That page](../../docs/promises.md) now quotes each promise, with only the limits that remain, and [the checks](../../docs/checks.md) have a page of their own. Where the product still does less, that is a bug with its own file.
+[That page](../../docs/promises.md) now quotes each promise, with only the limits that remain, and [the checks](../../docs/lab/checks.md) have a page of their own. Where the product still does less, that is a bug with its own file.
 
 | Disagreement | Settled as |
 |---|---|

@@ -4,4 +4,4 @@
 - **Test:** `tests/operator/downloads.rs::a_correction_is_a_later_release_than_any_snapshot_that_it_revokes`
 - **Found by:** a model that numbered the releases
 
-The package's version ended in the snapshot's height alone. It is now [the release's number](../../docs/releases.md), in which the count of revoked pins comes first.
+The package's version ended in the snapshot's height alone. It is now [the release's number](../../docs/operate/releases.md), in which the count of revoked pins comes first.

@@ -14,7 +14,7 @@ These had not failed, but could:
 
 | Risk | Now |
 |---|---|
-| Every property test drew new cases in each run, so any commit could fail for an old fault | `.cargo/config.toml` fixes the seed. An ordinary run therefore explores nothing new, and [another seed](../../docs/fuzzing.md) does |
+| Every property test drew new cases in each run, so any commit could fail for an old fault | `.cargo/config.toml` fixes the seed. An ordinary run therefore explores nothing new, and [another seed](../../docs/lab/fuzzing.md) does |
 | The QUIC library's own randomness moved the simulated losses, and one download came within 3% of its limit | Unit tests seed the library. [The spread](../transport.md#the-end-of-slow-start) was measured without a seed, and should be again after a change to congestion control |
 | The day's traffic began again if midnight fell within its test | The node's time zone makes it noon |
 | Three miners could have equally many blocks while some were still on their way | The test compares the blocks themselves |

@@ -9,6 +9,6 @@ Over TCP it refuses, because the headers come on the visit that brought the answ
 
 **Cause.** A node leaves a header to its relays for 1 s before it visits a signer, and a tip that stays unproven counts as silence. A block's poll made that visit at once. A tip round did not, since nearly every wake has an unknown tip and each would then cost the providers a visit.
 
-**Fixed.** A tip round [visits one signer of each unknown tip at once](../../docs/datagrams.md) if the answers name two unknown tips, or the node knows an uncertified rival. A wake whose answers agree costs no visit, and one beside two late providers costs one.
+**Fixed.** A tip round [visits one signer of each unknown tip at once](../../docs/spec/datagrams.md) if the answers name two unknown tips, or the node knows an uncertified rival. A wake whose answers agree costs no visit, and one beside two late providers costs one.
 
 Liars could still hide the header, which was [a bug of its own](split-hides-agreed-tip.md).

@@ -13,7 +13,7 @@ the only voter, and its tip was within 2 blocks of the target. That allowance is
 Our first guess was that the node had also ignored relays' headers, the others' statements and the monitors. The record speaks against the first two. A header above 99 would have made it unsynced, and
 seven statements of higher blocks would have held its round until 308.5 s. It can't have asked the monitors, because it did so only once it had heard most of the roster.
 
-**The fix** is [one rule](../../docs/cross-check.md#a-stale-minority): a minority does not make a node synced while each of its providers is known to be stale, by a heavier block or by two monitors' reports.
+**The fix** is [one rule](../../docs/spec/cross-check.md#a-stale-minority): a minority does not make a node synced while each of its providers is known to be stale, by a heavier block or by two monitors' reports.
 A heavier block alone would have mended this run. But a laptop that wakes is more often behind the frozen provider, and then only the monitors know. So a node now asks them once if most of the roster are 3 s late.
 The round also gets its 20 s once the providers with higher statements outnumber those that answered. One answer used to need seven such statements against it, and now needs two.
 

@@ -4,7 +4,7 @@
 - **Test:** `crates/protocol/tests/rules/main.rs::a_provider_that_passes_on_the_word_of_an_unpublished_one_is_kept`
 - **Found by:** a model that tested the operator's tools
 
-The providers got an edited network file, and a node kept the old one, which lists one provider. Neither case follows [the manual](../../docs/provider.md#changing-the-roster), which has the maintainer raise the number, sign the roster and publish it.
+The providers got an edited network file, and a node kept the old one, which lists one provider. Neither case follows [the manual](../../docs/operate/provider.md#changing-the-roster), which has the maintainer raise the number, sign the roster and publish it.
 
 | The edit | The node | Why |
 |---|---|---|

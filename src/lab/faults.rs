@@ -18,7 +18,7 @@ pub struct Args {
     /// How many seeds. With one, the scenario and each host's last state are printed too
     #[arg(long, default_value_t = 1, value_name = "N")]
     count: u64,
-    /// The families of scenarios to play each seed in, or `all`. docs/model.md describes them
+    /// The families of scenarios to play each seed in, or `all`. docs/lab/model.md describes them
     #[arg(long, default_value = "broad", value_name = "NAME,...", value_delimiter = ',')]
     family: Vec<String>,
     /// The same as `--family contested`

@@ -1,11 +1,11 @@
-//! Runs the commands of `docs/launching.md`, word for word but for their port numbers.
+//! Runs the commands of `docs/operate/launching.md`, word for word but for their port numbers.
 
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use crate::programs::{forget_settings, free_address};
 
-const PAGE: &str = include_str!("../../docs/launching.md");
+const PAGE: &str = include_str!("../../docs/operate/launching.md");
 /// Only ever reached by a guide that is stuck.
 const PATIENCE_S: &str = "600";
 /// Stops what the commands left running, also if one of them fails.

@@ -324,7 +324,7 @@ def text_of(t, path):
 
 
 def sign_blindly(r, network, built, provider):
-    """Signs what `snapshot build` printed with the key of one of the rig's providers, which has not built it (docs/storage.md)."""
+    """Signs what `snapshot build` printed with the key of a provider that has not built it (docs/spec/storage.md)."""
     p, order = 2**255 - 19, 2**252 + 27742317777372353535851937790883648493
     d = -121665 * pow(121666, -1, p)
 

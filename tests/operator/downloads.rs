@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::programs::{free_address, text};
 use crate::{Site, eventually, refuses};
 
-const MANUAL: &str = include_str!("../../docs/releases.md");
+const MANUAL: &str = include_str!("../../docs/operate/releases.md");
 const PACKAGE: &str = "9.1.0/kestrel-9.1.0-setup.exe";
 
 impl Site {

@@ -1,4 +1,4 @@
-"""The token rules and the ledger hash: sections 2, 4 and 5 of docs/protocol.md."""
+"""The token rules and the ledger hash: sections 2, 4 and 5 of docs/spec/protocol.md."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-"""Token payloads: section 3 of docs/protocol.md."""
+"""Token payloads: section 3 of docs/spec/protocol.md."""
 
 from dataclasses import dataclass
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from ..record import Change, What
 
-# docs/checks.md gives a node this long to find its peers, and a provider's word this long to lapse.
+# By docs/lab/checks.md, a node has this long to find its peers, and a provider's word to lapse.
 LAPSE_S = 55
 # It gives a node this long to notice that it hears no provider.
 SILENCE_S = 29

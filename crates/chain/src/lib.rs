@@ -1,5 +1,5 @@
 //! The base chain as a lite node sees it: checked headers, and bundles that prove a block's token
-//! data complete against its header. No I/O, clock or randomness. `docs/protocol.md` has the rules.
+//! data complete against its header. No I/O, clock or randomness. `docs/spec/protocol.md` has the rules.
 
 mod block;
 mod bundle;

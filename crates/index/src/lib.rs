@@ -1,4 +1,4 @@
-//! The index in which wallets search the base chain. No I/O, clock or randomness. `docs/index.md`
+//! The index in which wallets search the base chain. No I/O, clock or randomness. `docs/spec/index.md`
 //! has the formats.
 //!
 //! A [`Table`] says how many transactions of each block in a [`Range`] have each [`Fingerprint`].

@@ -1,5 +1,5 @@
 //! The token rules: a view of the ledger and a block's bundle give a delta. No I/O, clock or
-//! randomness. `docs/protocol.md` has the rules.
+//! randomness. `docs/spec/protocol.md` has the rules.
 
 mod address;
 mod delta;

@@ -1,7 +1,7 @@
 //! The offer book, its spreading, and live quotes, with no I/O, clock or randomness.
 //!
 //! The market only helps traders find each other. Whatever it gets wrong, a wallet still checks each
-//! swap against its own ledger before it signs. `docs/market.md` has the rules and the messages.
+//! swap against its own ledger before it signs. `docs/spec/market.md` has the rules and the messages.
 //!
 //! - [`Book`] holds one [`Listing`] for each ledger entry, and [`Gossip`] keeps it like its peers'.
 //! - [`Row`]s are the book as traders see it, and a [`Wish`] picks the rows to trade with.

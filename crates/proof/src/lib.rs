@@ -1,5 +1,5 @@
 //! Run proofs: one proof, in place of the ids of all other transactions, that some blocks have exactly
-//! the given marked transactions. No I/O, clock or randomness. `docs/run-proofs.md` is normative, and
+//! the given marked transactions. No I/O, clock or randomness. `docs/spec/run-proofs.md` is normative, and
 //! has the argument for soundness.
 //!
 //! The prover commits to a *trace* with one row of bits for each node of the blocks' Merkle trees.

@@ -1,4 +1,4 @@
-//! Checks a proof. The steps are numbered as in `docs/run-proofs.md`.
+//! Checks a proof. The steps are numbered as in `docs/spec/run-proofs.md`.
 
 use std::panic::catch_unwind;
 

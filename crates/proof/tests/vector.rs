@@ -1,11 +1,11 @@
-//! The proof that `docs/run-proofs.md` gives as its test vector. `KESTREL_WRITE_VECTORS=1` writes it anew.
+//! The proof that `docs/spec/run-proofs.md` gives as its test vector. `KESTREL_WRITE_VECTORS=1` writes it anew.
 #![allow(clippy::disallowed_methods)]
 
 use kestrel_chain::{Bundle, Prover, Statement};
 use kestrel_proof::{RunProver, verify};
 
-const VECTORS: &str = include_str!("../../../docs/vectors.json");
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/run-proof.bin");
+const VECTORS: &str = include_str!("../../../docs/spec/vectors.json");
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/spec/run-proof.bin");
 const MARK: u8 = 0x4b;
 
 #[test]

@@ -1,4 +1,4 @@
-//! What nodes say to each other. `docs/wire.md` gives the bytes and the rules.
+//! What nodes say to each other. `docs/spec/wire.md` gives the bytes and the rules.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

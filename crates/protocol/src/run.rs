@@ -1,4 +1,4 @@
-//! How runs of settled blocks are named, cut into parts and offered. `docs/wire.md` has the rules.
+//! How runs of settled blocks are named, cut into parts and offered. `docs/spec/wire.md` has the rules.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The vectors in `docs/wire.md`, and decoding of bytes that are no message.
+//! The vectors in `docs/spec/wire.md`, and decoding of bytes that are no message.
 
 use std::sync::Arc;
 
@@ -56,7 +56,7 @@ fn encoded(message: &Message) -> Vec<u8> {
 
 #[test]
 fn the_documented_vectors_are_the_real_bytes() {
-    let page: String = include_str!("../../../docs/wire.md").split_whitespace().collect();
+    let page: String = include_str!("../../../docs/spec/wire.md").split_whitespace().collect();
     let slices: SliceSet = [0, 9].into_iter().collect();
     let request = Message::GetSlices { block: block(), slices, outline: true, form: Form::Thin };
     let root = Root { first: 30, block: BlockId { height: 999, ..block() }, hash: [0x55; 32] };
@@ -163,7 +163,9 @@ fn a_version_refusal_has_the_same_bytes_for_ever() {
 
 #[test]
 fn the_documented_version_is_the_one_spoken() {
-    assert!(include_str!("../../../docs/wire.md").contains(&format!("The version is {VERSION}.")));
+    assert!(
+        include_str!("../../../docs/spec/wire.md").contains(&format!("The version is {VERSION}."))
+    );
 }
 
 #[test]

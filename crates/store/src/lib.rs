@@ -2,7 +2,7 @@
 //!
 //! A [`Store`] holds the ledger as a stack of immutable layers and hands out [`LedgerView`]s of it.
 //! A [`BundleLog`] keeps recent bundles, a [`RunLog`] keeps runs of settled blocks, and a [`Journal`]
-//! keeps what can't be fetched again. They may share one [`Disk`]. `docs/storage.md` has the formats.
+//! keeps what can't be fetched again. They may share one [`Disk`]. `docs/spec/storage.md` has the formats.
 
 mod abandoned;
 mod disk;

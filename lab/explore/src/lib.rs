@@ -1,5 +1,5 @@
 //! Searches every state of one node among a few providers, and holds the product's
-//! [verdict](kestrel_protocol::vote::Facts::verdict) to the claims of the cross-check. `docs/explore.md` is its manual.
+//! [verdict](kestrel_protocol::vote::Facts::verdict) to the claims of the cross-check. `docs/lab/explore.md` is its manual.
 
 mod cases;
 mod claims;

@@ -18,11 +18,11 @@ use crate::Target;
 use crate::fixture::{END_TIME, MARK};
 
 /// Proving takes seconds, so this starts from the specification's vector.
-const PROOF: &[u8] = include_bytes!("../../../docs/run-proof.bin");
+const PROOF: &[u8] = include_bytes!("../../../docs/spec/run-proof.bin");
 
 static STATEMENT: LazyLock<Statement> = LazyLock::new(|| {
     let vectors: serde_json::Value =
-        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+        serde_json::from_str(include_str!("../../../docs/spec/vectors.json")).unwrap();
     let raw = Vec::from_hex(vectors["bundle"]["block"].as_str().unwrap()).unwrap();
     let mut statement = Statement::new(MARK);
     statement.push_bundle(&Bundle::from_block(&raw, MARK).unwrap()).unwrap();

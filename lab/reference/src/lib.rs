@@ -1,5 +1,5 @@
 //! The reference full validator: a second implementation of sections 1 to 5 of
-//! `docs/protocol.md`, written from that page alone. It reads whole blocks where a node reads
+//! `docs/spec/protocol.md`, written from that page alone. It reads whole blocks where a node reads
 //! bundles, and prefers plainness to speed.
 //!
 //! It takes the base chain's word for what is a valid block and which chain is best, and gives

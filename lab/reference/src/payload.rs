@@ -124,7 +124,8 @@ mod tests {
 
     /// The specification's vectors of one kind, each with the bytes of its `field`.
     fn vectors(kind: &str, field: &str) -> Vec<(Vec<u8>, Value)> {
-        let all: Value = serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+        let all: Value =
+            serde_json::from_str(include_str!("../../../docs/spec/vectors.json")).unwrap();
         let cases = all[kind].as_array().unwrap();
         assert!(!cases.is_empty());
         let bytes = |case: &Value| hex::decode(case[field].as_str().unwrap()).unwrap();

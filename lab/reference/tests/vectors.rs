@@ -7,7 +7,7 @@ use kestrel_reference::{Block, Entry, Validator, owner_of};
 use serde_json::Value;
 
 fn vectors() -> Value {
-    serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap()
+    serde_json::from_str(include_str!("../../../docs/spec/vectors.json")).unwrap()
 }
 
 fn text(value: &Value) -> &str {

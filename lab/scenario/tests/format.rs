@@ -52,7 +52,7 @@ fn a_small_release_storm_keeps_the_arrival_rate() {
 
 #[test]
 fn the_examples_in_the_manual_parse() {
-    let manual = include_str!("../../../docs/lab.md");
+    let manual = include_str!("../../../docs/lab/README.md");
     let examples: Vec<_> = manual.split("```toml\n").skip(1).collect();
     assert!(!examples.is_empty());
     for example in examples {

@@ -12,7 +12,7 @@ from ..timeline import LAG_S, touched
 
 # A wallet has this long to ask every provider for the first blocks of its search.
 _ASKING_S = 45
-# By docs/lab.md, these give a wallet false answers in its search.
+# By docs/lab/README.md, these give a wallet false answers in its search.
 _HIDING_LIES = {"omit", "truncate", "babble"}
 
 

@@ -33,7 +33,7 @@ _ERRORS = {
     503: "unsynced rescanning busy stopping",
     507: "storage outcome_unknown",
 }
-# docs/api.md leaves these to the OpenAPI description.
+# docs/reference/api.md leaves these to the OpenAPI description.
 _BAD_BALANCE_QUERY = "bad_address no_address too_many_addresses bad_wait"
 
 

@@ -19,7 +19,7 @@ from .run import Run
 _STOCK = 60_000
 _RATES = (1000, 1200)
 _TAKERS = 8
-# docs/market.md promises this many swaps in the block that splits a single output.
+# docs/spec/market.md promises this many swaps in the block that splits a single output.
 _FIRST_BLOCK = 20
 _BLOCK_S = 6
 _BOOK = "/v1/market/book?limit=500"

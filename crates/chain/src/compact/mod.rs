@@ -1,4 +1,4 @@
-//! The compact form of a transaction, which bundles and runs share. `docs/protocol.md` has the layout.
+//! The compact form of a transaction, which bundles and runs share. `docs/spec/protocol.md` has the layout.
 //!
 //! It drops what real transactions repeat (versions, sequences, script templates, dust values) and
 //! refers back to earlier txids and scripts. A bundle starts afresh in each section, so that a slice

@@ -1,5 +1,5 @@
 //! Runs: the token data of a span of settled blocks, in far fewer bytes than their bundles.
-//! Section 9 of `docs/protocol.md` is normative.
+//! Section 9 of `docs/spec/protocol.md` is normative.
 
 mod choices;
 mod cover;

@@ -1,4 +1,4 @@
-//! Keeps `docs/vectors.json` true. After a change of the rules, `KESTREL_WRITE_VECTORS=1` rewrites it.
+//! Keeps `docs/spec/vectors.json` true. After a change of the rules, `KESTREL_WRITE_VECTORS=1` rewrites it.
 #![allow(clippy::disallowed_methods, reason = "the data is in files")]
 
 use bitcoin::consensus::encode::serialize_hex;
@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::world::*;
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/spec/vectors.json");
 
 fn varints() -> Value {
     let cases = ["00", "7f", "8001", "ffffffffffffffffff01", "8000", "80", "ffffffffffffffffff02"];
@@ -147,7 +147,7 @@ fn the_published_vectors_are_what_the_code_gives() {
     for (section, expected) in vectors.as_object().unwrap() {
         assert!(
             published[section] == *expected,
-            "the section `{section}` of docs/vectors.json differs"
+            "the section `{section}` of docs/spec/vectors.json differs"
         );
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Every object is named by its hash and checked before it is kept or passed on, so a peer can only withhold one.
 //! A relay fetches for others only what lies under a root that a provider has signed lately, and within
-//! [budgets](accounts). `docs/swarm.md` has the rules.
+//! [budgets](accounts). `docs/spec/swarm.md` has the rules.
 
 mod accounts;
 mod cache;

@@ -1,4 +1,4 @@
-//! The HTTP API: its server, its guards, and the routes that every node has. `docs/api.md` is its manual.
+//! The HTTP API: its server, its guards, and the routes that every node has. `docs/reference/api.md` is its manual.
 
 mod clock;
 mod error;

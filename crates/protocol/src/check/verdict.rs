@@ -1,7 +1,7 @@
 //! Which block the providers' word supports. [`Facts::verdict`] is a pure function, so a search can drive it.
 //!
 //! A block that most of the roster back is certified. Any other passes only if its parent has passed, its yeses
-//! outnumber its noes, and its branch leads the tip of every no by 3. `docs/cross-check.md` has the rule.
+//! outnumber its noes, and its branch leads the tip of every no by 3. `docs/spec/cross-check.md` has the rule.
 
 use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;

@@ -1,4 +1,4 @@
-//! A nonce in one datagram, and a signed answer in another. `docs/datagrams.md` gives the bytes and the rules.
+//! A nonce in one datagram, and a signed answer in another. `docs/spec/datagrams.md` gives the bytes and the rules.
 
 mod responder;
 mod shares;

@@ -1,4 +1,4 @@
-//! Monitors time each provider's outage once, for all nodes. `docs/monitor.md` has the rules.
+//! Monitors time each provider's outage once, for all nodes. `docs/operate/monitor.md` has the rules.
 //!
 //! A monitor is a leaf of the swarm that also *sounds* every provider, by sending it a nonce, and signs
 //! reports for the nodes that call it. What a node makes of those is in `check/reports`.

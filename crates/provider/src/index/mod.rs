@@ -1,4 +1,4 @@
-//! The provider's index, in which wallets search the base chain. `docs/index.md` has its formats.
+//! The provider's index, in which wallets search the base chain. `docs/spec/index.md` has its formats.
 //!
 //! A piece names its last block and the block before its first, so the index follows any tip down by
 //! itself. A reorganisation, a crash and a damaged file therefore have one cure: the blocks that no

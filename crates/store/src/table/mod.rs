@@ -1,4 +1,4 @@
-//! An immutable, sorted account of what a run of blocks changed. `docs/storage.md` has the format.
+//! An immutable, sorted account of what a run of blocks changed. `docs/spec/storage.md` has the format.
 
 mod changes;
 mod form;

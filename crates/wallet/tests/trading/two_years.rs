@@ -22,7 +22,7 @@ const TIP: u32 = 1_000_000;
 const DEPOSITS: u32 = 250;
 const SATS: u64 = 100_000;
 /// What a provider takes for each byte of a request from a cold disk, and the bytes of strangers' entries
-/// that it sends for each. `docs/index.md` has the sizes for mean blocks.
+/// that it sends for each. `docs/spec/index.md` has the sizes for mean blocks.
 const REQUEST_BYTE: Duration = Duration::from_micros(130);
 const OPENING_BYTES: usize = 90;
 /// What strangers add to a block's table, and to a sketch for each of its blocks.

@@ -1,4 +1,4 @@
-//! Cuts a run into parts that can be checked one by one. `docs/wire.md` gives the bytes.
+//! Cuts a run into parts that can be checked one by one. `docs/spec/wire.md` gives the bytes.
 //!
 //! The parts' hashes are the leaves of a Merkle tree, whose root is the run's edition. Each part
 //! carries the root and its own branch, so a part that was changed convicts its sender alone.

@@ -1,6 +1,6 @@
 //! Counts what disputes cost a node for as long as its convictions last.
 //!
-//! They end when it has slept, and takes a proof above those that its ledger then rested on, as `docs/disputes.md` says.
+//! They end when it has slept, and takes a proof above those that its ledger then rested on, as `docs/spec/disputes.md` says.
 
 use kestrel_protocol::{Done, Input, Machine};
 

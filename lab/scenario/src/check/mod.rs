@@ -1,5 +1,5 @@
 //! Checks a record against the five promises. Each promise has a module, `judge` applies them to
-//! one node, and this file routes observations. `docs/checks.md` states the rules in words.
+//! one node, and this file routes observations. `docs/lab/checks.md` states the rules in words.
 
 mod balance;
 mod blame;

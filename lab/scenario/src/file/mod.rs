@@ -1,4 +1,4 @@
-//! Reads scenario files. `docs/lab.md` describes the format.
+//! Reads scenario files. `docs/lab/README.md` describes the format.
 
 mod schema;
 
