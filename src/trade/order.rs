@@ -20,6 +20,8 @@ const ORDER_TIME: Duration = Duration::from_secs(30);
 const KEY_RENEWALS: u32 = 100;
 /// `changed` mostly means that the terms have changed, which no key mends.
 const KEY_RENEWALS_AFTER_CHANGE: u32 = 3;
+/// The repeat of a provisional preview waits for all providers, unless a block has come between the two.
+const PREVIEW_REPEATS: u32 = 3;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("unasked").args(["yes", "dry_run"]).multiple(true))]
@@ -101,13 +103,25 @@ impl Consent {
     }
 
     /// Posts a dry run with the trader's key, so that it shows an order which that key has placed.
+    /// Where nobody will read its warnings, it repeats one that is provisional.
     pub fn preview<P: DeserializeOwned>(
         &self,
         client: &Client,
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<P> {
-        client.preview(path, self.key.as_deref(), body)
+        let post = || client.preview::<serde_json::Value>(path, self.key.as_deref(), body);
+        let mut preview = post()?;
+        for _ in 0..PREVIEW_REPEATS {
+            if self.guards_price() && preview["provisional"] == true {
+                preview = post()?;
+            }
+        }
+        Ok(serde_json::from_value(preview)?)
+    }
+
+    fn guards_price(&self) -> bool {
+        self.yes && !self.allow_far_price
     }
 
     /// Prints a dry run, of which `read` gives the text and the key. The trader's own key goes first.
@@ -186,13 +200,20 @@ impl Consent {
         describe: impl Fn(&P) -> String,
         advice: impl Fn(&P) -> &Advice,
     ) -> anyhow::Result<Option<P>> {
-        let is_guarded = priced == Priced::Yes && self.yes && !self.allow_far_price;
+        let is_guarded = priced == Priced::Yes && self.guards_price();
         match preview {
             Ok(preview) if is_guarded && advice(&preview).far_price => {
                 eprint!("{}", describe(&preview));
                 bail!(
                     "nothing was signed, because the price is far from the market's. --for is the base \
                      coin for the whole amount; if you mean this price, add --allow-far-price"
+                );
+            }
+            Ok(preview) if is_guarded && advice(&preview).provisional => {
+                eprint!("{}", describe(&preview));
+                bail!(
+                    "nothing was signed, because the node has yet to get the recent swaps, with which \
+                     it checks the price; order again, or add --allow-far-price"
                 );
             }
             // Whatever stopped the preview may have passed when the order arrives, with its price unchecked.

@@ -246,3 +246,39 @@ fn yes_signs_no_trade_whose_price_was_never_checked() {
     trader.text(&format!("{slip} --key d --allow-far-price")).unwrap();
     assert_eq!(items(), before + 1);
 }
+
+#[test]
+fn yes_repeats_a_provisional_preview_and_signs_nothing_on_one() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    maker.text("sell 100 --for 0.01 --live --fee-budget 0 --yes").unwrap();
+    trader.expect_book(&[(100, 1_000_000)], &[]);
+    let node = kestrel_node::folder::read_address(&trader.folder()).unwrap();
+    // The first previews seem to have gone without the swaps that would show the price to be far.
+    let behind_proxy = |mut hurried: u32| {
+        let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let api = proxy.local_addr().unwrap();
+        std::thread::spawn(move || {
+            for mut caller in proxy.incoming().flatten() {
+                let mut reply = forward(&caller, node);
+                if reply.contains("\"far_price\"") && hurried > 0 {
+                    hurried -= 1;
+                    reply = (reply.replace("\"far_price\":true", "\"far_price\":false"))
+                        .replace("\"provisional\":false", "\"provisional\":true");
+                }
+                caller.write_all(reply.as_bytes()).unwrap();
+            }
+        });
+        format!("sell 400 --for 0.0001 --yes --api {api}")
+    };
+    let items = || trader.run::<History>("history").items.len();
+    let before = items();
+    for kind in ["", "--key a", "--rest", "--live"] {
+        for (hurried, why) in
+            [(1, "far from the market"), (u32::MAX, "yet to get the recent swaps")]
+        {
+            refuses(&mut trader.command(format!("{} {kind}", behind_proxy(hurried)).trim()), why);
+        }
+    }
+    assert_eq!(items(), before);
+}

@@ -154,6 +154,7 @@ impl Clearance {
             let (rows, prices) = market()?;
             prices.weigh(rows, (side, best.tokens), &mut own);
             preview.advice.far_price |= own.far_price;
+            preview.advice.provisional |= own.provisional;
             own.warnings.into_iter().for_each(|warning| preview.advice.warn(warning));
         }
         Ok(())

@@ -20,17 +20,28 @@ pub fn coins_each(unit_price: f64) -> String {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Prices {
     pub latest: Vec<f64>,
-    /// Whether the node could not get all of them.
-    pub is_partial: bool,
+    pub extent: Extent,
+}
+
+/// How many of the latest swaps the node has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Extent {
+    #[default]
+    Whole,
+    /// Most providers have given no answer, and the others prove no swap. Waiting would bring no more.
+    Unheard,
+    /// More may yet come.
+    Provisional,
 }
 
 impl Prices {
     /// Weighs the price in `advice`, for a trade of so many tokens on that side.
     pub fn weigh(&self, rows: &BestRows, (side, tokens): (Side, Tokens), advice: &mut Advice) {
         let Some(unit_price) = advice.unit_price else { return };
-        if self.is_partial {
+        if self.extent != Extent::Whole {
             advice.warn(UNCOMPARED.into());
         }
+        advice.provisional |= self.extent == Extent::Provisional;
         let [at_once, rivals] = [side.opposite(), side].map(|side| rows.unit_price(side, tokens));
         Benchmarks { swaps: self.latest.clone(), at_once, rivals }.weigh(side, unit_price, advice);
     }

@@ -1,8 +1,8 @@
 //! The prices of the latest swaps, against which a preview is weighed.
 //!
 //! A node that has started from a release lacks their blocks, and gets the swaps with their Merkle proofs.
-//! A liar can only leave some out, so the node asks every provider, and a preview says so if it goes
-//! without the answer of a slow one.
+//! A liar can only leave some out, so the node asks every provider. A preview that goes without the
+//! answer of a slow one is *provisional*, and its repeat waits for that answer.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,7 +17,7 @@ use super::gathering::{Gathering, Items};
 use super::{Effect, Turn};
 use crate::limits::{LATEST_SWAPS, MAX_NOTE_BYTES, SWAPS_GRACE, VETTING_TIMEOUT};
 use crate::message::{Call, decode};
-use crate::price::Prices;
+use crate::price::{Extent, Prices};
 use crate::{Id, Trade};
 
 /// What a node's own bundles show of the latest swaps. Encoded, it answers [`Effect::ReadSwaps`].
@@ -35,7 +35,8 @@ pub struct OwnSwaps {
 pub(super) struct SwapsWait {
     call: Option<u64>,
     own: Option<OwnSwaps>,
-    has_asked: bool,
+    /// Whether it waits for the poll's end. It is set when the providers are asked.
+    is_patient: Option<bool>,
 }
 
 impl SwapsWait {
@@ -49,17 +50,19 @@ impl SwapsWait {
                     .insert(own.unwrap_or(OwnSwaps { is_cut_short: true, ..OwnSwaps::default() }))
             }
         };
-        let mut prices = Prices { latest: own.prices.clone(), is_partial: own.is_cut_short };
+        let whole = if own.is_cut_short { Extent::Provisional } else { Extent::Whole };
+        let mut prices = Prices { latest: own.prices.clone(), extent: whole };
         if let Some(lacks) = &own.lacks {
             let mut older = std::mem::take(&mut turn.agenda.older_swaps);
-            if !std::mem::replace(&mut self.has_asked, true) {
+            let is_patient = *self.is_patient.get_or_insert_with(|| {
                 older.ask(turn, lacks.end);
-            }
-            let proven = older.prices(turn, lacks);
+                older.hurried_at == Some(turn.height())
+            });
+            let proven = older.prices(turn, lacks, is_patient);
             turn.agenda.older_swaps = older;
-            let Prices { latest, is_partial } = ready!(proven);
+            let Prices { latest, extent } = ready!(proven);
             prices.latest.extend(latest);
-            prices.is_partial |= is_partial;
+            prices.extent = prices.extent.max(extent);
             prices.latest.truncate(LATEST_SWAPS);
         }
         Poll::Ready(prices)
@@ -79,6 +82,8 @@ pub(super) struct OlderSwaps {
     /// Until when previews wait for the rest of that poll. It is set once most providers have replied,
     /// and the swaps that they name have come.
     grace: Option<Duration>,
+    /// The node's tip when a preview last went without the rest of a poll.
+    hurried_at: Option<u32>,
 }
 
 impl OlderSwaps {
@@ -120,13 +125,15 @@ impl OlderSwaps {
         }
     }
 
-    /// The prices in those blocks, newest first. They are partial while a current provider may yet answer,
-    /// and if most providers are silent and the others prove none.
-    fn prices(&mut self, turn: &mut Turn, heights: &Range<u32>) -> Poll<Prices> {
+    /// The prices in those blocks, newest first.
+    fn prices(&mut self, turn: &mut Turn, heights: &Range<u32>, is_patient: bool) -> Poll<Prices> {
         self.poll(turn);
         let proofs = match &self.open {
             None => &self.proofs,
-            Some(open) if self.grace.is_some_and(|until| turn.has_reached(until)) => &open.items,
+            Some(open) if !is_patient && self.grace.is_some_and(|end| turn.has_reached(end)) => {
+                self.hurried_at = Some(turn.height());
+                &open.items
+            }
             Some(_) => return Poll::Pending,
         };
         let proofs = proofs.0.values().filter(|proof| heights.contains(&proof.height));
@@ -135,8 +142,12 @@ impl OlderSwaps {
             Some(((proof.height, proof.position), trade.price as f64 / trade.tokens.0 as f64))
         });
         let latest = Vec::from_iter(BTreeMap::from_iter(trades).into_values().rev());
-        let is_partial = self.open.is_some() || !self.is_of_most() && latest.is_empty();
-        Poll::Ready(Prices { latest, is_partial })
+        let extent = match self.open {
+            Some(_) => Extent::Provisional,
+            None if !self.is_of_most() && latest.is_empty() => Extent::Unheard,
+            None => Extent::Whole,
+        };
+        Poll::Ready(Prices { latest, extent })
     }
 }
 

@@ -15,7 +15,7 @@ use crate::limits::{
     VETTING_TIMEOUT, VETTING_WAIT,
 };
 use crate::message::{Call, decode, encode};
-use crate::price::Prices;
+use crate::price::{Extent, Prices};
 
 /// Waits for the search after a long absence, so that the first order need not be repeated.
 #[derive(Default)]
@@ -112,7 +112,9 @@ impl Waits {
                 return Poll::Pending;
             }
         }
-        self.heard.prices.is_partial |= self.swaps.is_some();
+        if self.swaps.is_some() {
+            self.heard.prices.extent = Extent::Provisional;
+        }
         self.heard.rows = self.rows.then(|| best_rows(turn));
         Poll::Ready(&self.heard)
     }

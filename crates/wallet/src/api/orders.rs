@@ -169,6 +169,10 @@ pub struct Advice {
     /// program should then place the order only if its owner says so.
     #[serde(default)]
     pub far_price: bool,
+    /// Whether the price was weighed before all of the recent swaps had come, so that `far_price` may be
+    /// wrongly false. A program should then repeat the preview, which waits for them.
+    #[serde(default)]
+    pub provisional: bool,
     /// Show all of these. The most urgent is first.
     pub warnings: Vec<String>,
     /// The same as one text.
@@ -182,6 +186,7 @@ impl Advice {
         Self {
             unit_price: trade.map(|(tokens, coin)| (coin.0 as f64 / tokens.0 as f64).abs()),
             far_price: false,
+            provisional: false,
             warning: (!warnings.is_empty()).then(|| warnings.join(" ")),
             warnings,
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_ledger::Tokens;
+use kestrel_ledger::{SpendProof, Tokens};
 use kestrel_market::api::{Order, Traded};
 use kestrel_market::channel::Key;
 use kestrel_market::message::{Call, Note, Reply, decode, encode};
@@ -67,7 +67,7 @@ pub enum Habit {
     Misweighing(Option<u64>),
     /// A provider that calls every coin spent.
     Denying,
-    /// An honest provider that takes this long over a question about coins.
+    /// An honest provider that takes this long over a question about coins or swaps.
     Slow(Duration),
 }
 
@@ -90,6 +90,8 @@ pub struct Floor {
     pub peers_withhold_book: bool,
     /// The providers that have been asked for older swaps, if nodes lack those blocks.
     pub asked_for_swaps: Option<Vec<u8>>,
+    /// The swaps that they name. A garbling one withholds the proofs.
+    pub swaps: Vec<SpendProof>,
     /// A further maker, behind a host of its own, and its reply to everything.
     pub liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
@@ -158,6 +160,7 @@ impl Floor {
             gives_shortlists: false,
             peers_withhold_book: false,
             asked_for_swaps: None,
+            swaps: Vec::new(),
             tells_provider: false,
             world,
             nodes,
@@ -327,11 +330,26 @@ impl Floor {
             Effect::Ask { call, to: Callee::Provider(id), service: Service::Market, body }
                 if matches!(decode(&body), Some(Call::Swaps(_))) =>
             {
+                let habit = self.nodes[index].providers[usize::from(id)];
+                if let Habit::Slow(delay) = habit
+                    && self.put_off.insert((index, call))
+                {
+                    let (to, service) = (Callee::Provider(id), Service::Market);
+                    return self.put_off(delay, index, Effect::Ask { call, to, service, body });
+                }
                 self.asked_for_swaps.iter_mut().for_each(|asked| asked.push(id));
-                let (node, none) = (&mut self.nodes[index], encode(&Vec::<Id>::new()));
-                match node.providers[usize::from(id)] {
-                    Habit::Silent => {}
-                    habit => node.trading.answered(call, (habit != Habit::Denying).then_some(none)),
+                let ids = encode(&Vec::from_iter(self.swaps.iter().map(Id::of)));
+                if habit != Habit::Silent {
+                    self.nodes[index]
+                        .trading
+                        .answered(call, (habit != Habit::Denying).then_some(ids));
+                }
+            }
+            Effect::Ask { call, to: Callee::Provider(id), service: Service::Market, body }
+                if matches!(decode(&body), Some(Call::Proofs(_))) =>
+            {
+                if self.nodes[index].providers[usize::from(id)] != Habit::Garbling {
+                    self.nodes[index].trading.answered(call, Some(encode(&self.swaps)));
                 }
             }
             Effect::Ask { call, service: Service::Market, body, .. }
@@ -359,10 +377,7 @@ impl Floor {
                 match habit {
                     Habit::Slow(delay) if self.put_off.insert((index, call)) => {
                         let to = Callee::Provider(provider);
-                        let effect = Effect::Ask { call, to, service, body };
-                        self.emitted += 1;
-                        self.effects.insert((self.now + delay, self.emitted), (index, effect));
-                        return;
+                        return self.put_off(delay, index, Effect::Ask { call, to, service, body });
                     }
                     Habit::Denying => answer.outputs.fill(Outspend::Gone),
                     Habit::Garbling => answer.outputs.fill(Outspend::Unspent),
@@ -428,12 +443,18 @@ impl Floor {
                 trading.answered(call, is_heard.then(Vec::new));
             }
             Effect::ReadSwaps(call) => {
-                let lacks = self.asked_for_swaps.as_ref().map(|_| 0..1);
+                let below = self.swaps.last().map_or(1, |swap| swap.height + 1);
+                let lacks = self.asked_for_swaps.as_ref().map(|_| 0..below);
                 let own = OwnSwaps { lacks, ..OwnSwaps::default() };
                 self.nodes[index].trading.answered(call, Some(encode(&own)))
             }
             Effect::Cancelled { .. } | Effect::CompareClocks | Effect::Cleared { .. } => {}
         }
+    }
+
+    fn put_off(&mut self, delay: Duration, index: usize, effect: Effect) {
+        self.emitted += 1;
+        self.effects.insert((self.now + delay, self.emitted), (index, effect));
     }
 
     fn switch(&mut self, host: usize) {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kestrel_market::Clearance;
 use kestrel_market::api::{Order, Quote};
+use kestrel_market::{Clearance, Trade};
 use kestrel_poll::ProviderSet;
 use kestrel_wallet::api::{Ladder, Placement, Requote, Rung, Units};
 use kestrel_wallet::{Action, Error, Quoting, Side};
@@ -31,8 +31,7 @@ fn providers_are_asked_for_swaps_again_while_any_is_unheard() {
     assert_eq!(preview(&mut floor), (true, vec![0, 1, 2, 3, 4], 3));
     floor.nodes[TAKER].providers[1..3].fill(Habit::Honest);
     assert_eq!(preview(&mut floor), (true, vec![1, 2, 3, 4], 1), "two may yet answer");
-    assert_eq!(preview(&mut floor), (true, vec![], 0));
-    floor.run(Duration::from_secs(2));
+    assert_eq!(preview(&mut floor), (false, vec![], 2), "a repeat waits for the poll's end");
     assert_eq!(preview(&mut floor), (false, vec![], 0));
     floor.mine();
     floor.nodes[TAKER].current = ProviderSet::all(3);
@@ -50,6 +49,47 @@ fn a_silent_provider_holds_no_preview_whose_swaps_the_others_refuse() {
     let mut floor = Floor::new();
     floor.nodes[TAKER].providers = vec![Habit::Denying, Habit::Denying, Habit::Silent];
     assert_eq!(preview(&mut floor), (true, vec![0, 1, 2], 1));
+}
+
+/// A swap at 100 is mined in a block that the taker lacks, and the maker now asks ten times that.
+fn with_far_price(providers: &[Habit]) -> Floor {
+    let mut floor = Floor::new();
+    let txid = floor.buy(Duration::ZERO).unwrap().unwrap().fills[0].item.as_ref().unwrap().txid;
+    floor.mine();
+    let bundle = &floor.world.blocks[&floor.world.base.tip().hash()].bundle;
+    floor.swaps = vec![Trade::prove(txid.unwrap(), floor.world.height(), bundle).unwrap()];
+    floor.reprice(1_000);
+    floor.run(Duration::from_secs(5));
+    (floor.asked_for_swaps, floor.nodes[TAKER].providers) = (Some(Vec::new()), providers.into());
+    floor
+}
+
+/// Whether a preview calls the price far, whether it is provisional, and its milliseconds.
+fn weigh(floor: &mut Floor) -> (bool, bool, u128) {
+    let order = Order { tokens: Units(100), dry_run: true, ..Order::default() };
+    floor.nodes[TAKER].trading.order(Side::Buy, order, None);
+    let began = floor.now;
+    while floor.results.is_empty() {
+        floor.run(Duration::from_millis(10));
+    }
+    let advice = floor.results.pop().unwrap().unwrap().advice;
+    (advice.far_price, advice.provisional, (floor.now - began).as_millis())
+}
+
+#[test]
+fn a_preview_that_leaves_the_honest_provider_behind_is_provisional_and_its_repeat_waits() {
+    let slower_by = |ms| [Habit::Denying, Habit::Denying, Habit::Slow(Duration::from_millis(ms))];
+    assert_eq!(weigh(&mut with_far_price(&slower_by(240))), (true, false, 240));
+    let mut floor = with_far_price(&slower_by(2_000));
+    assert_eq!(weigh(&mut floor), (false, true, 250));
+    assert_eq!(weigh(&mut floor), (true, false, 1_750));
+}
+
+#[test]
+fn a_provider_that_names_swaps_and_withholds_their_proofs_does_not_use_up_the_grace() {
+    let mut floor = with_far_price(&[Habit::Garbling, Habit::Honest, Habit::Silent]);
+    floor.nodes[TAKER].delay = Duration::from_millis(100);
+    assert!(weigh(&mut floor).0);
 }
 
 fn place(floor: &mut Floor, node: usize, action: Action) -> Result<Placement, Error> {
