@@ -3,6 +3,7 @@
 pub mod balance;
 mod book;
 pub mod buy;
+mod cancel_all;
 pub mod history;
 pub mod label;
 mod ladder;

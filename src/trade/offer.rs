@@ -26,6 +26,8 @@ pub enum Command {
     },
     /// Withdraw one of this wallet's offers, with a transaction, a live quote, for free, or all that is left of a limit order
     Cancel(Amend),
+    /// Cancel every standing offer, and print the transactions for any full node to send. It works while the node is unsynced
+    CancelAll(super::cancel_all::Args),
     /// Cancel a standing offer, and offer the same tokens again at its price. That gives an offer from before 0.5.0 a reserve for its cancellation
     #[command(mut_arg("key", |arg| arg.hide(true).conflicts_with("id")))]
     Remake {
@@ -66,6 +68,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             })
         }
         Command::Cancel(amend) => amend.run("cancel", context),
+        Command::CancelAll(args) => super::cancel_all::run(args, context),
         Command::Remake { id, allow_crossing, consent } => {
             remake(id, allow_crossing, &consent, context)
         }

@@ -17,4 +17,5 @@ mod replacing;
 mod replies;
 mod shops;
 mod trading;
+mod unsynced;
 mod walk_through;

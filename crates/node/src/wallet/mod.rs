@@ -3,6 +3,7 @@
 //! Until a node has a wallet, this costs it one atomic read for each block and a few parked tasks.
 
 mod bare_keys;
+mod cancellations;
 mod events;
 mod http;
 mod keys;
@@ -132,6 +133,7 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
     setup.private_routes(
         routes::routes()
             .merge(keys::routes())
+            .merge(cancellations::routes())
             .merge(events::routes())
             .merge(shops::routes())
             .with_state(purse.clone()),

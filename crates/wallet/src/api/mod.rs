@@ -2,6 +2,7 @@
 //!
 //! Replies give a default to each field that the last release lacks, so that the lab can play that build too.
 
+mod cancellations;
 mod events;
 mod history;
 mod holdings;
@@ -17,6 +18,7 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
+pub use self::cancellations::*;
 pub use self::events::*;
 pub use self::history::*;
 pub use self::holdings::*;

@@ -44,7 +44,7 @@ pub struct UnsignedOrders {
 pub enum Placement {
     Unsigned(UnsignedOrder),
     Done(Box<Outcome>),
-    /// The order has set a ladder, or resumed all quotes.
+    /// The order has set a ladder, resumed all quotes or cancelled all offers.
     Quotes(super::Rungs),
 }
 

@@ -4,10 +4,17 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_messages::Cause;
 
 use crate::base::{TRACED_FORK_BLOCKS, spends};
+use crate::facts::Known;
 use crate::history::Reader;
 use crate::intents::{Activity, Presigned, Role};
 
 impl<'a> Reader<'a> {
+    /// The newest spend of an offer's output that this wallet has signed, and that can still be mined.
+    pub fn sent_cancellation(&self, lot: &OutPoint) -> Option<(Txid, &Known)> {
+        let open = self.graph.spenders(lot).filter(|(txid, _)| self.graph.open.contains(txid));
+        open.filter(|(_, known)| known.made.is_some() && known.is_complete()).last()
+    }
+
     /// Providers send it while the ledger has the offer, so it must not outbid the cancellation.
     pub fn spare_of(&self, lot: &OutPoint) -> Option<&'a Presigned> {
         self.endings

@@ -48,6 +48,8 @@ pub enum Action {
         tokens: Units,
         price: Units,
     },
+    /// Cancels every standing offer from its own reserve, even while the node is not synced.
+    CancelOffers,
     /// Its keys are saved with hashes of their own, and no outside signer gets it.
     #[serde(skip)]
     Quote(Box<Quoting>),

@@ -134,6 +134,9 @@ impl<'a> Gate<'a> {
     fn recorded_entry(&self, outpoint: OutPoint) -> Option<(OutPoint, Entry)> {
         let tokens = self.planned_tokens(&outpoint).or_else(|| self.unconfirmed_tokens(outpoint));
         let tokens = tokens.or_else(|| self.tokens_of_ended_offer(outpoint));
+        // An unsynced ledger may be behind the offer's opening, or on a dead fork that has its sale.
+        let is_unsure = !self.ledger.is_synced() && self.activities.listed.contains_key(&outpoint);
+        let tokens = tokens.or_else(|| is_unsure.then(|| self.amount_on(&outpoint))?);
         let tokens = tokens.filter(|&tokens| tokens > Tokens::ZERO)?;
         Some((outpoint, Entry::new(tokens, owner(&self.output(&outpoint)?.script_pubkey))))
     }

@@ -7,10 +7,10 @@ use crate::facts::Facts;
 use crate::keys::{Sign, Unsigned};
 use crate::plans::Purse;
 
-/// Only [`Purse::permit`] makes one, and every signature of a transaction takes one. An order asks once
+/// Every signature of a transaction takes one, and only [`Purse::permit`] gives one out. An order asks once
 /// for all of its signatures, so it never stops halfway.
 #[derive(Clone, Copy)]
-pub(crate) struct Permit<'a>(&'a dyn Ledger);
+pub(crate) struct Permit<'a>(pub(super) &'a dyn Ledger);
 
 impl<'a> Permit<'a> {
     /// The ledger that it was given for.

@@ -95,7 +95,9 @@ impl<'a> Planner<'a> {
             Action::Split { asset, output, parts } => self.plan_split(*asset, *output, *parts),
             Action::Merge { asset, outputs } => self.plan_merge(*asset, outputs),
             Action::Bump(id) => self.plan_bump(*id),
-            Action::Quote(_) => Err(Error::BadRequest("a quote has no transaction".into())),
+            Action::Quote(_) | Action::CancelOffers => {
+                Err(Error::BadRequest("this order has no first transaction".into()))
+            }
         }
     }
 

@@ -126,6 +126,7 @@ impl Prepared {
             Action::Split { .. } => ("split", "split".into()),
             Action::Merge { .. } => ("merge", "merge".into()),
             Action::Quote(_) => ("quote", "quote".into()),
+            Action::CancelOffers => ("cancel", "cancellation of all offers".into()),
         };
         let to = if let Item::New { to, .. } = &self.item { to.clone() } else { None };
         let (time, [tokens, coin], fee) = (self.time, self.legs, self.fee.into());

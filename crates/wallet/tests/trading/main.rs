@@ -59,6 +59,7 @@ mod trader;
 mod truth;
 mod two_years;
 mod unmined;
+mod unsynced;
 mod upgrading;
 mod versions;
 mod watching;

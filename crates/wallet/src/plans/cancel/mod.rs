@@ -5,6 +5,7 @@
 //! owner previews, and those that [`reconcile`](crate::Wallet::reconcile) signs for whatever threat is left
 //! or comes back. Only their [allowances](Allowance) differ.
 
+mod all_offers;
 mod draft;
 mod fees;
 mod ordered;
@@ -15,6 +16,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 
+pub(crate) use self::all_offers::AllOffers;
 use self::fees::Allowance;
 pub(crate) use self::parts::Recall;
 use crate::base::{Error, Result, rests_on, spends};

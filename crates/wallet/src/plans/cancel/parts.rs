@@ -45,6 +45,10 @@ impl Canceller<'_> {
         }
     }
 
+    pub fn parts_to_cancel(&self, order: u64) -> Vec<u64> {
+        self.parts(order).filter(|(_, it)| self.is_to_be_cancelled(it)).map(|it| it.0).collect()
+    }
+
     /// It also counts the parts that it has no cancellation for.
     fn recall(
         mut self,

@@ -48,7 +48,12 @@ impl Canceller<'_> {
 
     /// The dearest cancellation of the offer on `lot` that needs no other coin.
     pub fn spend_reserve(&self, lot: OutPoint) -> Option<Funded> {
-        let (psbt, fee) = self.pay_from_reserve(self.draft_withdrawal(lot), u64::MAX)?;
+        self.spend_reserve_by(self.draft_withdrawal(lot))
+    }
+
+    pub(super) fn spend_reserve_by(&self, withdrawal: Draft) -> Option<Funded> {
+        let lot = withdrawal.spends().next()?;
+        let (psbt, fee) = self.pay_from_reserve(withdrawal, u64::MAX)?;
         // An order that names this rate must cost no more. It pays for an unmined opening too, and rounds up twice.
         let (paid, vbytes) = self.graph.weigh(&ancestry(self.graph, [lot.txid]));
         let with_parents =

@@ -1,12 +1,14 @@
 //! The one path of the wallet's orders: look up the key, plan, check, and then preview or sign.
 
+use std::collections::BTreeSet;
+
 use bitcoin::OutPoint;
 
-use crate::api::{Outcome, Placement, Preview, Units};
+use crate::api::{Outcome, Placement, Preview, Rungs, Units};
 use crate::base::{Error, Ledger, PreviewKey, Result, Side, Terms};
 use crate::history::Relisting;
 use crate::intents::{Action, Order, Quoting, Role};
-use crate::plans::{Funding, Permit, Recall, Series, Signed};
+use crate::plans::{AllOffers, Funding, Permit, Recall, Series, Signed};
 use crate::wallet::order::preview;
 use crate::wallet::{QuotePlan, Wallet};
 
@@ -32,6 +34,7 @@ enum Work<'a> {
     Withdrawal(u64),
     /// It cancels a limit order.
     Stop(u64, Box<Recall>),
+    AllOffers(Box<AllOffers>),
     /// With the coin that the order's key names, or should.
     New(Series, Option<OutPoint>, Permit<'a>),
     /// It posts or changes live quotes. A repeat has no plan.
@@ -49,6 +52,10 @@ impl<'a> Proposal<'a> {
         let work = match &order.action {
             Action::Quote(quoting) => {
                 Work::Quotes(quoting, quoting.plan(wallet, (ledger, time), order.key.as_deref())?)
+            }
+            Action::CancelOffers => {
+                wallet.vault()?;
+                Work::AllOffers(wallet.canceller().plan_all_offers(ledger)?.into())
             }
             _ => match Work::found_by_key(wallet, ledger, time, order)? {
                 Some(work) => work,
@@ -87,6 +94,7 @@ impl<'a> Proposal<'a> {
                 return Ok(Preview::new(ledger.block(), Units(0), Units(0), Units(0)));
             }
             Work::Stop(_, recall) => return Ok(recall.preview.clone()),
+            Work::AllOffers(all) => return Ok(all.preview.clone()),
             Work::Quotes(_, Some(plan)) => return plan.preview(wallet, ledger, *time),
             Work::Quotes(quoting, None) => {
                 let items = quoting.place(wallet, (*time, key), None)?;
@@ -135,6 +143,18 @@ impl<'a> Proposal<'a> {
                 permit.map(|permit| wallet.reconcile_with(permit, &parts, Some(rate)));
                 order.conclude(wallet, id)
             }
+            Work::AllOffers(all) => {
+                let ids = all.items.clone();
+                let signed = all.sign(&wallet.purse(), ledger, wallet.custody.signer()?)?;
+                wallet.enter_all(time, signed);
+                // A limit order would list its tokens again.
+                let orders = ids.iter().filter_map(|&id| wallet.limit_orders.order_of(id));
+                for order in BTreeSet::from_iter(orders) {
+                    wallet.call_off(order, &wallet.canceller().parts_to_cancel(order));
+                }
+                wallet.restate();
+                return Ok(Placement::Quotes(Rungs { items: wallet.items(ids)? }));
+            }
             Work::Quotes(quoting, plan) => {
                 let items = quoting.place(wallet, (time, order.key.as_deref()), plan)?;
                 return Ok(quoting.reply(items));
@@ -162,6 +182,7 @@ impl<'a> Proposal<'a> {
             Work::Stop(_, recall) if recall.series.is_some() => {
                 order.agreed.allows(&recall.preview, false)
             }
+            Work::AllOffers(all) => order.agreed.allows(&all.preview, false),
             _ => Ok(()),
         }
     }
@@ -250,6 +271,8 @@ impl Wallet {
     pub fn place(&mut self, ledger: &dyn Ledger, time: u64, order: &Order) -> Result<Outcome> {
         if let Action::Quote(_) = order.action {
             return Err(Error::BookUnknown);
+        } else if let Action::CancelOffers = order.action {
+            return Err(Error::BadRequest("this order has no single item".into()));
         }
         let mut proposal = Proposal::new(self, ledger, time, order)?;
         if order.dry_run {
@@ -261,7 +284,7 @@ impl Wallet {
         match proposal.place(false)? {
             Placement::Done(outcome) => Ok(*outcome),
             Placement::Unsigned(_) => Err(Error::WatchOnly),
-            Placement::Quotes(_) => unreachable!("quotes were refused above"),
+            Placement::Quotes(_) => unreachable!("orders with several items were refused above"),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The balances, the history and the events, as clients read them.
 
 mod balance;
+mod cancellations;
 mod events;
 mod export;
 mod history;
