@@ -29,7 +29,7 @@ The rule was first checked on a model with no clock. These points came up when i
 - **A refusal closes a poll only for a provider that is silent.** One that sheds its callers may still be bringing its no through relays.
 - **A new backer gets a new poll.** In an outage the poll opens at the first backer's statement. The others then answer that they lack the block, and sign it a moment later.
 - **A poll does not wait for the lead.** At first a poll opened only if the block would then pass. In an outage, one provider that trailed by 2 blocks then made the node unsynced for a whole poll at every block. The poll now settles the count, and the lead is judged afresh in each verdict. A liar that reveals three blocks at once always had that outcome, so it gains nothing.
-- **A poll that fails only through late dials is repeated at once.** The estimate of a dial's time rises by a quarter a dial. With the growing pause, a backer that is 2.5 s away would have counted after about 17 minutes, and not 3.
+- **A late dial needs other proof.** An estimate of each provider's dial time [gave a wrong answer](bugs/slow-dials-cannot-outvote-a-no.md), and echoes have replaced it.
 - **An erased dissent is remembered.** A relay could otherwise bring the dead provider's last statement again after a restart, and stop the node for 102 blocks.
 - **The count towards a bar ignores the expiry at 102.** A node that starts 102 blocks into a conflict must bar the liars too, or they would move their tips and hold it for another 100.
 - **A deep tip's fork is read from disk.** A tip below the headers in memory is either a liar's that trails on the node's own chain, or the end of a live rival. The prototype could bar neither.
@@ -66,7 +66,7 @@ These ran while the rule was being mended, so only some of them saw its last for
 - `broad` 9800037, which 0.6.0 passes: one of two providers replays an old statement for good, and the nodes stay on an old block beside the other. The trace shows [a stated limit](bugs/dead-providers-no-holds-node.md), and no bug. That provider announced block 28, signed block 27 about 5 ms later, and never gave a fresh word again. Its note is one no against one backer, and the run ends 43 blocks later, where the note lasts for 102. The family leaves such a liar in place, since it can't know that the liar has been heard without a block.
 - `broad` 14001597, drawn later, is the same limit. Of three providers one is silent, and one lacked block 49 and then signed only false tips. One node in three had noted that lack.
 - `long-lead` 9600026, which 0.6.0 passes: after damage and two power cuts, a node reopens an older snapshot of an invalid branch, and not its newer one of the valid chain. That was [a fault in the store](bugs/rebuilt-table-revives-old-branch.md), and is fixed.
-- Drawn split 15002096, by datagram, showed an invalid block. One backer answered a wake by datagram, and another on a dial that TCP repeated a second later, in another split. That dial was the node's only one, so it passed for the quickest. Answers now count towards that time too.
+- Drawn split 15002096, by datagram, showed an invalid block. One backer answered a wake by datagram, and another on a dial that TCP repeated a second later, in another split. That dial was the node's only one, so it passed for the quickest. Answers then counted towards that time too, and no dial vouches for another any more.
 
 ## The first block after a sudden loss
 
@@ -82,6 +82,19 @@ At first a poll's 10 s began after the 3 s wait for a certificate. In `providers
 
 A poll that opens too soon costs a node 14 questions, at the rate that the window allows, and the certificate ends it. How often real full nodes are that far apart has not been measured.
 If over a quarter of the roster survive a sudden loss, the first block still waits 13 s.
+
+## A lone provider's restart
+
+A statement of a new boot can't be dated until its provider has answered a nonce, and a fleet spreads those nonces over the poll window. With a window of 14 s and no other provider alive, a restart that took over 5 s from the last word
+left some nodes without a dated word for 19 s. They were unsynced although the provider was up.
+
+| Option | Result |
+|---|---|
+| Keep the anchor across boots | The clock may have been set, and a relay could pass off an old boot's word as new |
+| Ask by 15 to 17 s after the last word, as for any silent provider | After a restart of 10 s, 60% of 200,000 nodes would ask within 2 s. That is twice what a provider can answer (calculated) |
+| **Shrink the window to the time that is left, by at most half** | Chosen. The window is sized for half of a provider's capacity, so the fleet never asks for more than all of it |
+
+Among 70 scripted nodes with a window of 14 s, none is unsynced by a restart of up to 10 s. After a longer one the provider can't answer 200,000 nodes before their 19 s end, in any order, so promise 2 states that limit.
 
 ## A provider that begins to dissent
 

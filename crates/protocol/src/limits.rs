@@ -117,8 +117,10 @@ pub(crate) const OUT_OF_TOUCH: Duration = secs(19);
 pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 /// Dials that begin within this time are taken to meet the same network.
 pub const SAME_INSTANT: Duration = ms(100);
-/// Even a node's quickest dial may have met a split, so it vouches only for dials at most this much slower.
-pub(crate) const DIAL_SPREAD: Duration = ms(500);
+/// A provider is taken to have been in reach throughout a silence of this length. No dial is repeated so soon.
+pub(crate) const UNBROKEN_GAP: Duration = ms(200);
+/// How often a node sends an `Echo` to a backer whose dial took longer than that.
+pub(crate) const ECHO_INTERVAL: Duration = ms(50);
 /// A poll closes after this time, and a provider that has not answered it is silent until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);

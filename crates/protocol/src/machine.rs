@@ -462,6 +462,7 @@ impl Machine {
             Message::Monitor(message) => self.on_monitor_message(id, &message),
             Message::Roster(number) => self.on_roster_number(id, number),
             Message::Overloaded => self.serve(|it, cx| it.on_overloaded(cx, id)),
+            Message::Echo => self.on_echo(id),
             Message::Unknown => {}
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)

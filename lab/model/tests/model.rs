@@ -223,20 +223,6 @@ fn one_babbler_does_not_delay_a_start_or_a_wake() {
     family("lone-babbler", (0..40).chain([2_632]));
 }
 
-/// Open bug babblers-keep-stale-node-synced.
-#[test]
-#[should_panic(expected = "over 2 blocks from the best chain")]
-fn babblers_keep_no_stale_node_synced() {
-    family("babble", [15_004_108].into_iter());
-}
-
-/// Open bug lone-babbler-holds-a-node.
-#[test]
-#[should_panic(expected = "never ready")]
-fn one_babbler_keeps_no_node_from_being_ready() {
-    family("lone-babbler", [15_004_058].into_iter());
-}
-
 #[test]
 fn near_stale_providers_do_not_outrun_far_honest_ones() {
     family("laggards", 0..40);

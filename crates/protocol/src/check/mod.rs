@@ -18,6 +18,7 @@ mod deep_fork;
 mod dispute;
 mod dossier;
 mod downtime;
+mod echoes;
 mod false_dissents;
 mod first_record;
 mod growth;
@@ -74,7 +75,7 @@ use self::round::Round;
 use self::schedule::Schedule;
 use self::showing::{Showing, Shown};
 use self::verdict::{Fate, Verdict};
-use crate::limits::{CLOCK_SLACK, MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS};
+use crate::limits::{CLOCK_SLACK, MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS, UNBROKEN_GAP};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
@@ -108,6 +109,8 @@ pub(crate) enum CheckEvent {
     AskAnew(ProviderId),
     /// The same for a block's poll, whose answers need not wait for the providers' full nodes.
     Poll(ProviderId),
+    /// This provider should be sent an `Echo`, on a connection that is open.
+    Echo(ProviderId),
     /// The node should read from its disk where this tip leaves the ledger's chain.
     FindFork(Chain),
     /// The monitors should be sent a nonce.
@@ -156,8 +159,6 @@ pub(crate) struct CrossCheck {
     /// As it was last given out for saving.
     record: VoteRecord,
     minority_dissents: Vec<(ProviderId, BlockId)>,
-    /// Since the node last started, woke or moved.
-    quickest_dial: Duration,
     met_newer_version: bool,
     events: VecDeque<CheckEvent>,
     alarm: Alarm,
@@ -196,7 +197,6 @@ impl CrossCheck {
             showing: Showing::new(verified, age),
             record: VoteRecord::default(),
             minority_dissents: Vec::new(),
-            quickest_dial: Duration::MAX,
             met_newer_version: false,
             events: VecDeque::new(),
             alarm: Alarm::default(),
@@ -321,14 +321,19 @@ impl CrossCheck {
         provider: ProviderId,
         dialled_at: Duration,
     ) {
-        self.quickest_dial = self.quickest_dial.min(now - dialled_at);
-        if self.roster[provider].dial_time.measure(now - dialled_at, self.quickest_dial) {
-            let calls = self.polls.open_mut().filter_map(Round::roll_call);
-            calls.for_each(|call| call.on_prompt_connection(provider, dialled_at));
+        if now < dialled_at + UNBROKEN_GAP {
+            self.on_first_try(provider, dialled_at);
         }
     }
 
-    /// The answer that comes next is to a datagram of `left_at`, which nothing has sent a second time.
+    /// An echo has come back on a connection that the node made to this provider.
+    pub fn on_echo(&mut self, now: Duration, provider: ProviderId) {
+        if self.polls.on_echo(now, provider) {
+            self.alarm.ring();
+        }
+    }
+
+    /// A datagram or a dial of `left_at` has got through, and nothing has sent it a second time.
     pub fn on_first_try(&mut self, provider: ProviderId, left_at: Duration) {
         let calls = self.polls.open_mut().filter_map(Round::roll_call);
         calls.for_each(|call| call.on_prompt_connection(provider, left_at));
@@ -343,8 +348,6 @@ impl CrossCheck {
         answer: Statement,
     ) {
         let (provider, block) = (answer.claim.provider, answer.claim.block);
-        // The others may all answer by datagram, and a dial that has met a split would then be the quickest.
-        self.quickest_dial = self.quickest_dial.min(now.saturating_sub(dialled_at));
         self.polls
             .open_mut()
             .for_each(|round| round.on_answer(provider, dialled_at, asked_at, block));
@@ -437,10 +440,14 @@ impl CrossCheck {
         self.polls.keeps_visits()
     }
 
+    /// Whether a poll needs the connections to this provider to stay open.
+    pub fn keeps_visit_to(&self, provider: ProviderId) -> bool {
+        self.keeps_visits() || self.polls.wants_echoes_of(provider)
+    }
+
     /// The computer has joined another network, or the same one again.
     pub fn on_moved(&mut self, now: Duration) {
         self.polls.open_mut().for_each(|round| round.on_certain_outage(now));
-        self.quickest_dial = Duration::MAX;
         self.alarm.ring();
     }
 
@@ -569,7 +576,6 @@ impl CrossCheck {
     /// Nothing said before a sleep is current after it.
     pub fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
         self.roster.on_wake(keeps_anchors);
-        self.quickest_dial = Duration::MAX;
         self.proofs.on_absence();
         self.polls = Polls::starting(now.elapsed, &self.roster, self.polls.schedule().afresh());
         self.alarm.ring();
@@ -740,6 +746,8 @@ impl CrossCheck {
             self.events.extend(progress.calls.ask_anew.iter().map(anew));
             self.events.extend(progress.calls.line_test.map(CheckEvent::TestLine));
             let Some(Closed { ballots: closed, absent, since }) = progress.closed else {
+                let echoed = self.polls.send_echoes(&at, &mut self.alarm);
+                self.events.extend(echoed.iter().map(CheckEvent::Echo));
                 roster.owe_tip_round = self.polls.contested(&at, &mut self.alarm);
                 return (verdict, choice);
             };
@@ -875,7 +883,9 @@ impl CrossCheck {
         };
         let is_deserted =
             self.is_out_of_touch(view) && !self.polls.has_just_asked(now, &mut self.alarm);
-        let reason = match (self.roster.last_heard(), shown) {
+        let vouched_until = self.roster.last_vouched().map(|at| at + OUT_OF_TOUCH);
+        let vouched_until = vouched_until.filter(|until| !self.alarm.reached(now, *until));
+        let reason = match (vouched_until, shown) {
             _ if self.mismatch.holds() => Reason::LedgerMismatch,
             _ if is_conflict && self.polls.knows_tip() => Reason::DisputedBranch,
             _ if is_deserted && self.met_newer_version => Reason::Upgrade,
@@ -885,8 +895,8 @@ impl CrossCheck {
             (None, _) if !self.roster.awaits_headers(now) => Reason::NoCurrentProvider,
             (None, _) | (_, Shown::Trailing) => waiting,
             (_, Shown::Old(reason)) => reason,
-            (Some(heard), Shown::Recent { until }) => {
-                return (Reason::Current, until.min(heard + OUT_OF_TOUCH));
+            (Some(vouched_until), Shown::Recent { until }) => {
+                return (Reason::Current, until.min(vouched_until));
             }
         };
         (reason, now)

@@ -59,9 +59,14 @@ impl Objections {
         }
     }
 
+    /// Whether a note is of another boot than this claim, so that their times don't tell their order.
+    pub(super) fn may_be_later(&self, claim: &Claim) -> bool {
+        self.boots.iter().any(|boot| *boot != claim.boot)
+    }
+
     /// Whether this claim of `tip` may be older than a note that it would erase.
     pub(super) fn may_follow(&self, claim: &Claim, tip: &Chain) -> bool {
-        self.boots.iter().any(|boot| *boot != claim.boot) && self.notes.first_on(tip, 0).is_some()
+        self.may_be_later(claim) && self.notes.first_on(tip, 0).is_some()
     }
 }
 

@@ -7,6 +7,8 @@ use kestrel_poll::ProviderSet;
 
 use super::dossier::Dossier;
 use super::downtime::OnlineClock;
+use super::echoes::Echoes;
+use super::roll_call::RollCall;
 use super::roster::Roster;
 use super::round::{Calls, Decision, Round, Tally};
 use super::schedule::Schedule;
@@ -14,7 +16,9 @@ use super::unproven;
 use super::verdict::{Ballots, Verdict};
 use super::watch::Watch;
 use crate::ProviderId;
-use crate::limits::{ANSWER_TAKES, HEADERS_TIMEOUT, HEARTBEAT, LATE_AFTER, MAX_LAG, SLOW_DIAL};
+use crate::limits::{
+    ANSWER_TAKES, HEADERS_TIMEOUT, HEARTBEAT, LATE_AFTER, MAX_LAG, SLOW_DIAL, UNBROKEN_GAP,
+};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
 
@@ -30,6 +34,8 @@ struct Poll {
     round: Round,
     /// Until when each provider that has spoken with an unknown tip may still prove it. Each gets that time once.
     proving: Vec<(ProviderId, Duration)>,
+    /// If it has taken the place of a poll with late dials, the backers whose [echoes](super::echoes) were flowing.
+    echoing: Option<ProviderSet>,
 }
 
 pub(super) struct Polls {
@@ -40,6 +46,7 @@ pub(super) struct Polls {
     /// When the newest tip round began. Every outage that the node notices ends in one.
     online_since: Duration,
     schedule: Schedule,
+    echoes: Echoes,
 }
 
 /// What a review has found so far.
@@ -73,7 +80,12 @@ impl Situation<'_> {
 
 impl Poll {
     fn new(subject: Option<(Chain, ProviderSet)>, since: Duration, round: Round) -> Self {
-        Self { subject, since, round, proving: Vec::new() }
+        Self { subject, since, round, proving: Vec::new(), echoing: None }
+    }
+
+    fn about(block: &Chain, at: &Situation) -> Self {
+        let subject = (block.clone(), at.roster.signers(block.id()));
+        Self::new(Some(subject), at.now, Round::listening(at.now, at.roster.ids().collect()))
     }
 
     fn has_spoken(&self, now: Duration, watch: &Watch) -> bool {
@@ -107,12 +119,28 @@ impl Poll {
         at.wins(block, &self.ballots(at.now, &at.dossier))
     }
 
-    /// Whether only dials that connected late keep `block` from winning. Their providers may just be far away,
-    /// which the node learns only by dialling them again.
-    fn lacks_only_promptness(&self, block: &Chain, at: &Situation) -> bool {
+    /// The backers whose echoes it needs.
+    fn wants_echoes(&self, at: &Situation) -> ProviderSet {
+        let Some((block, _)) = &self.subject else { return ProviderSet::default() };
+        if let Some(echoing) = self.echoing {
+            let left_at = self.round.first_sending().and_then(RollCall::left_at);
+            let is_over = left_at.is_some_and(|it| at.now > it + UNBROKEN_GAP);
+            return if is_over { ProviderSet::default() } else { echoing };
+        }
+        let answers = self.ballots(at.now, &at.dossier).answers.into_iter();
+        let late = answers.filter(|it| it.is_late && it.tip.contains(block.id()));
+        let late = ProviderSet::from_iter(late.map(|it| it.provider));
+        if late.is_empty() || self.wins(block, at) { ProviderSet::default() } else { late }
+    }
+
+    /// The poll that takes its place, if its block would win with these backers and can't without.
+    fn with_echoes(&self, flowing: ProviderSet, at: &Situation) -> Option<Self> {
+        let is_first = self.echoing.is_none() && !flowing.is_empty();
+        let (block, _) = self.subject.as_ref().filter(|_| is_first)?;
         let mut ballots = self.ballots(at.now, &at.dossier);
-        ballots.answers.iter_mut().for_each(|answer| answer.is_late = false);
-        !self.wins(block, at) && at.wins(block, &ballots)
+        ballots.answers.iter_mut().for_each(|it| it.is_late &= !flowing.contains(it.provider));
+        let is_better = at.wins(block, &ballots) && !self.wins(block, at);
+        is_better.then(|| Self { echoing: Some(flowing), ..Self::about(block, at) })
     }
 
     /// Whether it makes another poll about `block` needless. A new backer can't be a yes in it.
@@ -183,7 +211,7 @@ impl Polls {
     /// At a start or a wake no provider's clock is anchored, so only a nonce can get an answer.
     pub fn starting(now: Duration, roster: &Roster, schedule: Schedule) -> Self {
         let open = vec![Poll::new(None, now, Round::asked(now, roster.ids().collect()))];
-        Self { open, knows_tip: false, online_since: now, schedule }
+        Self { open, ..Self::listening(now, roster, schedule) }
     }
 
     /// Under a new roster the anchors still hold, so relays get the first chance.
@@ -193,6 +221,7 @@ impl Polls {
             knows_tip: false,
             online_since: now,
             schedule,
+            echoes: Echoes::default(),
         }
     }
 
@@ -255,6 +284,25 @@ impl Polls {
         self.open.iter().any(|open| open.round.keeps_visits())
     }
 
+    pub fn wants_echoes_of(&self, provider: ProviderId) -> bool {
+        self.echoes.is_wanted_of(provider)
+    }
+
+    /// The providers that are to be sent an echo now.
+    pub fn send_echoes(&mut self, at: &Situation, alarm: &mut Alarm) -> ProviderSet {
+        let wanted = self.open.iter().map(|open| open.wants_echoes(at));
+        self.echoes.send(at.now, alarm, wanted.fold(ProviderSet::default(), ProviderSet::with))
+    }
+
+    /// Returns whether a poll wants it.
+    pub fn on_echo(&mut self, now: Duration, provider: ProviderId) -> bool {
+        if let Some(span) = self.echoes.on_returned(now, provider) {
+            let calls = self.open_mut().filter_map(Round::roll_call);
+            calls.for_each(|call| call.on_unbroken(provider, span.clone()));
+        }
+        self.wants_echoes_of(provider)
+    }
+
     pub fn open_mut(&mut self) -> impl Iterator<Item = &mut Round> {
         self.open.iter_mut().map(|open| &mut open.round)
     }
@@ -294,9 +342,7 @@ impl Polls {
                     let poll = self.open.remove(place);
                     let ballots = poll.ballots(now, &at.dossier);
                     self.knows_tip = true;
-                    if let Some((block, backers)) = &poll.subject
-                        && !poll.lacks_only_promptness(block, at)
-                    {
+                    if let Some((block, backers)) = &poll.subject {
                         self.schedule.on_closed(poll.since, block, *backers);
                     }
                     let closed = Some(Closed { ballots, absent, since: poll.since });
@@ -311,6 +357,12 @@ impl Polls {
         let (now, roster, won) = (at.now, at.roster, at.verdict.won.as_ref());
         let is_needed = |block: &Chain| won.is_none_or(|won| won.work() < block.work());
         self.open.retain(|open| open.subject.as_ref().is_some_and(|(block, _)| is_needed(block)));
+        let flowing = self.echoes.flowing(now);
+        for open in &mut self.open {
+            if let Some(second) = open.with_echoes(flowing, at) {
+                *open = second;
+            }
+        }
         let Some(block) = &at.verdict.to_poll else { return };
         if self.open.iter().any(|open| open.covers(block, at, alarm)) {
             return;
@@ -331,8 +383,7 @@ impl Polls {
         let due = self.schedule.due(now, (block, backers), won, patience);
         // A node that waits for more blocks than this is unsynced anyway, so it spares the providers.
         if self.open.len() <= MAX_LAG as usize && alarm.reached(now, due) {
-            let round = Round::listening(now, roster.ids().collect());
-            self.open.push(Poll::new(Some((block.clone(), backers)), now, round));
+            self.open.push(Poll::about(block, at));
             self.schedule.on_opened();
         }
     }

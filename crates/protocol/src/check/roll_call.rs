@@ -4,6 +4,7 @@
 //! reach when the silent ones were not. No other statement shows that, however recent it is, so a heartbeat or the
 //! answer to a repeat can bring only a no or a certificate.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
@@ -11,7 +12,7 @@ use kestrel_poll::ProviderSet;
 
 use super::verdict::Answer;
 use crate::ProviderId;
-use crate::limits::{DIAL_SPREAD, ROUND_DEADLINE, SAME_INSTANT};
+use crate::limits::{ROUND_DEADLINE, SAME_INSTANT};
 use crate::sync::tree::Tree;
 
 #[derive(Default)]
@@ -20,7 +21,7 @@ pub(super) struct RollCall {
     left_at: Option<Duration>,
     /// They may yet answer.
     open: ProviderSet,
-    /// Their questions arrived at the first try.
+    /// They are shown to have been in reach then.
     prompt: ProviderSet,
     answers: Vec<(ProviderId, BlockId)>,
 }
@@ -48,6 +49,17 @@ impl RollCall {
         }
     }
 
+    /// This provider has been in reach throughout a span that ends now.
+    pub fn on_unbroken(&mut self, provider: ProviderId, span: Range<Duration>) {
+        if self.left_at.is_some_and(|at| span.contains(&at)) {
+            self.prompt.insert(provider);
+        }
+    }
+
+    pub fn left_at(&self) -> Option<Duration> {
+        self.left_at
+    }
+
     pub fn on_answer(&mut self, provider: ProviderId, dialled_at: Duration, block: BlockId) {
         if self.includes(dialled_at) && !self.answered().contains(provider) {
             self.open.remove(provider);
@@ -72,27 +84,5 @@ impl RollCall {
             let is_late = !self.prompt.contains(provider);
             Some(Answer { provider, tip: tree.find(block)?.clone(), is_late })
         })
-    }
-}
-
-/// How long a dial to one provider takes when no packet is lost.
-#[derive(Clone, Copy)]
-pub(super) struct DialTime(Duration);
-
-impl Default for DialTime {
-    fn default() -> Self {
-        Self(SAME_INSTANT / 2)
-    }
-}
-
-impl DialTime {
-    /// Returns whether a dial that took so long connected at the first try. The estimate falls at once and
-    /// rises slowly, so that it follows a line which has become slower, and not a spell of splits.
-    /// Until it has risen, the `quickest` dial to any provider stands in for it.
-    pub fn measure(&mut self, took: Duration, quickest: Duration) -> bool {
-        let usual = self.0;
-        self.0 = took.min(usual + usual / 4 + Duration::from_millis(1));
-        let by_line = quickest + (quickest / 2).min(DIAL_SPREAD);
-        took < (usual + usual / 2).max(by_line) + SAME_INSTANT
     }
 }

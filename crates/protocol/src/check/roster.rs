@@ -156,6 +156,11 @@ impl Roster {
         self.current().filter_map(|watch| watch.heard).max()
     }
 
+    /// The same among those whose tips the node has placed, which alone keep it synced.
+    pub fn last_vouched(&self) -> Option<Duration> {
+        self.current().filter_map(Watch::vouched_at).max()
+    }
+
     /// The providers that the vote counts as heard. One that has missed a poll since it signed is silent, and so is
     /// one whose tip stays unproven.
     pub(super) fn voting(&self, now: Duration, alarm: &mut Alarm) -> ProviderSet {

@@ -14,7 +14,6 @@ use super::false_dissents::FalseDissents;
 use super::growth::Growth;
 use super::notes::Notes;
 use super::objections::Objections;
-use super::roll_call::DialTime;
 use super::side::narrow;
 use crate::limits::{
     CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, OUT_OF_TOUCH, SILENCE,
@@ -91,7 +90,6 @@ pub(crate) struct Watch {
     pub(super) pace: Standing,
     /// It has missed the deadline of a poll, and has proved no statement signed since this time.
     absence: Option<Duration>,
-    pub(super) dial_time: DialTime,
     pub(super) downtime: Downtime,
     pub(super) bar: Bar,
     pub false_dissents: FalseDissents,
@@ -126,7 +124,6 @@ impl Watch {
             lacking: None,
             pace: Standing::Current,
             absence: None,
-            dial_time: DialTime::default(),
             downtime: Downtime::default(),
             bar: Bar::default(),
             false_dissents: FalseDissents::default(),
@@ -147,8 +144,7 @@ impl Watch {
 
     /// `former` is the same provider under the last roster.
     pub(super) fn take_anchor_of(&mut self, former: &Self) {
-        (self.anchor, self.dial_time) = (former.anchor, former.dial_time);
-        self.fast_by = former.fast_by;
+        (self.anchor, self.fast_by) = (former.anchor, former.fast_by);
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
@@ -158,6 +154,16 @@ impl Watch {
     /// Whether it is heard, and not blamed.
     pub fn is_credible(&self, now: Duration) -> bool {
         self.is_heard(now) && self.blamed.is_none()
+    }
+
+    /// When it was last heard at a tip that the node has placed. A later word at another says that this one is old.
+    pub(super) fn vouched_at(&self) -> Option<Duration> {
+        if self.unresolved_since.is_some() { self.placed_at.min(self.heard) } else { self.heard }
+    }
+
+    /// Whether only the answer to a nonce can show this claim to be later than the notes on it.
+    pub fn needs_nonce(&self, claim: &Claim) -> bool {
+        self.objections.as_ref().is_some_and(|it| !it.notes.is_empty() && it.may_be_later(claim))
     }
 
     pub fn has_signed(&self, block: BlockId) -> bool {

@@ -126,7 +126,12 @@ impl Machine {
         let lacked = statement.claim.dissents.iter().filter(|it| it.ground == Ground::Lacking);
         let mut named = lacked.map(|it| it.block()).chain(remarks.unfollowed);
         let has_headers = named.any(|block| self.tree.find(block).is_none());
-        if is_invited && would_stay || has_headers {
+        // A probe shows that relays are not bringing the news, so the first to name a tip is asked for it at once.
+        let (tip, mut watches) = (statement.claim.block, self.check.roster.iter());
+        let has_new_tip = sent.purpose == Purpose::Probe
+            && self.tree.find(tip).is_none()
+            && !watches.any(|(_, it)| it.latest.as_ref().is_some_and(|it| it.claim.block == tip));
+        if is_invited && would_stay || has_headers || has_new_tip {
             self.dialler.follow_up(provider, errand(sent.purpose));
         }
     }

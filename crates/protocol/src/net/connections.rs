@@ -376,9 +376,9 @@ impl Machine {
             let fills = peer.errand == Errand::Fetch && self.stocker.filling.is_fetching();
             let owes = fills || self.downloads.is_owed_by(id) || self.uploads.owes(id);
             let is_asked = self.calls.is_calling(id) || self.exchanges.is_using(id);
-            let shows_drops = peer.provider().is_some() && self.check.keeps_visits();
+            let is_watched = peer.provider().is_some_and(|it| self.check.keeps_visit_to(it));
             let may_stay = peer.is_greeted() && !peer.is_unseated;
-            if may_stay && (peer.is_busy() || owes || is_asked || shows_drops) {
+            if may_stay && (peer.is_busy() || owes || is_asked || is_watched) {
                 self.peers.review_at(id, now + SLOW_DIAL);
             } else {
                 self.close_for(id, CloseReason::TimedOut);

@@ -15,6 +15,7 @@ pub(crate) mod disputes;
 pub(crate) mod door;
 pub(crate) mod downlink;
 pub(crate) mod download;
+mod echoes;
 pub(crate) mod effort;
 pub(crate) mod false_dissents;
 pub(crate) mod false_proofs;

@@ -65,6 +65,7 @@ impl Machine {
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
                 CheckEvent::AskAnew(provider) => self.dialler.ask_anew(provider),
                 CheckEvent::Poll(provider) => self.dialler.poll_block(provider),
+                CheckEvent::Echo(provider) => self.send_echo(provider),
                 CheckEvent::FindFork(tip) => self.out.job(Job::FindFork { tip }),
                 CheckEvent::AskMonitors if self.monitor.is_some() => {}
                 CheckEvent::AskMonitors => self.call_monitors(),

@@ -340,6 +340,91 @@ fn a_fleet_spreads_its_anchors_of_a_new_boot_over_the_poll_window() {
     assert!(seconds.iter().all(|count| *count <= 12), "{seconds:?}");
 }
 
+/// Its fleet needs half of the window, so the longer restart leaves some nodes unsynced.
+#[test]
+fn the_restart_of_the_only_live_provider_unsyncs_no_node_that_it_has_time_to_answer() {
+    for (down_s, is_in_time) in [(2, true), (6, true), (10, true), (14, false)] {
+        let (mut seconds, mut unsynced) = ([0; 15], 0);
+        for seed in 0..70 {
+            let mut bench = behind_a_relay(seed, 14);
+            bench.providers[..2].iter_mut().for_each(|script| script.mute = true);
+            hear(&mut bench, 2..3, 30);
+            bench.wait(down_s - 1);
+            let restarted_at = bench.now;
+            (bench.providers[2].restarts, bench.udp.asked) = (1, Vec::new());
+            unsynced += usize::from((0..15).any(|_| {
+                hear(&mut bench, 2..3, 1);
+                bench.shows().is_err()
+            }));
+            hear(&mut bench, 2..3, 20);
+            assert_eq!(bench.shows(), Ok("a0"));
+            seconds[(asked_of(&bench, 2)[0].at - restarted_at).as_secs() as usize] += 1;
+        }
+        assert_eq!(unsynced == 0, is_in_time, "{down_s} s: {unsynced}");
+        assert!(seconds.iter().all(|count| *count <= 18), "{down_s} s: {seconds:?}");
+    }
+}
+
+/// One provider goes on signing the old tip, which keeps the node synced until it has the others' headers.
+#[test]
+fn a_node_whose_relays_fall_silent_has_the_header_as_soon_as_a_probe_names_it() {
+    for seed in 0..20 {
+        let mut bench = behind_a_relay(seed, 0);
+        hear(&mut bench, 0..3, 5);
+        bench.providers[1..].iter_mut().for_each(|script| script.tip = "a6".into());
+        bench.wait_tenths(162);
+        assert_ne!(bench.shows(), Ok("a0"), "seed {seed}");
+    }
+}
+
+/// The first to name the tip never gives its header.
+#[test]
+fn an_answered_probe_earns_its_provider_no_rest_from_the_visit_for_its_header() {
+    for seed in 0..20 {
+        let mut bench = behind_a_relay(seed, 0);
+        hear(&mut bench, 0..3, 5);
+        hear(&mut bench, 0..2, 1);
+        bench.providers[1..].iter_mut().for_each(|script| script.tip = "a6".into());
+        bench.providers[2].teases = true;
+        bench.wait_tenths(182);
+        assert_ne!(bench.shows(), Ok("a0"), "seed {seed}");
+    }
+}
+
+/// The providers answer datagrams and no dial, so their headers never come.
+#[test]
+fn a_word_at_an_unproven_tip_keeps_no_node_synced_for_longer() {
+    for seed in 0..20 {
+        let mut bench = behind_a_relay(seed, 0);
+        hear(&mut bench, 0..3, 5);
+        bench.providers.iter_mut().for_each(|it| (it.tip, it.teases) = ("a6".into(), true));
+        bench.providers.iter_mut().for_each(|it| it.answer_takes = Duration::from_millis(100));
+        bench.wait(13);
+        assert_eq!(bench.shows(), Ok("a0"));
+        bench.wait_tenths(51);
+        assert!(bench.shows().is_err(), "seed {seed}");
+    }
+}
+
+/// Every call has failed since the provider's restart, so the node has come to rest long between them.
+#[test]
+fn a_provider_that_takes_back_a_dissent_of_an_earlier_boot_is_sent_a_nonce_at_once() {
+    for seed in 0..20 {
+        let mut bench = behind_a_relay(seed, 0);
+        bench.providers[..2].iter_mut().for_each(|script| script.tip = "a1".into());
+        bench.providers[2].dissent = Some("a1".into());
+        hear(&mut bench, 0..3, 20);
+        let script = &mut bench.providers[2];
+        (script.restarts, script.mute, script.dissent) = (1, true, None);
+        hear(&mut bench, 0..3, 25);
+        let target = |bench: &Bench| bench.status.unwrap().target.height;
+        assert_eq!((bench.shows(), target(&bench)), (Ok("a0"), 0));
+        (bench.providers[2].mute, bench.providers[2].tip) = (false, "a1".into());
+        hear(&mut bench, 0..3, 3);
+        assert_eq!((bench.standing(2), target(&bench)), (Standing::Current, 1), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_busy_provider_that_falls_silent_is_dialled_later_and_is_heard_before_its_word_lapses() {
     for (is_busy, wait) in [(false, DIAL_AFTER), (true, limits::CROWDED_DIAL_AFTER)] {

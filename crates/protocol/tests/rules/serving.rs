@@ -292,3 +292,14 @@ fn overloaded_visitors_share_a_quarter_of_the_line_and_hold_no_other_back() {
     let visits = [(0, true), (100, true), (0, false), (140, true), (50, true)];
     assert_eq!(visits.map(|(ms, is)| is_served(ms, is)), [true, false, true, false, true]);
 }
+
+#[test]
+fn a_provider_returns_a_visitors_echoes() {
+    let mut provider = Provider::new();
+    provider.fill();
+    let (peer, _) = provider.offer(true);
+    for _ in 0..200 {
+        assert_eq!(provider.hear(peer, Message::Echo), [Message::Echo]);
+        provider.pass(Duration::from_millis(50));
+    }
+}

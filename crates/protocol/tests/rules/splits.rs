@@ -374,14 +374,12 @@ fn a_quick_line_before_a_wake_or_a_move_does_not_slow_the_vote_on_a_slow_one() {
 }
 
 #[test]
-#[should_panic(expected = "open bug slow-dials-cannot-outvote-a-no")]
 fn backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial() {
     let bench = started_far_from_backers([300, 1_200]);
-    assert_eq!(bench.shows(), Ok("a5"), "open bug slow-dials-cannot-outvote-a-no");
+    assert_eq!(bench.shows(), Ok("a5"));
 }
 
 #[test]
-#[should_panic(expected = "open bug slow-dials-cannot-outvote-a-no, after 110 s")]
 fn backers_that_go_on_taking_turns_are_never_believed() {
     let mut turns = far_from_backers([0, 0]);
     turns.retransmits = true;
@@ -390,16 +388,52 @@ fn backers_that_go_on_taking_turns_are_never_believed() {
     }
     for tenth in 0..6_000 {
         turns.wait_tenths(1);
-        assert_eq!(
-            turns.shows().unwrap_or("a1"),
-            "a1",
-            "open bug slow-dials-cannot-outvote-a-no, after {} s",
-            tenth / 100 * 10
-        );
+        assert_eq!(turns.shows().unwrap_or("a1"), "a1", "after {} s", tenth / 100 * 10);
         let dialled = turns.dialled.iter().rfind(|it| it.1 == 1).map(|it| turns.now - it.0);
         let is_seconds_turn = dialled.is_some_and(|it| (900..1_900).contains(&it.as_millis()));
         (turns.providers[0].mute, turns.providers[1].mute) = (is_seconds_turn, !is_seconds_turn);
     }
+}
+
+/// The backers choose how long their dials and their answers take, and the dissenter may be further away than both.
+#[test]
+fn backers_that_take_turns_are_never_believed_however_they_time_their_dials() {
+    let is_believed = |seed: &u64| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(*seed);
+        let mut bench = far_from_backers([0, 0]);
+        bench.retransmits = true;
+        for script in &mut bench.providers[..3] {
+            script.dial_takes = HEARTBEAT / 100 * rng.random_range(0..30);
+            script.lacks_udp = rng.random_bool(0.8);
+        }
+        bench.providers[..2].iter_mut().for_each(|it| (it.tip, it.mute) = ("a5".into(), true));
+        let (longest, end) = (*[5, 15, 40].choose(rng).unwrap(), bench.now + 24 * HEARTBEAT);
+        [0, 1].into_iter().cycle().any(|backer| {
+            split(&mut bench, &[backer, 2], false);
+            (0..rng.random_range(3..longest)).any(|_| {
+                bench.wait_tenths(1);
+                bench.now >= end || bench.shows() == Ok("a5")
+            })
+        });
+        bench.shows() == Ok("a5")
+    };
+    assert_eq!(Vec::from_iter((0..150).filter(is_believed)), [0; 0]);
+}
+
+#[test]
+fn echoes_that_take_long_to_return_are_enough_and_stop_at_the_first_sending() {
+    let mut bench = started_far_from_backers([300, 1_200]);
+    bench.change(0..2, |script| script.answer_takes = HEARTBEAT / 10);
+    bench.providers.iter_mut().for_each(|script| script.full = true);
+    bench.wait(120);
+    bench.sent.clear();
+    bench.change(2..3, |script| script.dissent = Some("a6".into()));
+    bench.reach(0..2, "a9");
+    bench.wait(16);
+    assert_eq!(bench.shows(), Ok("a9"));
+    bench.wait(60);
+    let echoes = bench.sent.iter().filter(|it| **it == Message::Echo).count();
+    assert!((1..50).contains(&echoes), "{echoes}");
 }
 
 #[test]

@@ -83,5 +83,6 @@ kinds! {
     Monitor: 1,
     Roster: 1,
     Overloaded: 1,
+    Echo: 1,
     Unknown: 1,
 }

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use kestrel_chain::{Chain, Work};
 use kestrel_poll::ProviderSet;
-use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::book::AddressBook;
@@ -29,7 +28,7 @@ pub(crate) use self::holders::{Need, Urgency};
 use self::introductions::Introductions;
 pub(crate) use self::introductions::Lineage;
 use self::outage::OutageWatch;
-use self::providers::ProviderVisits;
+use self::providers::{Anchoring, ProviderVisits};
 pub(crate) use self::providers::{is_heard, seems_down};
 use self::relays::RelaySearch;
 use self::rescue::Rescue;
@@ -39,7 +38,8 @@ use super::peer::{Errand, Kind, Peer};
 use super::peers::Peers;
 use super::sendings::{Purpose, Sendings, Way};
 use crate::check::roster::Roster;
-use crate::limits::{ANCHOR_WINDOW, FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW, SLOW_DIAL};
+use crate::check::watch::Watch;
+use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW, SLOW_DIAL};
 use crate::outbox::Outbox;
 use crate::timing::{Alarm, Backoff, Lateness};
 use crate::{Claim, CloseReason, Contact, PeerId, ProviderId, Reach, Target};
@@ -343,10 +343,9 @@ impl Dialler {
         self.providers.on_invitation(provider);
     }
 
-    /// A statement has come unasked. If it is of a new boot, the node anchors that within the `window`.
-    pub fn on_relayed(&mut self, out: &mut Outbox, claim: &Claim, window: Duration) {
-        let window = window.clamp(*ANCHOR_WINDOW.start(), *ANCHOR_WINDOW.end());
-        self.providers.on_relayed(claim, || out.now + window.mul_f64(out.rng.random()));
+    /// A statement has come unasked, and `watch` has yet to take it. If it needs a nonce, that goes within the `window`.
+    pub fn on_relayed(&mut self, out: &mut Outbox, claim: &Claim, watch: &Watch, window: Duration) {
+        self.providers.on_relayed(claim, watch, || Anchoring::draw(out, window));
     }
 
     /// A provider has answered a nonce.

@@ -16,11 +16,13 @@ use super::{Action, Needs, Plan, Priority, View};
 use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
-    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LATE_AFTER,
-    LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
+    ANCHOR_WINDOW, ANSWER_TAKES, ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, FIRST_RETRY,
+    KEPT_PROVIDERS, LATE_AFTER, LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR, OUT_OF_TOUCH,
+    SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::sendings::{Purpose, Way};
+use crate::outbox::Outbox;
 use crate::timing::{Allowance, Backoff};
 use crate::{Claim, PeerId, ProviderId};
 
@@ -43,8 +45,32 @@ struct Visits {
     backoff: Backoff,
     /// The last of its boots that the node has anchored, or has planned to.
     boot: Option<u32>,
-    /// When to do that. A whole fleet learns of a restart at once.
-    anchor_at: Option<Duration>,
+    anchoring: Option<Anchoring>,
+}
+
+/// When to send the nonce that a provider's new boot needs. A whole fleet learns of a restart at once.
+#[derive(Clone, Copy)]
+pub(super) struct Anchoring {
+    since: Duration,
+    window: Duration,
+    /// The node's place in that, from 0 to 1.
+    place: f64,
+}
+
+impl Anchoring {
+    pub fn draw(out: &mut Outbox, poll_window: Duration) -> Self {
+        let window = poll_window.clamp(*ANCHOR_WINDOW.start(), *ANCHOR_WINDOW.end());
+        Self { since: out.now, window, place: out.rng.random() }
+    }
+
+    /// The window shrinks to end before the node is unsynced for want of any provider's word. It is sized for half
+    /// of what a provider can answer, so it can shrink by no more than that.
+    fn due(self, roster: &Roster) -> Duration {
+        let ends = roster.last_vouched().map(|at| at + OUT_OF_TOUCH - ANSWER_TAKES);
+        let left = ends.unwrap_or_default().saturating_sub(self.since);
+        let least = (self.window / 2).max(*ANCHOR_WINDOW.start());
+        self.since + left.clamp(least, self.window).mul_f64(self.place)
+    }
 }
 
 const AT_START: Visits = Visits {
@@ -52,7 +78,7 @@ const AT_START: Visits = Visits {
     wanted: None,
     backoff: Backoff::NEW,
     boot: None,
-    anchor_at: None,
+    anchoring: None,
 };
 
 /// The providers of one sending, and those of them that are dialled too.
@@ -171,16 +197,19 @@ impl ProviderVisits {
     }
 
     /// A statement has come that answers no nonce of this node's.
-    pub fn on_relayed(&mut self, claim: &Claim, anchor_at: impl FnOnce() -> Duration) {
+    pub fn on_relayed(&mut self, claim: &Claim, watch: &Watch, draw: impl FnOnce() -> Anchoring) {
         let visits = &mut self.providers[usize::from(claim.provider)];
-        if visits.boot.replace(claim.boot) != Some(claim.boot) {
-            visits.anchor_at.get_or_insert_with(anchor_at);
+        let has_restarted = visits.boot.replace(claim.boot) != Some(claim.boot);
+        // The one try for its boot may have failed, and each new tip may be the end of its noes.
+        let has_moved = watch.latest.as_ref().is_some_and(|it| it.claim.block != claim.block);
+        if has_restarted || has_moved && watch.needs_nonce(claim) {
+            visits.anchoring.get_or_insert_with(draw);
         }
     }
 
     pub fn on_answered(&mut self, now: Duration, claim: &Claim) {
         let visits = &mut self.providers[usize::from(claim.provider)];
-        (visits.boot, visits.anchor_at) = (Some(claim.boot), None);
+        (visits.boot, visits.anchoring) = (Some(claim.boot), None);
         self.on_served(now, claim.provider);
     }
 
@@ -188,8 +217,8 @@ impl ProviderVisits {
         let Visits { backoff, wanted, .. } = &mut self.providers[usize::from(provider)];
         wanted.take_if(|(_, priority)| *priority == Priority::Question);
         backoff.succeeded();
-        // The wait that a dead provider had earned must not outlast its next heartbeat, which relays may hide.
-        backoff.next = backoff.next.min(now + ASK_DIRECTLY);
+        // The rest that its silence had earned would hold back the visit for the header of the tip that it names.
+        backoff.next = backoff.next.min(now + FIRST_RETRY);
     }
 
     pub fn plan(&mut self, view: &View, plan: &mut Plan) {
@@ -407,18 +436,18 @@ impl ProviderVisits {
             view.roster.owes_header(since) + self.wait_for_header(view, provider)
         });
         // The poll's own question has just earned the provider a rest, which the first visit skips.
-        let Visits { backoff, anchor_at, .. } = self.providers[usize::from(provider)];
+        let Visits { backoff, anchoring, .. } = self.providers[usize::from(provider)];
         let is_urgent = self.owes_header_at_once(view, provider)
             && view.asks_by_datagram()
             && !watch.failed_to_prove
             && backoff.attempts == 0;
         let unproven = if is_urgent { Duration::ZERO } else { unproven };
         let overdue_at = watch.heard.map_or(Duration::ZERO, |heard| heard + self.ask_delay);
-        let due = match anchor_at {
+        let due = match anchoring {
             _ if is_urgent => Duration::ZERO,
             // Providers stay connected to each other.
             _ if matches!(view.needs, Needs::Provider { .. }) && member().is_none() => backoff.next,
-            Some(anchor_at) => anchor_at.min(unproven.max(backoff.next)),
+            Some(anchoring) => anchoring.due(view.roster).min(unproven.max(backoff.next)),
             None => overdue_at.min(unproven).max(backoff.next),
         };
         let is_under_way = |peer: &Peer| peer.nonce.is_some() || peer.headers.is_busy();
@@ -443,7 +472,7 @@ impl ProviderVisits {
             }
             self.back_off(view, plan, provider);
         }
-        self.providers[usize::from(provider)].anchor_at = None;
+        self.providers[usize::from(provider)].anchoring = None;
         (!wants_header).then_some(is_dialled)
     }
 
