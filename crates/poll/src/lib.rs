@@ -6,12 +6,14 @@
 mod poll;
 mod provider_set;
 mod timer;
+mod turns;
 
 use std::time::Duration;
 
 pub use poll::{Poll, Rule};
 pub use provider_set::ProviderSet;
 pub use timer::Timer;
+pub use turns::Turns;
 
 /// A place in the roster.
 pub type ProviderId = u8;

@@ -379,6 +379,10 @@ pub const DIALS_PER_BLOCK: u32 = 2;
 /// So many dials by TCP alone that are refused have the price of one that fails, and so have so many that are served.
 pub const REFUSED_PER_DIAL: u32 = 4;
 pub const SERVED_PER_DIAL: u32 = 32;
+/// A node's turns to fall back on providers are at most this far apart, so that it can try 14 in well under two minutes.
+pub const LONGEST_TURN_GAP: Duration = secs(7);
+/// It needs none for this long after a start or a wake.
+pub const FREE_AFTER_ARRIVAL: Duration = secs(5);
 /// A node that has heard nobody for this long takes its own line for down. It then dials one provider
 /// after another, as often as their budgets allow for good.
 pub(crate) const OUTAGE_AFTER: Duration = ms(1_500);

@@ -173,8 +173,7 @@ impl Machine {
             _ => (OUTBOUND_RELAYS, FEEDS),
         };
         let (tip, held_from, work) = (resume.tip.clone(), resume.held_from, resume.tip.work());
-        let mut dialler =
-            Dialler::new(&mut out.rng, rules.roster.len(), rules.private_addresses, work);
+        let mut dialler = Dialler::new(&mut out, rules.roster.len(), rules.private_addresses, work);
         records.relays.iter().for_each(|address| dialler.book.remember(*address));
         dialler.book.recall(relays, &mut out.rng);
         Self {
@@ -312,7 +311,8 @@ impl Machine {
     }
 
     pub fn frontier(&self) -> Frontier {
-        let mut frontier = self.annexes.frontier(&self.peers, &self.target, self.check.shown());
+        let mut frontier =
+            self.annexes.frontier(&self.peers, &self.target, self.check.shown(), self.turns());
         (0..).zip(&mut frontier.annexes).for_each(|(id, it)| self.inquiry.describe(id, it));
         frontier.supplied_objects = self.inquiry.objects.clone();
         frontier
@@ -552,10 +552,7 @@ impl Machine {
     pub(crate) fn on_wake(&mut self, slept: Duration, is_stall: bool) {
         self.signer.iter_mut().for_each(|signer| signer.on_wake());
         self.drop_silent_source();
-        self.reconnect(slept >= LONG_SLEEP);
-        if is_stall {
-            self.dialler.gate.on_stall();
-        }
+        self.reconnect(slept >= LONG_SLEEP, is_stall);
         self.check.on_wake(self.out.time(), is_stall);
         self.progress.on_wake(self.out.now);
         self.feeds.on_peers_changed();

@@ -75,6 +75,8 @@ struct Fetch {
     failed_until: Option<Duration>,
     /// How long the last such pause was.
     pause: Duration,
+    /// The node's turn for which its next visit to a signer waits.
+    turn_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -87,6 +89,8 @@ pub(super) struct Fetcher {
     silent: Vec<Recipient>,
     /// It had no lasting peer at the last poll.
     is_alone: bool,
+    /// The last provider that gave an object, and when. It has shown that it has room.
+    giver: Option<(Recipient, Duration)>,
     last_request: u64,
     deadline: Option<Duration>,
     /// Keeps nodes from all choosing the same signer, or the same instant.
@@ -129,8 +133,11 @@ impl Fetcher {
         Some(open)
     }
 
-    /// Another peer has given what these were asked for earlier, and have yet to give.
-    pub fn on_overtaken(&mut self, wanted: &Wanted, sent_at: Duration) {
+    /// A peer has given objects. Those that were asked for them earlier, and have yet to give them, are overtaken.
+    pub fn on_given(&mut self, to: Recipient, wanted: &Wanted, sent_at: Duration, now: Duration) {
+        if matches!(to, Recipient::Provider(_)) {
+            self.giver = Some((to, now));
+        }
         for open in self.open.values().filter(|it| it.sent_at < sent_at) {
             if open.wanted.names.iter().any(|it| wanted.names.contains(it))
                 && !self.silent.contains(&open.to)
@@ -215,6 +222,7 @@ impl Fetcher {
             wanted.tables_from = wanted.tables_from.or(demand.tables_from);
             self.fetches.entry(key).and_modify(|fetch| {
                 let earlier = fetch.asked.extract_if(.., |it| it.to == to).last();
+                fetch.turn_at.take_if(|_| matches!(to, Recipient::Provider(_)));
                 let repeats = earlier.map_or(0, |it| it.repeats + 1);
                 fetch.asked.push(Asked { to, route, request: id, again_at: None, repeats });
             });
@@ -265,9 +273,15 @@ impl Fetcher {
         let mut peers = peers.filter(|&(to, route)| {
             is_unasked(&to) && !self.has_asked(to, route, turn) && self.may_ask(to, turn, first_new)
         });
-        let mut signers = turn.signers(self.random(turn.root)).into_iter().filter(is_unasked);
-        let (peer, signer) = (peers.next(), signers.next());
+        let (peer, signer) = (peers.next(), self.signers(turn).into_iter().find(is_unasked));
         let has_tried_enough = turn.is_monitor || fetch.asked.len() >= RELAY_TRIES;
+        let signers_at = match signer {
+            Some(signer) if now >= signers_at && (has_tried_enough || peer.is_none()) => {
+                self.turn_to_visit(signer, turn)
+            }
+            _ => signers_at,
+        };
+        let fetch = &self.fetches[&key];
         let is_provider = |it: &Asked| matches!(it.to, Recipient::Provider(_));
         let due_signer = signer.filter(|_| now >= signers_at).map(|it| (it, Route::Held));
         let next = match (has_tried_enough, turn.claimant == Claimant::Own) {
@@ -303,6 +317,32 @@ impl Fetcher {
             }
         }
         None
+    }
+
+    /// The root's signers, in the order in which to ask them. Where nodes take turns, each turn begins with the
+    /// next signer, whatever the root, so that all of a turn's requests share one visit.
+    fn signers(&self, turn: &Turn) -> Vec<Recipient> {
+        let Situation { turns, now, .. } = *turn.situation;
+        let Some(count) = now.as_nanos().checked_div(turns.gap.as_nanos()) else {
+            return turn.signers(self.random(turn.root));
+        };
+        let mut signers = turn.signers(self.random(()).wrapping_add(count as u64));
+        signers.sort_by_key(|it| !self.has_just_given(*it, turn.situation));
+        signers
+    }
+
+    fn has_just_given(&self, signer: Recipient, situation: &Situation) -> bool {
+        self.giver.is_some_and(|(it, at)| it == signer && situation.now < at + situation.turns.gap)
+    }
+
+    /// When a fetch that is ready to visit this signer may do so. Monitors are few, and time the signers.
+    fn turn_to_visit(&mut self, signer: Recipient, turn: &Turn) -> Duration {
+        let Situation { turns, now, .. } = *turn.situation;
+        let needs_turn = !self.is_monitor && !self.has_just_given(signer, turn.situation);
+        match self.fetches.get_mut(&(turn.name, turn.root, turn.claimant)) {
+            Some(fetch) if needs_turn => *fetch.turn_at.get_or_insert(turns.first_from(now)),
+            _ => now,
+        }
     }
 
     /// How long the requests that are under way may still take. A provider waits for nobody, so a request to one

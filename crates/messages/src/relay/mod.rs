@@ -123,7 +123,7 @@ impl Relaying {
             self.fetcher.ask_again(id);
         }
         if bytes > 0 {
-            self.fetcher.on_overtaken(&wanted, sent_at);
+            self.fetcher.on_given(to, &wanted, sent_at, now);
         }
         let cost = bytes.max(wanted.names.len() * LEAST_FETCH_BYTES);
         payers.into_iter().for_each(|it| self.accounts.charge(it, cost, now));

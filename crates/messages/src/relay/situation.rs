@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_index::Root;
+use kestrel_poll::Turns;
 
 use crate::ProviderKey;
 use crate::limits::NEW_BLOCKS;
@@ -27,6 +28,8 @@ pub struct Situation {
     pub is_first_upstream: bool,
     /// It is dialling a relay, as it does for a moment after each wake.
     pub expects_relay: bool,
+    /// When it may visit a provider for what those peers don't give.
+    pub turns: Turns,
     /// Peaks and nodes that monitors have handed over.
     pub supplied_objects: Vec<kestrel_index::Rooted>,
 }

@@ -311,3 +311,42 @@ proptest! {
         }
     }
 }
+
+const TURN_GAP: std::time::Duration = std::time::Duration::from_secs(7);
+
+/// A leaf of a large fleet, whose only relay never answers.
+fn leaf_that_takes_turns(net: &mut Net, phase: u16) -> usize {
+    let relay = net.add_relay([]);
+    net.nodes[relay].conduct = Conduct::Silent;
+    let leaf = net.add_leaf([to_relay(relay)]);
+    net.nodes[leaf].turns = kestrel_poll::Turns { gap: TURN_GAP, phase, ..Default::default() };
+    leaf
+}
+
+#[test]
+fn a_large_fleet_whose_relays_all_fail_comes_to_the_signers_evenly() {
+    let mut net = Net::new(blocks(5, 20), 3);
+    let leaves = Vec::from_iter((0..70).map(|it| leaf_that_takes_turns(&mut net, it * 936)));
+    let wanted = new_block(&net, 0);
+    let calls = Vec::from_iter(leaves.iter().map(|it| net.begin(*it, Own, wanted.clone())));
+    let mut seconds = [0; 9];
+    calls.into_iter().for_each(|call| seconds[net.finish(call).1.as_secs() as usize] += 1);
+    assert!(seconds.iter().all(|count| *count <= 11), "{seconds:?}");
+}
+
+#[test]
+fn a_node_that_takes_turns_asks_one_signer_in_each_and_stays_with_one_that_gives() {
+    for answering in 0..4 {
+        let mut net = Net::new(blocks(5, 20), 4);
+        (0..4).for_each(|it| net.providers[it].withholds = (it != answering).then_some(|_| true));
+        let leaf = leaf_that_takes_turns(&mut net, 20_000);
+        let (objects, took) = net.ask(leaf, Own, new_block(&net, 0));
+        let visits: usize = net.providers.iter().map(|it| it.calls).sum();
+        assert!(
+            objects == 2 && (TURN_GAP * visits as u32..5 * TURN_GAP).contains(&took),
+            "{took:?}"
+        );
+        let older = Wanted::new(net.root(0), net.tables(0, 3)[..1].to_vec());
+        assert!(net.ask(leaf, Own, older).1 < 2 * SECOND);
+    }
+}

@@ -80,6 +80,7 @@ pub struct Node {
     pub sources: Vec<Recipient>,
     pub is_first_upstream: bool,
     pub expects_relay: bool,
+    pub turns: kestrel_poll::Turns,
     /// Who brought it every root.
     pub via: Option<usize>,
     /// It has yet to get any statement.
@@ -330,6 +331,7 @@ impl Net {
             sources: node.sources.clone(),
             is_first_upstream: node.is_first_upstream,
             expects_relay: node.expects_relay,
+            turns: node.turns,
             supplied_objects: node.supplied.clone(),
         };
         for action in self.nodes[id].relaying.poll(&situation) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 use kestrel_index::Root;
+use kestrel_poll::Turns;
 
 use super::peer::Peer;
 use super::peers::Peers;
@@ -28,6 +29,8 @@ pub struct Frontier {
     pub is_first_upstream: bool,
     /// The node is dialling a relay, or has yet to be admitted by it.
     pub expects_relay: bool,
+    /// When it may visit a provider for what those peers don't give.
+    pub turns: Turns,
     /// The peaks and nodes of roots that monitors have supplied.
     pub supplied_objects: Vec<kestrel_index::Rooted>,
 }
@@ -84,7 +87,7 @@ impl Annexes {
         !is_newest || before != (fee_rate, is_pruned)
     }
 
-    pub fn frontier(&self, peers: &Peers, target: &Chain, shown: &Chain) -> Frontier {
+    pub fn frontier(&self, peers: &Peers, target: &Chain, shown: &Chain, turns: Turns) -> Frontier {
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();
         let doubts = |it: &Peer| (it.headers.announced != Some(target.id()), it.headers.is_echo);
@@ -104,6 +107,7 @@ impl Annexes {
             annexes: self.0.clone(),
             sources: sources.collect(),
             is_first_upstream,
+            turns,
             supplied_objects: Vec::new(),
             expects_relay: peers
                 .chosen()

@@ -4,6 +4,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use kestrel_poll::Turns;
+
 use super::address::canonical;
 use super::admission::Seat;
 use super::dialler::{self, Needs, Outcome, Priority, Progress, Ticket, View};
@@ -52,6 +54,10 @@ impl Machine {
         by_role.min(self.peers.deadline()).min(self.dialler.deadline())
     }
 
+    pub(crate) fn turns(&self) -> Turns {
+        self.dialler.turns(self.rules.poll_window, self.out.lateness)
+    }
+
     fn serve_dialler(&mut self) {
         let history = if self.signer.is_none() { self.needs_of_history() } else { [None; 2] };
         self.spare_providers(history);
@@ -68,12 +74,13 @@ impl Machine {
                 }),
             };
             let (peers, roster, target) = (&self.peers, &self.check.roster, &self.target);
-            let (now, lateness) = (self.out.now, self.out.lateness);
+            let (now, lateness, turns) = (self.out.now, self.out.lateness, self.turns());
             let (reach, busy) = (self.reach.profile().reach, table::busy(roster, now));
             let (downloads, takes_proofs) = (&self.downloads, self.takes_proofs());
             let view = View {
                 now,
                 lateness,
+                turns,
                 peers,
                 sendings: &self.sendings,
                 keeps_visits: self.check.keeps_visits(),
@@ -106,7 +113,7 @@ impl Machine {
                     self.sendings.begin(&mut self.out, purpose, asked, dialled);
                     // A round's dial needs all of its time, whatever the provider says.
                     if purpose == Purpose::Probe {
-                        self.sendings.expect_crowds(busy);
+                        self.sendings.expect_crowds(&mut self.out, busy, turns.gap);
                     }
                 }
                 Some(dialler::Action::ForgetSilence) => self.sendings.forget_silence(),
@@ -171,6 +178,7 @@ impl Machine {
         // A visit over TCP takes a third of the downlink that one over QUIC does. A member needs QUIC on a full line.
         let tcp_only = is_unanswered
             || ticket.is_tcp_only
+            || errand == Errand::Rescue && self.turns().are_taken()
             || errand != Errand::Join && table::busy(roster, now).contains(provider)
             || dialler::seems_down(roster, now, provider);
         let id = self.open(target, errand, hello, tcp_only);
@@ -192,7 +200,7 @@ impl Machine {
     }
 
     /// After a wake. Answers to earlier nonces may be as old as the sleep, so those visits end.
-    pub(crate) fn reconnect(&mut self, all_dead: bool) {
+    pub(crate) fn reconnect(&mut self, all_dead: bool, is_stall: bool) {
         self.close_where(|peer| all_dead || peer.nonce.is_some());
         self.sendings.void(&mut self.out);
         match all_dead {
@@ -203,7 +211,7 @@ impl Machine {
         self.out.uplink.meter().filter(|_| all_dead).into_iter().for_each(Meter::start_over);
         self.peers.on_wake();
         self.restart_monitoring();
-        self.dialler.on_wake(self.out.now);
+        self.dialler.on_wake(self.out.now, is_stall);
         if all_dead {
             self.dialler.book.recall(self.peers.wanted_relays(), &mut self.out.rng);
         }
@@ -213,7 +221,7 @@ impl Machine {
     pub(crate) fn on_moved(&mut self) {
         let relays = self.peers.chosen().filter(|(_, it)| it.is_member() && it.kind == Kind::Relay);
         let relays: Vec<_> = relays.filter_map(|(_, peer)| peer.dialable_at()).collect();
-        self.reconnect(true);
+        self.reconnect(true, false);
         self.sendings.on_moved();
         self.check.on_moved(self.out.now);
         self.dialler.book.learn(&relays);

@@ -262,9 +262,20 @@ impl Sendings {
         self.due = Duration::ZERO;
     }
 
-    /// Puts off the dials of the sending that has just begun to these providers.
-    pub fn expect_crowds(&mut self, providers: ProviderSet) {
-        self.open.values_mut().next_back().into_iter().for_each(|it| it.crowded = providers);
+    /// Puts off the dials of the probe that has just begun to the `busy` providers.
+    ///
+    /// A fleet whose turns are `gap` apart misses a heartbeat at one instant too, and its probes then crowd each
+    /// other out. So it repeats each to a provider that was not silent, at a random time, before it dials.
+    pub fn expect_crowds(&mut self, out: &mut Outbox, busy: ProviderSet, gap: Duration) {
+        let Some(probe) = self.open.values_mut().next_back() else { return };
+        probe.crowded = busy;
+        let were_up = probe.asked.iter().filter(|it| !self.providers[usize::from(*it)].is_silent);
+        let were_up = ProviderSet::from_iter(were_up);
+        if !gap.is_zero() && !were_up.is_empty() {
+            probe.crowded = busy.with(were_up);
+            let spread = gap.min(CROWDED_DIAL_AFTER - DIAL_AFTER - QUESTION_REPEATS[0]);
+            probe.next_repeat = out.now + DIAL_AFTER + spread.mul_f64(out.rng.random());
+        }
     }
 
     fn ask(

@@ -480,3 +480,48 @@ fn a_node_with_relays_leaves_busy_providers_a_new_blocks_first_seconds() {
         }
     }
 }
+
+/// The relay announces a block that all have signed, and nobody gives it. Returns when that was.
+fn withhold_a_block(bench: &mut Bench) -> Duration {
+    hear(bench, 0..3, 10);
+    let (peer, block) = (bench.relay_link(), bench.block("a1"));
+    let message = Message::Tip { tip: block.id(), headers: vec![*block.header()] };
+    bench.give(Input::Received { peer, message });
+    bench.providers.iter_mut().for_each(|it| (it.tip, it.rations) = ("a1".into(), true));
+    bench.dialled.clear();
+    bench.now
+}
+
+#[test]
+fn a_large_fleet_that_lacks_a_block_visits_one_provider_in_each_turn() {
+    let mut seconds = [0; 28];
+    for seed in 0..70 {
+        let mut bench = behind_a_relay(seed, 14);
+        let since = withhold_a_block(&mut bench);
+        hear(&mut bench, 0..3, 27);
+        bench.dialled.iter().for_each(|it| seconds[(it.0 - since).as_secs() as usize] += 1);
+        let mut instants = Vec::from_iter(bench.dialled.iter().map(|it| it.0));
+        instants.dedup();
+        assert!(instants.len() >= 2, "seed {seed}: {:?}", bench.dialled);
+        let least = limits::LONGEST_TURN_GAP - Duration::from_millis(100);
+        assert!(instants.windows(2).all(|it| it[1] - it[0] >= least), "seed {seed}: {instants:?}");
+    }
+    // That is two kinds of fallback, for the block and for more relays, and half as much again for chance.
+    assert!(seconds.iter().all(|count| *count <= 30), "{seconds:?}");
+}
+
+#[test]
+fn a_large_fleet_repeats_a_lost_probe_and_does_not_dial() {
+    for seed in 0..8 {
+        let mut bench = behind_a_relay(seed, 14);
+        hear(&mut bench, 0..3, 10);
+        (bench.providers[2].lacks_udp, bench.udp.asked) = (true, Vec::new());
+        while asked_of(&bench, 2).is_empty() {
+            hear(&mut bench, 0..2, 1);
+        }
+        bench.providers[2].lacks_udp = false;
+        bench.dialled.clear();
+        hear(&mut bench, 0..2, 8);
+        assert_eq!((asked_of(&bench, 2).len(), dials_of(&bench, 2)), (2, vec![]), "seed {seed}");
+    }
+}

@@ -83,6 +83,7 @@ impl Outlook<'_> {
             is_first_upstream: self.frontier.is_first_upstream,
             supplied_objects: self.frontier.supplied_objects.clone(),
             expects_relay: self.frontier.expects_relay,
+            turns: self.frontier.turns,
         }
     }
 }

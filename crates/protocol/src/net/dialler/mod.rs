@@ -12,13 +12,15 @@ mod outage;
 mod providers;
 mod relays;
 mod rescue;
+mod turn;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_chain::{Chain, Work};
-use kestrel_poll::ProviderSet;
+use kestrel_poll::{ProviderSet, Turns};
+use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::book::AddressBook;
@@ -32,6 +34,7 @@ use self::providers::{Anchoring, ProviderVisits};
 pub(crate) use self::providers::{is_heard, seems_down};
 use self::relays::RelaySearch;
 use self::rescue::Rescue;
+use self::turn::TurnKeeper;
 use super::call_counts::CallCounter;
 use super::download::Scheduler;
 use super::peer::{Errand, Kind, Peer};
@@ -48,6 +51,7 @@ use crate::{Claim, CloseReason, Contact, PeerId, ProviderId, Reach, Target};
 pub(crate) struct View<'a> {
     pub now: Duration,
     pub lateness: Lateness,
+    pub turns: Turns,
     pub peers: &'a Peers,
     pub sendings: &'a Sendings,
     /// The cross-check needs connections to the providers, to see when the line drops.
@@ -111,6 +115,7 @@ pub(crate) enum Action {
 struct Plan<'a> {
     actions: &'a mut VecDeque<Action>,
     gate: &'a mut Gate,
+    turn: &'a mut TurnKeeper,
     alarm: &'a mut Alarm,
     rng: &'a mut ChaCha8Rng,
 }
@@ -151,6 +156,11 @@ impl Plan<'_> {
         self.alarm.reached(now, self.gate.opens_at(provider, priority))
     }
 
+    /// Whether the node may now ask a provider for what relays owe it. If not, the dialler runs again when it may.
+    fn has_turn(&mut self, view: &View) -> bool {
+        self.turn.has_turn(view.now, view.turns, self.alarm)
+    }
+
     /// Returns whether the gate has let the dial out.
     fn visit(
         &mut self,
@@ -174,6 +184,7 @@ pub(crate) struct Dialler {
     pub book: AddressBook,
     pub gate: Gate,
     pub counter: CallCounter,
+    turn: TurnKeeper,
     providers: ProviderVisits,
     outage: OutageWatch,
     introductions: Introductions,
@@ -186,16 +197,13 @@ pub(crate) struct Dialler {
 }
 
 impl Dialler {
-    pub fn new(
-        rng: &mut ChaCha8Rng,
-        providers: usize,
-        private_addresses: bool,
-        work: Work,
-    ) -> Self {
+    pub fn new(out: &mut Outbox, providers: usize, private_addresses: bool, work: Work) -> Self {
+        let (rng, now) = (&mut out.rng, out.now);
         Self {
             book: AddressBook::new(private_addresses),
             gate: Gate::new(providers, work),
             counter: CallCounter::default(),
+            turn: TurnKeeper::new(now, rng.clone().random()),
             providers: ProviderVisits::new(rng, providers),
             outage: OutageWatch::default(),
             introductions: Introductions::default(),
@@ -215,6 +223,9 @@ impl Dialler {
             self.alarm = Alarm::silent();
             self.plan(view, rng);
         }
+        if self.actions.is_empty() {
+            self.turn.rest(view.now);
+        }
         self.actions.pop_front()
     }
 
@@ -222,6 +233,7 @@ impl Dialler {
         let Self {
             book,
             gate,
+            turn,
             providers,
             outage,
             introductions,
@@ -233,7 +245,7 @@ impl Dialler {
             alarm,
             counter: _,
         } = self;
-        let plan = &mut Plan { actions, gate, alarm, rng };
+        let plan = &mut Plan { actions, gate, turn, alarm, rng };
         providers.plan(view, plan);
         match view.needs {
             Needs::Provider { has_source, .. } => {
@@ -261,6 +273,11 @@ impl Dialler {
                 }
             }
         }
+    }
+
+    /// `window` is the time over which the fleet spreads a poll.
+    pub fn turns(&self, window: Duration, lateness: Lateness) -> Turns {
+        self.turn.turns(window, lateness)
     }
 
     /// When to poll again, if nothing else happens first.
@@ -400,7 +417,11 @@ impl Dialler {
         }
     }
 
-    pub fn on_wake(&mut self, now: Duration) {
+    pub fn on_wake(&mut self, now: Duration, is_stall: bool) {
+        match is_stall {
+            true => self.gate.on_stall(),
+            false => self.turn.on_arrival(now),
+        }
         self.counter.on_wake();
         self.outage.on_wake(now);
         self.providers.on_wake();

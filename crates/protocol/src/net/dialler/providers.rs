@@ -5,6 +5,7 @@
 //! fleet asks of it. The cross-check's questions and the probes of an [outage](super::outage) wait only for
 //! the [gate](super::gate).
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use kestrel_chain::Chain;
@@ -17,8 +18,8 @@ use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
     ANCHOR_WINDOW, ANSWER_TAKES, ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, FIRST_RETRY,
-    KEPT_PROVIDERS, LATE_AFTER, LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR, OUT_OF_TOUCH,
-    SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
+    HEADERS_TIMEOUT, KEPT_PROVIDERS, LATE_AFTER, LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR,
+    OUT_OF_TOUCH, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL, TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::sendings::{Purpose, Way};
@@ -46,6 +47,8 @@ struct Visits {
     /// The last of its boots that the node has anchored, or has planned to.
     boot: Option<u32>,
     anchoring: Option<Anchoring>,
+    /// When it was last visited in one of the node's turns. Those are too few to spend two on one provider.
+    turn_at: Duration,
 }
 
 /// When to send the nonce that a provider's new boot needs. A whole fleet learns of a restart at once.
@@ -79,6 +82,7 @@ const AT_START: Visits = Visits {
     backoff: Backoff::NEW,
     boot: None,
     anchoring: None,
+    turn_at: Duration::ZERO,
 };
 
 /// The providers of one sending, and those of them that are dialled too.
@@ -481,7 +485,10 @@ impl ProviderVisits {
     fn wait_for_header(&self, view: &View, provider: ProviderId) -> Duration {
         let is_first =
             !view.asks_by_datagram() || self.cosigners(view, provider).next() == Some(provider);
-        if is_first { ASK_FOR_HEADER } else { 2 * ASK_FOR_HEADER }
+        // The first one's answer may be waiting for this node's own processor.
+        let first_takes = view.lateness.stretch(ASK_FOR_HEADER, TURNS_PER_DIAL);
+        let latest = HEADERS_TIMEOUT - ASK_FOR_HEADER;
+        if is_first { ASK_FOR_HEADER } else { latest.min(ASK_FOR_HEADER + first_takes) }
     }
 
     fn owes_header_at_once(&self, view: &View, provider: ProviderId) -> bool {
@@ -525,13 +532,18 @@ impl ProviderVisits {
         let reach =
             |tip: &Chain| view.target.fork_point(tip).filter(|_| !is_lookup).map(Chain::height);
         let rank = |id, watch: &Watch| {
-            (watch.blamed.is_none(), watch.tip.as_ref().and_then(reach), !view.busy.contains(id))
+            let rested = Reverse(self.providers[usize::from(id)].turn_at);
+            let reach = watch.tip.as_ref().and_then(reach);
+            (watch.blamed.is_none(), reach, rested, !view.busy.contains(id))
         };
         let mut ranked: Vec<_> = usable.map(|(id, watch)| (rank(id, watch), id)).collect();
         ranked.shuffle(plan.rng);
-        ranked.sort_by_key(|(rank, _)| std::cmp::Reverse(*rank));
+        ranked.sort_by_key(|(rank, _)| Reverse(*rank));
         for (_, provider) in ranked.into_iter().take(count) {
-            self.visit(view, plan, provider, errand, Priority::Routine);
+            if self.visit(view, plan, provider, errand, Priority::Routine) && view.turns.are_taken()
+            {
+                self.providers[usize::from(provider)].turn_at = view.now;
+            }
         }
     }
 }

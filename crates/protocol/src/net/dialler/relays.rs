@@ -89,12 +89,16 @@ impl RelaySearch {
         {
             return;
         }
+        let asks_provider = relays < NEEDY_BELOW && peers.outbound(Kind::Provider) < NEEDY_BELOW;
+        if asks_provider && !plan.has_turn(view) {
+            return;
+        }
         self.backoff.attempt(now, plan.rng, LONGEST_SEARCH);
         plan.alarm.set(self.backoff.next);
         let idle =
             peers.iter().filter(|(_, it)| it.is_member() && it.supplies() && !it.asked_for_peers);
         plan.actions.extend(idle.choose(plan.rng).map(|(id, _)| Action::AskForPeers(*id)));
-        if relays < NEEDY_BELOW && peers.outbound(Kind::Provider) < NEEDY_BELOW {
+        if asks_provider {
             providers.visit_some(view, plan, 1, Errand::Join);
         }
     }

@@ -77,7 +77,9 @@ impl Rescue {
         // Few of those would have old history, whose holders have a search of their own.
         if !progress.is_far_behind || progress.history[0].is_some() {
             self.reinforcements.succeeded();
-        } else if plan.alarm.reached(view.now, self.reinforcements.next) {
+        } else if plan.alarm.reached(view.now, self.reinforcements.next)
+            && (self.reinforcements.attempts == 0 || plan.has_turn(view))
+        {
             if self.reinforcements.attempts == 0 {
                 self.candidates.extend(book.take_newest(EXTRA_SUPPLIERS));
                 self.candidates.extend(book.spares().take(most - EXTRA_SUPPLIERS));
@@ -125,7 +127,7 @@ impl Rescue {
     fn rescue(
         &mut self,
         view: &View,
-        Progress { stuck_since, relays, .. }: Progress,
+        Progress { stuck_since, relays, is_starved, .. }: Progress,
         plan: &mut Plan,
         providers: &mut ProviderVisits,
     ) {
@@ -153,11 +155,15 @@ impl Rescue {
             }
             return;
         };
-        if !plan.alarm.reached(now, due.max(self.rescues.next)) {
+        if !plan.alarm.reached(now, due.max(self.rescues.next)) || !plan.has_turn(view) {
             return;
         }
-        // Most providers may be withholding, so each try asks twice as many.
-        let count = if stuck_since.is_some() { 1 << self.rescues.attempts.min(6) } else { 1 };
+        // Most providers may be withholding, so each try asks twice as many, as far as the fleet's size allows.
+        let count = match stuck_since {
+            None => 1,
+            Some(_) if view.turns.are_taken() => 1 + usize::from(is_starved),
+            Some(_) => 1 << self.rescues.attempts.min(6),
+        };
         self.rescues.attempt(now, plan.rng, longest);
         // One try comes just after the providers may have stopped rationing the block, and one just
         // after they must have.
