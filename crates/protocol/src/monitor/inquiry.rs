@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_index::{Name, Root};
+use kestrel_poll::Turns;
 
 use super::{IndexFaults, MonitorId, MonitorMessage};
 use crate::limits::{
@@ -72,17 +73,20 @@ impl Inquiry {
     }
 
     /// Whether to ask now. The pauses grow with the wait, so a fleet that is stuck asks little.
-    fn ask(&mut self, now: Duration, alarm: &mut Alarm) -> bool {
+    fn ask(&mut self, now: Duration, turns: Turns, alarm: &mut Alarm) -> bool {
         let (least, most) = INQUIRY_PAUSES;
         let pause = |at: Duration| match self.awaited().is_empty() {
             false => Some((at.saturating_sub(self.waits_since) / 4).clamp(least, most)),
             true => (!self.faults.is_empty()).then_some(INQUIRY_RENEWAL),
         };
         let last = self.asked_at.max(self.reports.iter().map(|it| it.asked_at).min());
-        let is_due = match last {
-            Some(at) => pause(at).is_some_and(|pause| alarm.reached(now, at + pause)),
-            None => !self.awaited().is_empty(),
+        let due = match last {
+            Some(at) => pause(at).map(|pause| self.waits_since.max(at + pause)),
+            None => (!self.awaited().is_empty()).then_some(self.waits_since),
         };
+        // Every monitor is asked, so a node uses only every other turn.
+        let turns = Turns { gap: 2 * turns.gap, ..turns };
+        let is_due = due.is_some_and(|due| alarm.reached(now, turns.first_from(due)));
         if is_due {
             self.asked_at = Some(now);
             alarm.set(now + least);
@@ -113,11 +117,11 @@ impl Machine {
 
     /// Runs with the review, under that alarm.
     pub(crate) fn review_inquiry(&mut self) {
-        let (now, alarm) = (self.out.now, &mut self.alarms.review);
+        let (now, turns, alarm) = (self.out.now, self.turns(), &mut self.alarms.review);
         if self.inquiry.review(now, self.check.online_since(), alarm) {
             self.out.event(Event::ProvidersChanged);
         }
-        if self.monitor.is_some() || !self.inquiry.ask(now, alarm) {
+        if self.monitor.is_some() || !self.inquiry.ask(now, turns, alarm) {
             return;
         }
         self.call_monitors();

@@ -76,7 +76,9 @@ impl Machine {
             is_for_roots,
         };
         self.queries.0.insert(peer, query);
-        self.out.queue.push_back(Output::Dial { peer, target, tcp_only: false });
+        // No gate keeps these dials, and one by QUIC that gets no reply is the dearest of all.
+        let tcp_only = matches!(target, Target::Monitor(_)) && self.turns().are_taken();
+        self.out.queue.push_back(Output::Dial { peer, target, tcp_only });
     }
 
     /// A lite node asks them for their reports, and a provider tells them that it is back.
@@ -84,12 +86,12 @@ impl Machine {
         let monitors = ProviderSet::all(self.rules.monitors.len());
         // Headers don't fit in a datagram.
         if self.sendings.do_work() && !self.check.wants_monitors_headers() && !monitors.is_empty() {
-            return self.sendings.begin(
-                &mut self.out,
-                Purpose::Reports,
-                monitors,
-                ProviderSet::default(),
-            );
+            let (nobody, turns) = (ProviderSet::default(), self.turns());
+            self.sendings.begin(&mut self.out, Purpose::Reports, monitors, nobody);
+            if self.out.now >= turns.free_until {
+                self.sendings.expect_crowds(&mut self.out, nobody, turns.gap);
+            }
+            return;
         }
         monitors.iter().for_each(|id| self.query(Target::Monitor(id)));
     }

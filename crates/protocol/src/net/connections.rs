@@ -110,7 +110,14 @@ impl Machine {
                     if calls_roll {
                         self.check.on_visit_began(self.out.now);
                     }
+                    let is_down = |it: &ProviderId| {
+                        turns.are_taken()
+                            && self.sendings.is_silent(*it)
+                            && !self.check.roster[*it].is_heard(now)
+                    };
+                    let down = asked.iter().filter(is_down).collect();
                     self.sendings.begin(&mut self.out, purpose, asked, dialled);
+                    self.sendings.spare(down);
                     // A round's dial needs all of its time, whatever the provider says.
                     if purpose == Purpose::Probe {
                         self.sendings.expect_crowds(&mut self.out, busy, turns.gap);

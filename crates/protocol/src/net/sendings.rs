@@ -21,6 +21,9 @@ use crate::{
     SocketId, Tag,
 };
 
+/// The repeat that is spread most widely.
+const SPARED_TURN: u8 = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
     /// The node has started, woken or come back online, and knows nothing of its line.
@@ -110,9 +113,12 @@ struct Sending {
     tests: ProviderSet,
     /// These are probably in a crowd, which dials would add to: they have sent a cookie, or were busy at a probe.
     crowded: ProviderSet,
+    /// These get only the repeat of the `SPARED_TURN`.
+    spared: ProviderSet,
     has_reply: bool,
     questions: Vec<Sent>,
     turn: u8,
+    repeats: usize,
     next_repeat: Duration,
     /// The providers that have answered, with the turn and the cookie of each. `None` once the node has chosen.
     registrars: Option<Vec<(ProviderId, u8, Cookie)>>,
@@ -140,7 +146,7 @@ impl Sending {
 
     fn plan_repeat(&mut self, rng: &mut impl Rng) {
         let turn = usize::from(self.turn);
-        let Some(&after) = QUESTION_REPEATS.get(turn).filter(|_| self.purpose.insists()) else {
+        let Some(&after) = QUESTION_REPEATS.get(turn).filter(|_| turn < self.repeats) else {
             return self.next_repeat = Duration::MAX;
         };
         // A fleet must not repeat in step. The last repeat must leave its answer time to count.
@@ -201,6 +207,10 @@ impl Sendings {
         self.providers[usize::from(provider)].way
     }
 
+    pub fn is_silent(&self, provider: ProviderId) -> bool {
+        self.providers[usize::from(provider)].is_silent
+    }
+
     /// Whether some provider's last answer was a datagram.
     pub fn do_work(&self) -> bool {
         self.providers.iter().any(|it| it.way == Some(Way::Datagram))
@@ -244,9 +254,11 @@ impl Sendings {
             dialled,
             tests: asked.iter().choose_multiple(&mut out.rng, FIRST_DIALS).into_iter().collect(),
             crowded: ProviderSet::default(),
+            spared: ProviderSet::default(),
             has_reply: false,
             questions: Vec::new(),
             turn: 0,
+            repeats: if purpose.insists() { QUESTION_REPEATS.len() } else { 0 },
             next_repeat: Duration::MAX,
             registrars: (purpose == Purpose::Arrival).then(Vec::new),
         };
@@ -262,20 +274,28 @@ impl Sendings {
         self.due = Duration::ZERO;
     }
 
-    /// Puts off the dials of the probe that has just begun to the `busy` providers.
+    /// Puts off the dials of the probe, or the question to the monitors, that has just begun to the `busy` hosts.
     ///
-    /// A fleet whose turns are `gap` apart misses a heartbeat at one instant too, and its probes then crowd each
-    /// other out. So it repeats each to a provider that was not silent, at a random time, before it dials.
+    /// A fleet whose turns are `gap` apart has such questions at one instant too, and they then crowd each other
+    /// out. So it repeats each once, at a random time, before it dials a host that was not silent.
     pub fn expect_crowds(&mut self, out: &mut Outbox, busy: ProviderSet, gap: Duration) {
-        let Some(probe) = self.open.values_mut().next_back() else { return };
-        probe.crowded = busy;
-        let were_up = probe.asked.iter().filter(|it| !self.providers[usize::from(*it)].is_silent);
-        let were_up = ProviderSet::from_iter(were_up);
-        if !gap.is_zero() && !were_up.is_empty() {
-            probe.crowded = busy.with(were_up);
+        let Some(sending) = self.open.values_mut().next_back() else { return };
+        let is_silent = |it: &u8| self.providers[usize::from(*it)].is_silent;
+        let were_up = sending.asked.iter();
+        let were_up = were_up.filter(|it| sending.purpose == Purpose::Reports || !is_silent(it));
+        let were_up = ProviderSet::from_iter(were_up.filter(|_| !gap.is_zero()));
+        sending.crowded = busy.with(were_up);
+        if !were_up.is_empty() {
             let spread = gap.min(CROWDED_DIAL_AFTER - DIAL_AFTER - QUESTION_REPEATS[0]);
-            probe.next_repeat = out.now + DIAL_AFTER + spread.mul_f64(out.rng.random());
+            sending.next_repeat = out.now + DIAL_AFTER + spread.mul_f64(out.rng.random());
+            sending.repeats = 1;
         }
+    }
+
+    /// Gives these providers only one repeat of the sending that has just begun. A large fleet's questions take half
+    /// of what a provider can answer, so more would only keep one that is overloaded from being heard.
+    pub fn spare(&mut self, providers: ProviderSet) {
+        self.open.values_mut().next_back().into_iter().for_each(|it| it.spared = providers);
     }
 
     fn ask(
@@ -422,8 +442,11 @@ impl Sendings {
             if now >= sending.next_repeat {
                 sending.turn += 1;
                 sending.plan_repeat(&mut out.rng);
+                let spared =
+                    if sending.turn == SPARED_TURN { Default::default() } else { sending.spared };
                 let repeats = sending
                     .awaited
+                    .without(spared)
                     .iter()
                     .map(|place| self.ask(out, socket, purpose, place, sending.turn));
                 sending.questions.extend(repeats);
