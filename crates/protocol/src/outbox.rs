@@ -21,6 +21,8 @@ pub(crate) struct Outbox {
     pub rng: ChaCha8Rng,
     pub queue: VecDeque<Output>,
     pub uplink: Uplink,
+    /// The line that askers and visitors share, if it is not that of the upload cap.
+    pub callers_rate: Option<u64>,
     /// When the uplink will have sent all that it was given, at the upload cap.
     uplink_free_at: Duration,
     handshakes: Recent,
@@ -54,6 +56,7 @@ impl Outbox {
             rng: ChaCha8Rng::from_seed(seed),
             queue: VecDeque::new(),
             uplink: Uplink::new(upload_rate),
+            callers_rate: None,
             uplink_free_at: now.elapsed,
             handshakes: Recent::default(),
             replies: Recent::default(),
@@ -95,8 +98,11 @@ impl Outbox {
     }
 
     pub fn time_to_send(&self, bytes: usize) -> Duration {
+        self.time_on_line(bytes, self.uplink.rate())
+    }
+
+    pub fn time_on_line(&self, bytes: usize, rate: u64) -> Duration {
         // A steady crowd's handshakes take a part of the line. A single burst delays no block.
-        let rate = self.uplink.rate();
         let crowd = self.handshakes.last_second(self.now) * HANDSHAKE_BYTES + self.reply_rate();
         Duration::from_nanos(with_framing(bytes) * 1_000_000_000 / (rate - crowd.min(rate / 2)))
     }

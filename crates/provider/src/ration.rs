@@ -35,9 +35,9 @@ impl Budget {
         }
     }
 
-    fn spend(&self, bytes: usize) {
+    fn spend(&self, bytes: f64) {
         let mut paid_until = self.paid_until();
-        let time = Duration::from_secs_f64(bytes as f64 / self.rate as f64);
+        let time = Duration::from_secs_f64(bytes / self.rate as f64);
         *paid_until = Instant::now().max(*paid_until) + time;
     }
 }
@@ -47,12 +47,17 @@ struct Lane {
     turns: Turns,
     /// It waits for the first, and pays all.
     budgets: Vec<Arc<Budget>>,
+    /// What each of its bytes counts for.
+    weight: f64,
 }
 
 pub struct Ration([Lane; 5]);
 
-impl Default for Ration {
-    fn default() -> Self {
+impl Ration {
+    /// On a line of under three times [`INDEX_RATE`], visitors get as much less. Members must feed the swarm on any.
+    pub fn new(upload_rate: Option<u64>) -> Self {
+        let thinness =
+            upload_rate.map_or(1.0, |rate| ((3 * INDEX_RATE) as f64 / rate as f64).max(1.0));
         let whole = Budget::new(INDEX_RATE);
         Self(Kind::ALL.map(|kind| {
             let own = kind.own_rate().map(Budget::new);
@@ -60,12 +65,11 @@ impl Default for Ration {
                 queue: Tasks::new(kind.waiting()),
                 turns: Turns::new(PARALLEL_LOOKUPS),
                 budgets: own.into_iter().chain(kind.pays_whole().then(|| whole.clone())).collect(),
+                weight: if matches!(kind, Kind::Urgent | Kind::Members) { 1.0 } else { thinness },
             }
         }))
     }
-}
 
-impl Ration {
     /// Runs `answer` in its turn, unless the lane is full. It gives the bytes that it has sent.
     pub fn spawn(
         &self,
@@ -75,11 +79,11 @@ impl Ration {
         answer: impl Future<Output = usize> + Send + 'static,
     ) {
         let lane = &self.0[kind as usize];
-        let (turns, budgets) = (lane.turns.clone(), lane.budgets.clone());
+        let (turns, budgets, each) = (lane.turns.clone(), lane.budgets.clone(), lane.weight);
         lane.queue.spawn(origin, weight, async move {
             let _turn = turns.take(origin).await;
             budgets[0].wait().await;
-            let bytes = answer.await;
+            let bytes = answer.await as f64 * each;
             budgets.iter().for_each(|budget| budget.spend(bytes));
         });
     }
@@ -95,8 +99,9 @@ mod tests {
     const ANSWER_BYTES: usize = 50_000;
 
     /// The eighths of the rate that each of these lanes gets while all of them are flooded.
-    async fn shares<const N: usize>(kinds: [Kind; N]) -> [u64; N] {
-        let (ration, sent) = (Ration::default(), kinds.map(|_| Arc::new(AtomicUsize::new(0))));
+    async fn shares_on<const N: usize>(upload_rate: Option<u64>, kinds: [Kind; N]) -> [u64; N] {
+        let (ration, sent) =
+            (Ration::new(upload_rate), kinds.map(|_| Arc::new(AtomicUsize::new(0))));
         for _ in 0..SECONDS * 100 {
             for (kind, sent) in kinds.into_iter().zip(sent.clone()) {
                 ration.spawn(kind, Origin::own(0), 1, async move {
@@ -108,6 +113,17 @@ mod tests {
         }
         let eighth = INDEX_RATE * SECONDS / 8;
         sent.map(|sent| (sent.load(Ordering::Relaxed) as u64 + eighth / 2) / eighth)
+    }
+
+    async fn shares<const N: usize>(kinds: [Kind; N]) -> [u64; N] {
+        shares_on(None, kinds).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn visitors_get_a_third_of_a_thin_line_and_members_as_much_as_ever() {
+        let rate = Some(3 * INDEX_RATE / 4);
+        assert_eq!(shares_on(rate, [Kind::Visitors]).await, [2]);
+        assert_eq!(shares_on(rate, [Kind::Members, Kind::Visitors]).await, [4, 1]);
     }
 
     #[tokio::test(start_paused = true)]

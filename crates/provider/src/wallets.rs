@@ -48,8 +48,9 @@ pub fn attach(setup: &mut Setup, base: BaseNode, pieces: Arc<Pieces>, endings: E
     // Searches have their own queue, so that no flood of them delays a swap. So have the books' checks,
     // which a busy market never stops sending.
     let [searches, submissions, checks] = [(); 3].map(|()| Tasks::new(WAITING_WALLET_CALLS));
+    let upload_rate = desk.handle.config().upload_rate;
     setup.spawn(async move {
-        let ration = Ration::default();
+        let ration = Ration::new(upload_rate);
         while let Some(mail) = mailbox.recv().await {
             let Mail::Call(mut call) = mail else { continue };
             let (origin, weight) = (call.origin, call.body.len().div_ceil(WALLET_CALL_BYTES));

@@ -218,8 +218,6 @@ pub struct Run {
     pub metered: bool,
     /// How many nodes each one stands for. The servers' lines carry that many times less.
     pub scale: u32,
-    /// Whether a provider's members stand for that many too. Only real runs can leave them unscaled.
-    pub scale_members: bool,
 }
 
 impl Run {
@@ -238,7 +236,6 @@ impl Default for Run {
             history_mb: None,
             metered: false,
             scale: 1,
-            scale_members: true,
         }
     }
 }

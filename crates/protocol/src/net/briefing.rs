@@ -20,21 +20,13 @@ pub(crate) struct Briefer {
     /// The last briefing's claim without its time, and when that was given.
     last: Option<(Option<Claim>, Duration)>,
     referrals: Vec<SocketAddr>,
-    /// The line that askers share, if it is not that of the upload cap.
-    callers_rate: Option<u64>,
-}
-
-impl Briefer {
-    pub fn start_over(&mut self) {
-        *self = Self { callers_rate: self.callers_rate, ..Self::default() };
-    }
 }
 
 impl Machine {
-    /// Paces what is sent by another upload cap. The door, the responder and the places keep to the first one, so a
+    /// Paces what is sent by another upload cap. The door, the responder, the places and what visitors get keep to the first one, so a
     /// few callers can stand for a large fleet without slowing the members, whose number no fleet changes.
     pub fn raise_upload_cap(&mut self, rate: u64) {
-        self.briefer.callers_rate.get_or_insert(self.out.uplink.rate());
+        self.out.callers_rate.get_or_insert(self.out.uplink.rate());
         self.out.uplink = Uplink::new(Some(rate));
     }
 
@@ -93,9 +85,8 @@ impl Machine {
     }
 
     fn send_briefing(&mut self, word: Option<Word>, checked_at: Duration) {
-        let shared = self.briefer.callers_rate.unwrap_or(self.out.uplink.rate())
-            * SHARED_UPLINK_PERCENT
-            / 100;
+        let shared =
+            self.out.callers_rate.unwrap_or(self.out.uplink.rate()) * SHARED_UPLINK_PERCENT / 100;
         let is_provider = self.signer.is_some();
         let briefing = Briefing {
             rules: self.rules.clone(),

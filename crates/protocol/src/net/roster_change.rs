@@ -58,7 +58,7 @@ impl Machine {
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));
         (self.asked_about, self.exchanges, self.published) = Default::default();
-        self.briefer.start_over();
+        self.briefer = Default::default();
         (self.alarms, self.inquiry) = Default::default();
         self.out.event(Event::ProvidersChanged);
     }

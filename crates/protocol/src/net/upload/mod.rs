@@ -103,11 +103,16 @@ struct Client {
     confirmations: u32,
     /// The announcer's version when it was last told of slices.
     told: u64,
+    /// It is a visitor, and visitors have a line of their own.
+    is_on_callers_line: bool,
 }
 
 /// A peer that has never been served has no entry.
 #[derive(Default)]
-struct Clients(BTreeMap<PeerId, Box<Client>>);
+struct Clients(BTreeMap<PeerId, Box<Client>>, CallersLine);
+
+/// Until when the [line of the visitors](Outbox::callers_rate) is busy.
+type CallersLine = Option<Duration>;
 
 impl Clients {
     /// The connection must be open, or the entry would never be removed.
@@ -117,7 +122,9 @@ impl Clients {
 
     /// A peer that reads slowly must not hold up the others.
     fn is_open(&self, id: PeerId) -> bool {
-        self.0.get(&id).is_none_or(|client| client.confirmations < 2)
+        self.0
+            .get(&id)
+            .is_none_or(|it| it.confirmations < 2 && !(it.is_on_callers_line && self.1.is_some()))
     }
 }
 
@@ -186,6 +193,8 @@ impl Uploader {
     pub fn send_reply(&mut self, cx: &mut Context, id: PeerId, message: Message) {
         let bytes = message.wire_len();
         let Some(peer) = cx.peers.get(&id) else { return };
+        self.clients.entry(id).is_on_callers_line =
+            peer.is_visiting() && cx.out.callers_rate.is_some();
         // Visitors are many, and together their small replies could take the whole uplink.
         let may_skip = !peer.is_visiting() || cx.out.uplink_busy_until().is_none();
         let is_next = self.clients.entry(id).reply_bytes == 0 && self.clients.is_open(id);
@@ -234,6 +243,10 @@ impl Uploader {
         if confirm {
             (client.unconfirmed_bytes, client.confirmations) = (0, client.confirmations + 1);
         }
+        if let (true, Some(rate)) = (client.is_on_callers_line, out.callers_rate) {
+            self.clients.1 = Some(out.now + out.time_on_line(bytes, rate));
+            self.alarm.ring();
+        }
         out.send_measured(id, message, bytes, confirm);
     }
 
@@ -248,6 +261,7 @@ impl Uploader {
 
     pub fn run(&mut self, cx: &mut Context) {
         self.alarm = Alarm::silent();
+        self.clients.1.take_if(|free_at| self.alarm.reached(cx.out.now, *free_at));
         self.announce(cx);
         loop {
             // The next bundle is read while the uplink is still busy with the last.
