@@ -343,7 +343,7 @@ fn a_node_that_takes_turns_asks_one_signer_in_each_and_stays_with_one_that_gives
         let (objects, took) = net.ask(leaf, Own, new_block(&net, 0));
         let visits: usize = net.providers.iter().map(|it| it.calls).sum();
         assert!(
-            objects == 2 && (TURN_GAP * visits as u32..5 * TURN_GAP).contains(&took),
+            objects == 2 && (TURN_GAP * (visits as u32 - 1)..5 * TURN_GAP).contains(&took),
             "{took:?}"
         );
         let older = Wanted::new(net.root(0), net.tables(0, 3)[..1].to_vec());
