@@ -304,19 +304,11 @@ impl Signer {
         let clock = (wall_clock + (cx.out.now - started_at)).as_millis() as u64;
         // Answers to nonces may share an instant, or a storm of them would push the clock ahead.
         self.last_time_ms = clock.max(self.last_time_ms + u64::from(is_for_everyone));
-        let (provider, time_ms, dissents) = (self.id, self.last_time_ms, self.dissents.clone());
-        let (boot, annex) = (self.boot, self.annex.of(block));
         Some(Claim {
-            provider,
-            block,
-            ledger,
-            time_ms,
-            boot,
-            dissents,
-            nonce: None,
-            annex,
-            waives: false,
+            dissents: self.dissents.clone(),
+            annex: self.annex.of(block),
             busy: cx.downlink.is_busy(cx.out.now),
+            ..Claim::new(self.id, (block, ledger), self.last_time_ms, self.boot)
         })
     }
 

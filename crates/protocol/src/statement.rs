@@ -76,6 +76,17 @@ impl Dissent {
 }
 
 impl Claim {
+    /// One with no dissent, nonce, annex or flag.
+    pub fn new(
+        provider: ProviderId,
+        (block, ledger): (BlockId, Option<LedgerHash>),
+        time_ms: u64,
+        boot: u32,
+    ) -> Self {
+        let (dissents, nonce, annex, waives, busy) = Default::default();
+        Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives, busy }
+    }
+
     /// The bytes that the signature covers. The annex, the grounds, the index, the boot and the flags come last, and only if
     /// there are any, so the evidence that nodes have kept from before those still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
@@ -210,18 +221,8 @@ pub(crate) mod runs {
             last = state.or(last);
             let State(block, ledger, annex) =
                 last.ok_or_else(|| D::Error::missing_field("state"))?;
-            let claim = Claim {
-                provider,
-                block,
-                ledger,
-                time_ms,
-                boot,
-                dissents,
-                nonce,
-                annex,
-                waives,
-                busy,
-            };
+            let plain = Claim::new(provider, (block, ledger), time_ms, boot);
+            let claim = Claim { dissents, nonce, annex, waives, busy, ..plain };
             Ok(Arc::new(Statement { claim, signature }))
         });
         statements.collect()

@@ -21,18 +21,7 @@ fn block() -> BlockId {
 
 fn claim(provider: u8) -> Claim {
     let (ledger, time_ms) = (Some(LedgerHash([0x33; 32])), 1_800_000_000_000);
-    Claim {
-        provider,
-        block: block(),
-        ledger,
-        time_ms,
-        boot: 5,
-        waives: false,
-        busy: false,
-        dissents: Vec::new(),
-        nonce: None,
-        annex: None,
-    }
+    Claim::new(provider, (block(), ledger), time_ms, 5)
 }
 
 /// A claim as earlier releases have kept it for evidence.

@@ -21,18 +21,7 @@ impl Honest {
             (self.tip.chain.id(), Some(self.tip.hash), self.now.unix.as_millis() as u64);
         let root = kestrel_index::Root { first: 1, block, hash: [2; 32] };
         let annex = Some(Annex::new(Some(2_000), Some(root), false));
-        let claim = Claim {
-            provider,
-            block,
-            ledger,
-            time_ms,
-            boot: 1,
-            dissents: Vec::new(),
-            nonce,
-            annex,
-            waives: false,
-            busy: false,
-        };
+        let claim = Claim { nonce, annex, ..Claim::new(provider, (block, ledger), time_ms, 1) };
         Statement { claim, signature: Default::default() }
     }
 

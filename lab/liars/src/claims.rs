@@ -232,18 +232,7 @@ mod tests {
             let (block, ledger) = at(height);
             claims.reached(block, ledger);
             let (ledger, time_ms, dissents) = (Some(ledger), height.into(), Vec::new());
-            let honest = Claim {
-                provider: 3,
-                block,
-                ledger,
-                time_ms,
-                boot: 1,
-                waives: false,
-                busy: false,
-                dissents,
-                nonce: None,
-                annex: None,
-            };
+            let honest = Claim { dissents, ..Claim::new(3, (block, ledger), time_ms, 1) };
             let honest = Message::Statements(vec![Arc::new(honest.sign(&network, &key))]);
             let Some(Message::Statements(told)) = claims.rewrite(&plot, None, honest) else {
                 panic!()

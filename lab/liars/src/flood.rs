@@ -31,18 +31,7 @@ pub fn message(plot: &Plot, tip: BlockId, count: u64, unix_ms: u64) -> Message {
         7 => Message::Peers(vec![SocketAddr::from(([127, 0, 0, 1], 0))]),
         8 => Message::Tell { service: Service::Market, body: bytes },
         _ => {
-            let claim = Claim {
-                provider: 0,
-                block: unknown,
-                ledger: Some(LedgerHash(noise)),
-                time_ms: unix_ms,
-                boot: 1,
-                waives: false,
-                busy: false,
-                dissents: Vec::new(),
-                nonce: None,
-                annex: None,
-            };
+            let claim = Claim::new(0, (unknown, Some(LedgerHash(noise))), unix_ms, 1);
             Message::Statements(vec![Arc::new(Statement { claim, signature: [noise; 2] })])
         }
     }

@@ -361,19 +361,8 @@ impl Bench {
         self.signed = clock.max(self.signed + u64::from(!is_shared));
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
         let place = provider - u8::from(script.has_newer_roster);
-        let claim = Claim {
-            provider: place,
-            block,
-            ledger,
-            time_ms,
-            boot,
-            dissents,
-            nonce,
-            annex,
-            waives,
-            busy,
-        };
-        claim.sign(&NETWORK, &key(provider))
+        let plain = Claim::new(place, (block, ledger), time_ms, boot);
+        Claim { dissents, nonce, annex, waives, busy, ..plain }.sign(&NETWORK, &key(provider))
     }
 
     fn send(&mut self, provider: ProviderId, message: Message) {

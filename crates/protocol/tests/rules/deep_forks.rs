@@ -156,16 +156,9 @@ impl Fleet {
         let (ledger, time_ms) = (Some(true_ledger(block)), self.signed_ms);
         let lacked = self.lacked.filter(|_| self.pruned == Some(provider));
         let claim = Claim {
-            provider,
-            block,
-            ledger,
-            time_ms,
-            boot: 1,
-            waives: false,
-            busy: false,
             dissents: Vec::from_iter(lacked.map(|it| Dissent::new(it, Ground::Lacking))),
             nonce,
-            annex: None,
+            ..Claim::new(provider, (block, ledger), time_ms, 1)
         };
         claim.sign(&NETWORK, &key(provider))
     }

@@ -181,18 +181,7 @@ fn forged_statements_from_one_address_cost_a_bounded_time() {
     let stranger = || Hello { roster_number: 9, ..joining() };
     let peers: Vec<_> = (0..16).map(|_| relay.call(GREEDY, stranger()).0).collect();
     let (block, dissents) = (blocks["a1"].id(), Vec::new());
-    let claim = Claim {
-        provider: 0,
-        block,
-        ledger: None,
-        time_ms: 1,
-        boot: 1,
-        waives: false,
-        busy: false,
-        dissents,
-        nonce: None,
-        annex: None,
-    };
+    let claim = Claim { dissents, ..Claim::new(0, (block, None), 1, 1) };
     let forged = Message::Statements(vec![Arc::new(claim.sign(&NETWORK, &key(1)))]);
     for _ in 0..1_000 {
         relay.pass(999);

@@ -239,18 +239,7 @@ impl Leaf {
                 let (block, time_ms) =
                     (self.blocks[self.signed].id(), at(self.now).unix.as_millis() as u64);
                 let (ledger, dissents, nonce) = (Some(true_ledger(block)), Vec::new(), hello.nonce);
-                let claim = Claim {
-                    provider: 0,
-                    block,
-                    ledger,
-                    time_ms,
-                    boot: 1,
-                    waives: false,
-                    busy: false,
-                    dissents,
-                    nonce,
-                    annex: None,
-                };
+                let claim = Claim { dissents, nonce, ..Claim::new(0, (block, ledger), time_ms, 1) };
                 let fresh = nonce.map(|_| claim.sign(&NETWORK, &key(0)));
                 let welcome = Welcome {
                     held_ms: 0,

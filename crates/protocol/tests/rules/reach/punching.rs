@@ -445,18 +445,7 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
         };
         let block = Blocks::new()["a0"].id();
         let (ledger, time_ms) = (Some(true_ledger(block)), at(node.now).unix.as_millis() as u64);
-        let claim = Claim {
-            provider: 0,
-            block,
-            ledger,
-            time_ms,
-            boot: 5,
-            waives: false,
-            busy: false,
-            dissents: vec![],
-            nonce: asked.nonce,
-            annex: None,
-        };
+        let claim = Claim { nonce: asked.nonce, ..Claim::new(0, (block, ledger), time_ms, 5) };
         let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
         let welcome = Welcome {
             held_ms: 0,
