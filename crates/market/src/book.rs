@@ -20,7 +20,7 @@ use crate::row::Rate;
 use crate::{Fill, Id, Listing, Source, Stall};
 
 /// Ids fall into this many buckets by their first byte.
-const BUCKETS: usize = 256;
+pub(crate) const BUCKETS: usize = 256;
 
 pub(crate) struct Held {
     pub listing: Listing,

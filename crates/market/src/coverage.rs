@@ -30,6 +30,15 @@ impl Coverage {
         cut.is_none_or(|cut| cut.side == side && cut.check().is_ok())
     }
 
+    /// The cut of an answer that stops at `cut`, from a node with this coverage. None if it knows nothing.
+    pub(crate) fn limit(self, cut: Option<Terms>) -> Option<Option<Terms>> {
+        match std::cmp::min_by(self, cut.map_or(Self::Whole, Self::UpTo), Self::reach) {
+            Self::Unknown => None,
+            Self::UpTo(cut) => Some(Some(cut)),
+            Self::Whole => Some(None),
+        }
+    }
+
     pub(crate) fn or_further(self, other: Self) -> Self {
         std::cmp::max_by(self, other, Self::reach)
     }

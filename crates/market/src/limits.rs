@@ -140,6 +140,10 @@ pub const BEST_FRESH: Duration = ms(10_000);
 pub(crate) const AWAY_BLOCKS: u32 = 16;
 /// A leaf follows the book for this long after a trader last looked.
 pub const BOOK_INTEREST: Duration = ms(900_000);
+/// A node on standby follows it for this long after a peer's comparison, which is longer than a watch lasts.
+pub const STANDBY_TIME: Duration = ms(120_000);
+/// A node that still lacks the book asks one more neighbour on standby after so many turns.
+pub(crate) const TURNS_PER_STANDBY: usize = 2;
 /// How long a look waits for the rows that it needs.
 pub(crate) const BOOK_LOAD_WAIT: Duration = ms(3_000);
 /// How long the rest of the book waits for an order, if that has begun the node's interest in it.

@@ -86,6 +86,8 @@ pub struct Peer {
     /// Where it says that it accepts them over the other IP version.
     pub also_at: Option<std::net::SocketAddr>,
     pub relays: bool,
+    /// If it dialled this node, that is only its claim.
+    pub reach: Reach,
 }
 
 /// The machine's own account of itself.

@@ -271,6 +271,7 @@ pub enum Event {
         /// Where it says that it accepts them over the other IP version.
         also_at: Option<SocketAddr>,
         relays: bool,
+        reach: Reach,
     },
     PeerDown {
         peer: PeerId,

@@ -8,7 +8,7 @@ use kestrel_chain::{BlockHash, BlockId};
 use kestrel_index::{BlockTable, Index, Piece};
 use kestrel_ledger::Tokens;
 use kestrel_market::message::{Call, Note, Reply, Request, Ticket, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Maker, Sheet, Stall, Step};
+use kestrel_market::{Book, Gossip, Listing, Maker, Role, Sheet, Stall, Step};
 use kestrel_messages::Ending;
 use kestrel_protocol::{Now, PeerId};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -173,8 +173,9 @@ pub const WALLET_QUERY: Target = Target {
 
 /// Gives a note to a relay that has asked for whatever listings it holds.
 fn gossip(note: Note) -> Gossip {
-    let (mut gossip, shown) = (Gossip::new(Book::new(network(), 16), true), &TRADERS.shown);
-    gossip.set_peers(&[(PEER, true)].into());
+    let (mut gossip, shown) =
+        (Gossip::new(Book::new(network(), 16), Role::Carrier), &TRADERS.shown);
+    gossip.set_peers(&[(PEER, Role::Carrier)].into());
     if let Note::Listings(listings) = &note {
         let ids = listings.iter().map(Listing::id).collect();
         gossip.receive(PEER, Note::Have { height: 1, ids }, shown, NOW.elapsed);

@@ -79,12 +79,12 @@ impl Gossip {
     pub(super) fn ask_for_best(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
         self.best.take_if(|best| !best.is_fresh(now));
         self.read_best(ledger, now);
-        let (quorum, carriers) = (self.quorum(), self.carriers());
+        let (quorum, sources) = (self.quorum(), self.sources(usize::MAX));
         let best = self.best.as_mut()?;
         let is_short = best.cuts.len() < quorum;
         let is_late = is_short && best.last_asked + BEST_PATIENCE <= now;
         let wanted = BEST_ASKED.max(best.asked.len() + if is_late { quorum } else { 0 });
-        for peer in carriers {
+        for peer in sources {
             if best.asked.len() < wanted && best.asked.insert(peer) {
                 best.last_asked = now;
                 self.outputs.push_back(Output::Tell(peer, Note::GetBest));
@@ -134,7 +134,7 @@ impl Gossip {
         listings.into_iter().all(|listing| {
             let outpoint = listing.outpoint();
             let verdict = self.admit_from_peer(listing, ledger, now);
-            if verdict == Ok(true) && self.carries {
+            if verdict == Ok(true) && self.carries() {
                 self.add_news(outpoint);
             }
             verdict != Err(Flaw::Forged)
@@ -176,6 +176,12 @@ impl Gossip {
         if notes.iter().map(|note| note.offers.len()).sum::<usize>() <= BEST_TAKEN_OFFERS {
             listings.extend(notes.into_iter().map(|note| Listing::Taken(note.clone().into())));
         }
-        Note::Best { listings, cuts: self.is_sure(ledger).then_some([ask_cut, bid_cut]) }
+        let cuts = [(Side::Sell, ask_cut), (Side::Buy, bid_cut)].map(|(side, cut)| {
+            let known = if self.carries() { Coverage::Whole } else { self.vouched(side) };
+            known.limit(cut)
+        });
+        let is_sure = if self.carries() { self.is_sure(ledger) } else { ledger.is_synced() };
+        let cuts = cuts[0].zip(cuts[1]).filter(|_| is_sure).map(Into::into);
+        Note::Best { listings, cuts }
     }
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use kestrel_protocol::PeerId;
 use kestrel_wallet::Ledger;
 
-use super::{Gossip, Output};
+use super::{Gossip, Output, Role};
 use crate::Id;
 use crate::limits::{
     BOOK_SLOTS, COMPARE_COST, COMPARE_INTERVAL, COMPARE_TRIES, HAVE_IDS, LISTING_BURST,
-    LISTING_INTERVAL, RECENT, TIMEOUT, WATCHED_PEERS,
+    LISTING_INTERVAL, QUORUM, RECENT, TIMEOUT, TURNS_PER_STANDBY, WATCHED_PEERS,
 };
 use crate::message::{Note, encode};
 
@@ -19,6 +19,8 @@ pub(super) struct Round {
     /// The carriers last turned to, oldest first. They send a leaf their news.
     watched: VecDeque<PeerId>,
     last_turn: Duration,
+    /// The turns that have ended before it had the book.
+    vain_turns: usize,
     /// The carriers from which it has fetched all that they had, up to a quorum.
     pub drained: BTreeSet<PeerId>,
 }
@@ -131,17 +133,24 @@ impl Gossip {
 
     /// Turns to the next carrier when that is due.
     pub(super) fn rotate(&mut self, now: Duration) -> Option<Duration> {
-        let is_leaf = !self.carries;
-        if self.interest.is_none() && self.book.listings() == 0 {
+        let is_leaf = !self.carries();
+        if self.interest.or(self.demand).is_none() && self.book.listings() == 0 {
             self.round.last_turn = now;
             return None;
         }
-        let carriers = self.carriers();
+        let is_vain = self.next_turn() <= now && !self.round.watched.is_empty();
+        self.round.vain_turns += usize::from(is_vain && !self.has_compared());
+        let carriers = self.sources(QUORUM + self.round.vain_turns / TURNS_PER_STANDBY);
+        // A neighbour that is watched without need would follow the book for good.
+        while let Some(at) = self.round.watched.iter().position(|it| !carriers.contains(it)) {
+            self.unwatch(at);
+        }
         let least = if self.wants { WATCHED_PEERS.min(carriers.len()) } else { 0 };
         while self.next_turn() <= now || self.round.watched.len() < least {
             self.round.last_turn = now;
             let watched = &self.round.watched;
-            let after = carriers.partition_point(|peer| Some(peer) <= watched.back());
+            let last = carriers.iter().position(|peer| Some(peer) == watched.back());
+            let after = last.map_or(0, |last| last + 1);
             let unwatched = carriers[after..]
                 .iter()
                 .chain(&carriers[..after])
@@ -169,27 +178,29 @@ impl Gossip {
         self.round.forget(peer);
         self.round.watched.push_back(peer);
         if let Some(link) = self.links.get_mut(&peer).filter(|_| self.wants) {
-            link.comparison.begin(self.carries);
+            link.comparison.begin(self.role == Role::Carrier);
         }
         if self.round.watched.len() > WATCHED_PEERS {
-            self.unwatch_oldest();
+            self.unwatch(0);
         }
     }
 
-    fn unwatch_oldest(&mut self) {
-        if let Some(peer) = self.round.watched.pop_front().filter(|_| self.wants && !self.carries) {
+    fn unwatch(&mut self, place: usize) {
+        let peer = self.round.watched.remove(place);
+        if let Some(peer) = peer.filter(|_| self.wants && !self.carries()) {
             self.links.entry(peer).and_modify(|link| link.comparison.open = None);
             self.tell(peer, Note::Stop);
         }
     }
 
     pub(super) fn end_round(&mut self) {
-        (0..self.round.watched.len()).for_each(|_| self.unwatch_oldest());
+        (0..self.round.watched.len()).for_each(|_| self.unwatch(0));
         for Comparison { open, sure_answers, .. } in
             self.links.values_mut().map(|it| &mut it.comparison)
         {
             (*open, *sure_answers) = (None, 0);
         }
         self.round.drained.clear();
+        self.round.vain_turns = 0;
     }
 }

@@ -178,7 +178,7 @@ impl Gossip {
             }
         }
         self.links.entry(peer).and_modify(|link| link.supply.was_useful |= !admitted.is_empty());
-        if self.carries {
+        if self.passes_on(peer) {
             admitted.into_iter().for_each(|outpoint| self.add_news(outpoint));
         }
         if !asked.is_empty() {

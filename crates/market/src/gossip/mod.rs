@@ -1,8 +1,8 @@
 //! Keeps a node's book like its peers'.
 //!
-//! Relays and providers *carry* the book: they announce the ids of new listings to each other
-//! (`news`), and fetch each listing once (`fetch`). A leaf hears nothing unless it asks, and
-//! announces only its own listings. Any note may be lost, so a node with listings also compares
+//! Dialable relays and providers *carry* the book: they announce the ids of new listings to each other
+//! (`news`), and fetch each listing once (`fetch`). Any other node hears nothing unless it asks. A leaf
+//! announces only its own listings, and a relay behind a router also serves on demand (`standby`). Any note may be lost, so a node with listings also compares
 //! summaries with one peer at a time (`compare`). A trader does not wait for all that, but first gets
 //! the best rows (`best`). While the book is empty and no trader looks, nobody sends anything, and no
 //! timer runs.
@@ -14,6 +14,7 @@ mod news;
 mod restake;
 mod room;
 mod shortlist;
+mod standby;
 mod taken;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,6 +26,8 @@ use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::{Ledger, Offer, Side};
 
 pub use self::shortlist::ShortlistDraft;
+pub use self::standby::Role;
+use crate::book::BUCKETS;
 use crate::draw::Crowd;
 use crate::expected::Expected;
 use crate::limits::{
@@ -44,7 +47,7 @@ pub enum Output {
 
 #[derive(Default)]
 struct Link {
-    carries: bool,
+    role: Role,
     /// It has asked for this node's news.
     watches: bool,
     /// Bounds the work that it can ask of this node.
@@ -54,12 +57,18 @@ struct Link {
     untold: Option<news::Untold>,
     supply: fetch::Supply,
     comparison: compare::Comparison,
+    owed: standby::Owed,
 }
 
 impl Link {
     fn is_busy(&self) -> bool {
         self.supply.is_busy() || self.comparison.is_open()
     }
+}
+
+/// How many of so many peers must have shown a part of the book.
+fn quorum_of(peers: usize) -> usize {
+    QUORUM.min(peers / 2 + 1)
 }
 
 pub struct Gossip {
@@ -73,11 +82,15 @@ pub struct Gossip {
     expected: Expected,
     /// The block at which those were last looked for in the ledger.
     expected_at: Option<BlockId>,
-    carries: bool,
+    role: Role,
     /// Whether this node wants others' listings, as a carrier always does.
     wants: bool,
-    /// A leaf wants them until then, because a trader has looked.
+    /// Any other node wants them until then, because a trader has looked.
     interest: Option<Duration>,
+    /// A node on standby also wants them until then, because a peer has asked.
+    demand: Option<Duration>,
+    /// And while it has listings of its own, which its few carriers could otherwise hide.
+    has_own: bool,
     /// Until then a trader waits for rows that have not come.
     patience: Option<Duration>,
     best: Option<best::Best>,
@@ -97,9 +110,9 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(book: Book, carries: bool) -> Self {
+    pub fn new(book: Book, role: Role) -> Self {
         let (links, fetching, news, round, outputs) = Default::default();
-        let (wants, (interest, patience, best, block)) = (carries, Default::default());
+        let (interest, demand, patience, best, block) = Default::default();
         Self {
             book,
             vetting: Outputs::default(),
@@ -108,9 +121,11 @@ impl Gossip {
             given: Allowance::default(),
             expected: Expected::default(),
             expected_at: None,
-            carries,
-            wants,
+            role,
+            wants: role == Role::Carrier,
             interest,
+            demand,
+            has_own: false,
             patience,
             best,
             held_until: Duration::ZERO,
@@ -144,16 +159,20 @@ impl Gossip {
         let is_fetching = self.best.is_some() || self.links.values().any(Link::is_busy);
         self.book.is_empty()
             && self.expected.is_empty()
-            && self.wants == self.carries
+            && self.wants == self.carries()
             && self.interest.is_none()
             && !is_fetching
     }
 
     /// How much it knows of the rows whose makers are on `side`.
     pub fn coverage(&self, side: Side) -> Coverage {
+        self.coverage_by(self.quorum(), side)
+    }
+
+    fn coverage_by(&self, quorum: usize, side: Side) -> Coverage {
         match &self.best {
-            _ if self.has_compared() => Coverage::Whole,
-            Some(best) => best.coverage(side, self.quorum()),
+            _ if self.round.drained.len() >= quorum => Coverage::Whole,
+            Some(best) => best.coverage(side, quorum),
             None => Coverage::Unknown,
         }
     }
@@ -201,23 +220,38 @@ impl Gossip {
             let may_differ = self.book.listings() > 0 || comparison.follows_difference();
             comparison.is_open() && may_differ || supply.has_backlog()
         };
-        ledger.is_synced() && (self.has_compared() || !self.links.values().any(is_loading))
+        ledger.is_synced()
+            && match self.role {
+                Role::Carrier => self.has_compared() || !self.links.values().any(is_loading),
+                Role::Standby | Role::Leaf => self.vouches_for_all(),
+            }
     }
 
     fn quorum(&self) -> usize {
-        QUORUM.min(self.links.values().filter(|link| link.carries).count() / 2 + 1)
+        let standbys = if self.leans_on_standbys() { self.peers(Role::Standby).count() } else { 0 };
+        quorum_of(self.peers(Role::Carrier).count() + standbys)
     }
 
-    fn carriers(&self) -> Vec<PeerId> {
-        self.links.iter().filter(|(_, link)| link.carries).map(|(peer, _)| *peer).collect()
+    fn carries(&self) -> bool {
+        self.role == Role::Carrier
+    }
+
+    fn peers(&self, role: Role) -> impl Iterator<Item = PeerId> {
+        self.links.iter().filter(move |(_, link)| link.role == role).map(|(peer, _)| *peer)
+    }
+
+    /// Whether it announces the listings that it gets from this peer.
+    fn passes_on(&self, from: PeerId) -> bool {
+        let is_from_carrier = self.links.get(&from).is_some_and(|it| it.role == Role::Carrier);
+        self.carries() || self.demand.is_some() && (self.vouches_for_all() || !is_from_carrier)
     }
 
     pub fn poll(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }
 
-    /// Takes the lasting peers, each with whether it carries the book.
-    pub fn set_peers(&mut self, peers: &BTreeMap<PeerId, bool>) {
+    /// Takes the lasting peers, each with its role.
+    pub fn set_peers(&mut self, peers: &BTreeMap<PeerId, Role>) {
         let has_compared = self.has_compared();
         for (peer, mut gone) in self.links.extract_if(.., |peer, _| !peers.contains_key(peer)) {
             self.fetching.release(&mut gone.supply);
@@ -232,10 +266,11 @@ impl Gossip {
             // News was missed, as it is during a sleep.
             self.end_round();
         }
-        for (&peer, &carries) in peers {
+        for (&peer, &role) in peers {
             let link = self.links.entry(peer).or_default();
-            let is_new_carrier = !std::mem::replace(&mut link.carries, carries) && carries;
-            if is_new_carrier && self.carries && self.book.listings() > 0 {
+            let is_new_carrier =
+                std::mem::replace(&mut link.role, role) != role && role == Role::Carrier;
+            if is_new_carrier && self.role == Role::Carrier && self.book.listings() > 0 {
                 link.comparison.begin(true);
             } else if is_new_carrier {
                 self.offer_own(peer, Duration::ZERO);
@@ -252,13 +287,13 @@ impl Gossip {
         }
     }
 
-    /// Starts or stops carrying the book, as the node becomes a relay or a leaf.
-    pub fn carry(&mut self, carries: bool) {
-        if self.carries != carries {
+    pub fn set_role(&mut self, role: Role) {
+        if self.carries() != (role == Role::Carrier) {
             self.end_round();
             self.links.values_mut().for_each(|link| link.no_room.clear());
-            (self.carries, self.wants) = (carries, true);
+            self.wants = true;
         }
+        self.role = role;
     }
 
     /// Notes that a trader wants to see the book, which a leaf then follows for a time. It returns the
@@ -301,15 +336,16 @@ impl Gossip {
         }
     }
 
-    /// Starts or stops a leaf's following of others' listings.
+    /// Starts or stops the following of others' listings, unless it carries them.
     fn want(&mut self, wants: bool) {
-        if self.carries || self.wants == wants {
+        if self.carries() || self.wants == wants {
             return;
         }
         self.end_round();
         self.wants = wants;
         for link in self.links.values_mut() {
             self.fetching.release(&mut std::mem::take(&mut link.supply));
+            (link.watches, link.owed) = Default::default();
         }
         self.book.keep_only_own();
     }
@@ -322,6 +358,7 @@ impl Gossip {
         if self.book.admit(listing, is_own, ledger, now) == Ok(true) {
             self.add_news(outpoint);
             self.asks_for_room |= is_new;
+            self.has_own |= is_own;
         }
     }
 
@@ -387,12 +424,16 @@ impl Gossip {
 
     pub fn receive(&mut self, peer: PeerId, note: Note, ledger: &dyn Ledger, now: Duration) {
         self.follow(ledger, now);
+        let (carries, stands_by) = (self.carries(), self.role == Role::Standby);
         let Some(link) = self.links.get_mut(&peer) else { return };
         match note {
-            Note::Compare { summary, back } if self.carries => {
+            Note::Compare { summary, back } if carries => {
                 self.on_compare(peer, (&summary, back), ledger, now)
             }
-            Note::Stop => link.watches = false,
+            Note::Compare { summary, back } if stands_by && summary.len() <= BUCKETS => {
+                self.owe_comparison(peer, (summary, back), now)
+            }
+            Note::Stop => (link.watches, link.owed.comparison) = (false, None),
             Note::Have { height, ids } if self.wants => {
                 let new = ids.into_iter().filter(|id| self.book.named(id).is_none());
                 link.supply.offer(height, new, false);
@@ -402,10 +443,11 @@ impl Gossip {
                 let new = ids.into_iter().filter(|id| self.book.get(id).is_none());
                 link.supply.offer(height, new, more);
             }
-            Note::GetBest if self.carries => self.on_get_best(peer, ledger, now),
+            Note::GetBest if carries => self.on_get_best(peer, ledger, now),
+            Note::GetBest if stands_by => self.owe_best(peer, now),
             Note::Best { listings, cuts } => self.on_best(peer, listings, cuts),
-            Note::AskRoom(claims) if self.carries => self.on_ask_room(peer, claims, now),
-            Note::NoRoom(outpoints) if !self.carries => {
+            Note::AskRoom(claims) if carries => self.on_ask_room(peer, claims, now),
+            Note::NoRoom(outpoints) if !carries => {
                 let is_own = |at: &OutPoint| self.book.standing(at).is_some_and(|it| it.is_own);
                 link.no_room = outpoints.into_iter().filter(is_own).collect();
             }
@@ -428,18 +470,21 @@ impl Gossip {
             self.list_expected(ledger, now);
         }
         self.interest.take_if(|until| *until <= now);
-        self.want(self.interest.is_some());
+        self.demand.take_if(|until| *until <= now);
+        let is_selling = self.role == Role::Standby && self.has_own;
+        self.want(self.interest.or(self.demand).is_some() || is_selling);
         let note = self.sign_note(ledger, now);
         let (best, fetch, news) =
             (self.ask_for_best(ledger, now), self.fetch(ledger, now), self.announce(now));
+        self.answer_owed(ledger, now);
         if std::mem::take(&mut self.asks_for_room) {
-            self.carriers().into_iter().for_each(|peer| self.ask_for_room(peer));
+            self.sources(0).into_iter().for_each(|peer| self.ask_for_room(peer));
         }
         // A comparison brings up to the whole book, which must not slow a catch-up.
         let held = Some(self.held_until).filter(|until| now < *until);
         let compare =
             (ledger.is_synced() && held.is_none()).then(|| [self.rotate(now), self.compare(now)]);
-        [self.interest, best, fetch, news, held, note]
+        [self.interest, self.demand, best, fetch, news, held, note]
             .into_iter()
             .chain(compare.into_iter().flatten())
             .flatten()
@@ -454,6 +499,7 @@ impl Gossip {
                 self.end_round();
             }
             self.book.follow(ledger, now);
+            self.has_own = self.has_own && self.book.all().any(|held| held.is_own);
             self.fetching.refused.clear();
             self.unstaked.take_if(|it| it.until <= now);
         }

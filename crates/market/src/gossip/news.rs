@@ -7,7 +7,7 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use kestrel_protocol::{Allowance, PeerId};
 
-use super::Gossip;
+use super::{Gossip, Role};
 use crate::Id;
 use crate::limits::{
     BOOK_SLOTS, ENTRY_GAP, HAVE_IDS, LEAF_NEWS_GAP, NEWS_GAP, NEWS_INTERVAL, NOTE_BURST,
@@ -80,8 +80,10 @@ impl Gossip {
     fn tell_carriers(&mut self, ids: &[Id], now: Duration) {
         let held = |id| self.book.kept(&self.book.named(id)?.outpoint());
         let has_own = ids.iter().filter_map(held).any(|held| held.is_own);
-        for link in self.links.values_mut().filter(|link| link.carries && !ids.is_empty()) {
-            link.untold.get_or_insert(Untold { since: now, ids: Vec::new() }).ids.extend(ids);
+        for (&peer, link) in self.links.iter_mut().filter(|_| !ids.is_empty()) {
+            if link.role == Role::Carrier || self.round.watches(peer) {
+                link.untold.get_or_insert(Untold { since: now, ids: Vec::new() }).ids.extend(ids);
+            }
         }
         let mut queue = Vec::from_iter(self.links.iter_mut().filter(|it| it.1.untold.is_some()));
         queue.sort_by_key(|(_, link)| link.untold.as_ref().map(|untold| untold.since));
@@ -101,7 +103,8 @@ impl Gossip {
             self.news.next_for_leaves = now + LEAF_NEWS_GAP;
             let mut ids = std::mem::take(&mut self.news.for_leaves);
             ids.retain(|id| self.book.named(id).is_some());
-            let watchers = self.links.iter().filter(|(_, link)| link.watches && !link.carries);
+            let watchers =
+                self.links.iter().filter(|(_, it)| it.watches && it.role != Role::Carrier);
             for peer in Vec::from_iter(watchers.map(|(&peer, _)| peer)) {
                 self.tell_of(peer, &ids);
             }

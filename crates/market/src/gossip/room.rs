@@ -7,23 +7,24 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use kestrel_protocol::PeerId;
 
-use super::Gossip;
+use super::{Gossip, Role, quorum_of};
 use crate::limits::{LISTING_BURST, LISTING_INTERVAL, ROOM_CLAIMS};
 use crate::message::{Claim, Note};
 
 impl Gossip {
     /// This node's listings that a quorum of its carriers have no room for.
     pub fn left_out(&self) -> BTreeSet<OutPoint> {
-        let lists = || self.links.values().filter(|link| link.carries).map(|link| &link.no_room);
-        let is_left_out =
-            |at: &&OutPoint| lists().filter(|list| list.contains(at)).count() >= self.quorum();
+        let lists = || self.peers(Role::Carrier).map(|peer| &self.links[&peer].no_room);
+        let is_left_out = |at: &&OutPoint| {
+            lists().filter(|list| list.contains(at)).count() >= quorum_of(lists().count())
+        };
         lists().flatten().filter(is_left_out).copied().collect()
     }
 
     pub(super) fn ask_for_room(&mut self, peer: PeerId) {
         let own = self.book.all().filter(|held| held.is_own).map(|held| held.claim());
         let claims: Vec<_> = own.take(ROOM_CLAIMS).collect();
-        if !claims.is_empty() && !self.carries {
+        if !claims.is_empty() && !self.carries() {
             self.tell(peer, Note::AskRoom(claims));
         }
     }

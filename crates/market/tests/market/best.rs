@@ -6,7 +6,7 @@ use kestrel_ledger::Tokens;
 use kestrel_market::api::Book;
 use kestrel_market::limits::{BEST_FRESH, BEST_LISTINGS, SHORTLIST_ROWS};
 use kestrel_market::message::Note;
-use kestrel_market::{Coverage, Draw, Gossip};
+use kestrel_market::{Coverage, Draw, Gossip, Role};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::Side;
 
@@ -90,12 +90,13 @@ fn two_quick_liars_can_neither_hide_the_best_rows_nor_make_the_book_seem_complet
 fn a_liar_that_connects_again_and_again_counts_once() {
     for slow in [1, 2, 5] {
         let (stock, mut now) = (Stock::new(), Duration::ZERO);
-        let mut leaf = Gossip::new(kestrel_market::Book::new(crate::stock::network(), 100), false);
-        let honest = (0..slow).map(|peer| (PeerId(peer), true));
+        let mut leaf =
+            Gossip::new(kestrel_market::Book::new(crate::stock::network(), 100), Role::Leaf);
+        let honest = (0..slow).map(|peer| (PeerId(peer), Role::Carrier));
         for liar in (10..20).map(PeerId) {
             leaf.set_peers(&honest.clone().collect());
             assert_eq!(leaf.coverage(Side::Sell), Coverage::Unknown, "{slow} {liar:?} has left");
-            leaf.set_peers(&honest.clone().chain([(liar, true)]).collect());
+            leaf.set_peers(&honest.clone().chain([(liar, Role::Carrier)]).collect());
             for _ in 0..30 {
                 now += Duration::from_millis(250);
                 leaf.look(&stock, now);
@@ -161,13 +162,14 @@ fn rows_that_came_beside_the_catch_up_are_known_at_its_end_unless_they_have_grow
 #[test]
 fn a_relay_that_has_heard_from_nobody_does_not_call_its_book_complete() {
     let (stock, mut swarm) = market();
-    let mut relay = Gossip::new(kestrel_market::Book::new(crate::stock::network(), 100), true);
-    relay.set_peers(&[(PeerId(1), true)].into());
+    let mut relay =
+        Gossip::new(kestrel_market::Book::new(crate::stock::network(), 100), Role::Carrier);
+    relay.set_peers(&[(PeerId(1), Role::Carrier)].into());
     assert!(!relay.is_loaded());
 
     let woken = &mut swarm.nodes[0].gossip;
     assert!(woken.is_loaded());
-    woken.set_peers(&[(PeerId(99), true)].into());
+    woken.set_peers(&[(PeerId(99), Role::Carrier)].into());
     assert!(!Book::read(woken, &stock, 0..1, swarm.now).complete);
 }
 
@@ -175,13 +177,16 @@ fn a_relay_that_has_heard_from_nobody_does_not_call_its_book_complete() {
 fn a_peer_that_becomes_a_relay_without_dialling_again_is_given_the_book() {
     let (stock, mut swarm) = market();
     let host = &mut swarm.nodes[0].gossip;
-    let mut is_compared_with = |carries| {
-        host.set_peers(&[(PeerId(1), true), (PeerId(LEAF as u64), carries)].into());
+    let mut is_compared_with = |role| {
+        host.set_peers(&[(PeerId(1), Role::Carrier), (PeerId(LEAF as u64), role)].into());
         host.advance(&stock, swarm.now);
         let mut notes = std::iter::from_fn(|| host.poll()).collect::<Vec<_>>().into_iter();
         notes.any(|it| {
             matches!(it, kestrel_market::Output::Tell(PeerId(7), Note::Compare { back: true, .. }))
         })
     };
-    assert_eq!([false, true].map(&mut is_compared_with), [false, true]);
+    assert_eq!(
+        [Role::Leaf, Role::Standby, Role::Carrier].map(&mut is_compared_with),
+        [false, false, true]
+    );
 }

@@ -8,7 +8,7 @@ use ed25519_dalek::SigningKey;
 use kestrel_market::limits::TAKEN_GAP;
 use kestrel_market::limits::{OFFER_BLOCKS, RENEWAL_BLOCKS};
 use kestrel_market::message::{Note, decode};
-use kestrel_market::{Book, Gossip, Listing, TakenNote, WholeBlock, api};
+use kestrel_market::{Book, Gossip, Listing, Role, TakenNote, WholeBlock, api};
 use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_messages::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Side};
@@ -20,7 +20,7 @@ use crate::trader::market;
 use crate::world::World;
 
 fn gossip(slots: usize) -> Gossip {
-    Gossip::new(Book::new(network(), slots), true)
+    Gossip::new(Book::new(network(), slots), Role::Carrier)
 }
 
 /// The tokens and price of each ask, best first.

@@ -7,7 +7,9 @@ use kestrel_ledger::Tokens;
 use kestrel_market::api::Order;
 use kestrel_market::limits::{BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, SHEET_BLOCKS};
 use kestrel_market::message::{Refusal, Reply, Request, Ticket, decode, encode};
-use kestrel_market::{Book, Coverage, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish};
+use kestrel_market::{
+    Book, Coverage, Gossip, Listing, Maker, Role, Sheet, Stall, Step, Trade, Wish,
+};
 use kestrel_protocol::Now;
 use kestrel_wallet::api::{Holding, Requote, Units};
 use kestrel_wallet::{Action, Ledger, Posting, Share, Side, Terms};
@@ -61,7 +63,7 @@ impl Table {
 
     /// The taker's book, after a peer has given it these.
     fn book(&self, listings: Vec<Listing>) -> Gossip {
-        let mut gossip = Gossip::new(Book::new(self.world.network, 100), true);
+        let mut gossip = Gossip::new(Book::new(self.world.network, 100), Role::Carrier);
         self.give(&mut gossip, listings);
         gossip
     }

@@ -18,6 +18,7 @@ mod listing;
 mod live;
 mod shortlists;
 mod spreading;
+mod standby;
 mod stock;
 mod swarm;
 mod trading;

@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Transaction, TxIn};
 use kestrel_market::api::Order;
 use kestrel_market::limits::SHORTLIST_ROWS;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
-use kestrel_market::{Book, Effect, Gossip, Listing, OwnSwaps, Situation, Trading};
+use kestrel_market::{Book, Effect, Gossip, Listing, OwnSwaps, Role, Situation, Trading};
 use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends};
 use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
 use kestrel_protocol::{Callee, Now, Service};
@@ -65,7 +65,7 @@ impl Scene {
         let offers = [list(&mut seller, lots), list(&mut buyer, own)].concat();
         buyer.sync(&mut world);
         let (shown, mut provider) =
-            (world.shown(), Gossip::new(Book::new(world.network, 100), true));
+            (world.shown(), Gossip::new(Book::new(world.network, 100), Role::Carrier));
         let listings =
             Vec::from_iter(offers.into_iter().map(|it| Listing::offer(it, shown.block().height)));
         listings.iter().for_each(|it| provider.publish(it.clone(), &shown, Duration::ZERO));
@@ -103,9 +103,9 @@ impl Scene {
     fn price(&mut self, seed: u8, liars: u8, lie: &Shortlist) -> i128 {
         self.buyer.restart(&self.world);
         let (shown, mut trading) = (self.world.shown(), Trading::new([seed; 32]));
-        let mut gossip = Gossip::new(Book::new(self.world.network, 100), false);
+        let mut gossip = Gossip::new(Book::new(self.world.network, 100), Role::Leaf);
         if self.has_book {
-            gossip.carry(true);
+            gossip.set_role(Role::Carrier);
             give(&mut gossip, self.listings.clone(), &shown, Duration::ZERO);
         }
         let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_ledger::Tokens;
 use kestrel_market::limits::{BEST_LISTINGS, BOOK_INTEREST, BOOK_SLOTS};
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Output, Sheet, Stall};
+use kestrel_market::{Book, Gossip, Listing, Output, Role, Sheet, Stall};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::{Posting, Side, Terms};
 use proptest::prelude::*;
@@ -118,7 +118,7 @@ fn a_leaf_holds_the_book_for_as_long_as_it_is_a_relay() {
     swarm.run(&stock, 2.0);
     assert_eq!(swarm.listings(), [1; 5]);
 
-    swarm.nodes[4].gossip.carry(false);
+    swarm.nodes[4].gossip.set_role(Role::Leaf);
     swarm.run(&stock, 0.1);
     assert!(swarm.nodes[4].gossip.is_idle());
 }
@@ -162,8 +162,8 @@ struct Lone {
 
 impl Lone {
     fn new() -> Self {
-        let mut gossip = Gossip::new(Book::new(network(), BOOK_SLOTS), true);
-        gossip.set_peers(&[(PEER, true)].into());
+        let mut gossip = Gossip::new(Book::new(network(), BOOK_SLOTS), Role::Carrier);
+        gossip.set_peers(&[(PEER, Role::Carrier)].into());
         Self { gossip, now: Duration::ZERO }
     }
 
@@ -265,7 +265,8 @@ fn peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_ea
     let (mut stock, mut lone, honest) = (Stock::new(), Lone::new(), PeerId(3));
     let listing = stock.listing(0, 10, 1_000);
     let have = || Note::Have { height: 0, ids: vec![listing.id()] };
-    lone.gossip.set_peers(&[(PEER, false), (PeerId(2), false), (honest, true)].into());
+    lone.gossip
+        .set_peers(&[(PEER, Role::Leaf), (PeerId(2), Role::Leaf), (honest, Role::Carrier)].into());
     for peer in [PEER, PeerId(2), honest] {
         lone.gossip.receive(peer, have(), &stock, lone.now);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_market::limits::{BOOK_SLOTS, MAX_NOTE_BYTES};
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Output};
+use kestrel_market::{Book, Gossip, Listing, Output, Role};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::Ledger;
 
@@ -15,10 +15,24 @@ const STEP: Duration = Duration::from_millis(40);
 
 pub struct Node {
     pub gossip: Gossip,
-    peers: BTreeMap<PeerId, bool>,
+    role: Role,
+    peers: BTreeMap<PeerId, Role>,
     deadline: Option<Duration>,
     pub bytes_received: usize,
     pub listings_received: usize,
+}
+
+impl Node {
+    fn new(role: Role) -> Self {
+        Self {
+            gossip: Gossip::new(Book::new(network(), BOOK_SLOTS), role),
+            role,
+            peers: BTreeMap::new(),
+            deadline: None,
+            bytes_received: 0,
+            listings_received: 0,
+        }
+    }
 }
 
 /// Says whether a note from one node reaches another, and may change it.
@@ -36,13 +50,7 @@ pub struct Swarm {
 impl Swarm {
     /// Each node dials `degree` relays.
     pub fn new(relays: usize, leaves: usize, degree: usize) -> Self {
-        let node = |index| Node {
-            gossip: Gossip::new(Book::new(network(), BOOK_SLOTS), index < relays),
-            peers: BTreeMap::new(),
-            deadline: None,
-            bytes_received: 0,
-            listings_received: 0,
-        };
+        let node = |index| Node::new(if index < relays { Role::Carrier } else { Role::Leaf });
         let nodes = (0..relays + leaves).map(node).collect();
         let (now, passes, on_the_way) =
             (Duration::ZERO, Box::new(|_, _, _: &mut Note| true), VecDeque::new());
@@ -53,10 +61,24 @@ impl Swarm {
         swarm
     }
 
+    /// Adds relays behind routers. Each dials three others, and as many carriers as `dialled` says.
+    pub fn add_standbys(&mut self, count: usize, dialled: impl Fn(usize) -> usize) {
+        let first = self.nodes.len();
+        self.nodes.extend((0..count).map(|_| Node::new(Role::Standby)));
+        for index in 0..count {
+            for nth in 0..dialled(index) {
+                self.connect(first + index, (2 * index + nth) % self.relays);
+            }
+            for step in [1, 4, 9] {
+                self.connect(first + index, first + (index + step) % count);
+            }
+        }
+    }
+
     pub fn connect(&mut self, a: usize, b: usize) {
         for (own, other) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
-            let node = &mut self.nodes[own];
-            node.peers.insert(PeerId(other as u64), other < self.relays);
+            let (role, node) = (self.nodes[other].role, &mut self.nodes[own]);
+            node.peers.insert(PeerId(other as u64), role);
             node.gossip.set_peers(&node.peers);
         }
     }
@@ -65,7 +87,8 @@ impl Swarm {
     pub fn promote(&mut self) {
         let leaf = self.relays;
         self.relays += 1;
-        self.nodes[leaf].gossip.carry(true);
+        self.nodes[leaf].role = Role::Carrier;
+        self.nodes[leaf].gossip.set_role(Role::Carrier);
         for PeerId(peer) in std::mem::take(&mut self.nodes[leaf].peers).into_keys() {
             let host = &mut self.nodes[peer as usize];
             host.peers.remove(&PeerId(leaf as u64));
@@ -117,7 +140,7 @@ impl Swarm {
 
 /// Has a node's one peer announce these listings, and then send them.
 pub fn give(gossip: &mut Gossip, listings: Vec<Listing>, ledger: &dyn Ledger, now: Duration) {
-    gossip.set_peers(&[(PeerId(1), true)].into());
+    gossip.set_peers(&[(PeerId(1), Role::Carrier)].into());
     let ids = listings.iter().map(Listing::id).collect();
     for note in [Note::Have { height: 0, ids }, Note::Listings(listings)] {
         gossip.receive(PeerId(1), note, ledger, now);

@@ -312,11 +312,11 @@ impl Session {
     fn deliver(&mut self, event: Event) {
         let shared = &self.driver.handle.0;
         match event {
-            Event::PeerUp { peer, dialled, also_at, relays } => {
+            Event::PeerUp { peer, dialled, also_at, relays, reach } => {
                 self.links.note_lasting(peer, dialled);
-                shared
-                    .peers
-                    .send_modify(|peers| _ = peers.insert(peer, Peer { dialled, also_at, relays }));
+                shared.peers.send_modify(|peers| {
+                    _ = peers.insert(peer, Peer { dialled, also_at, relays, reach })
+                });
             }
             Event::PeerDown { peer } => shared.peers.send_modify(|peers| _ = peers.remove(&peer)),
             Event::Relaying(relaying) => {

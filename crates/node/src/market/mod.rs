@@ -1,6 +1,6 @@
 //! The market service: it gives the parts of `kestrel_market` their peers, the ledger and the wallet.
 //!
-//! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
+//! On a node that does not trade, and on a carrier while the book is empty, its tasks stay parked.
 
 mod exchange;
 mod orders;
@@ -21,7 +21,7 @@ use std::time::Duration;
 use bitcoin::{OutPoint, TxOut};
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own};
+use kestrel_market::{Book, Coverage, Gossip, Listing, Output, Role, WholeBlock, api, find_own};
 use kestrel_messages::outspend::{OutspendQuery, Outspends};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::{Error, Ledger, Offer, Side, Wallet};
@@ -72,7 +72,7 @@ struct Standing {
 
 pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::Error> {
     let handle = setup.handle();
-    let mut gossip = Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), false);
+    let mut gossip = Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), Role::Leaf);
     handle.config().provider_key.clone().into_iter().for_each(|key| gossip.sign_with(key));
     let ((trading, inputs), seed) = (mpsc::unbounded_channel(), crate::platform::random()?);
     let market = Market(Arc::new(Shared {
@@ -308,13 +308,13 @@ impl Market {
                 () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
             }
             let seen = handle.view();
-            let carriers = (peers.borrow_and_update().iter())
-                .map(|(id, peer)| (*id, peer.relays || peer.dialled.is_some()))
+            let roles = (peers.borrow_and_update().iter())
+                .map(|(id, peer)| (*id, Role::of_peer(peer.dialled, peer.relays, peer.reach)))
                 .collect();
             let shared = self.0.clone();
             let turn = self.read(move |gossip, ledger, now| {
-                gossip.carry(shared.handle.is_relaying());
-                gossip.set_peers(&carriers);
+                gossip.set_role(shared.role());
+                gossip.set_peers(&roles);
                 for (peer, body) in notes {
                     if let Some(note) = decode::<Note>(&body) {
                         gossip.receive(peer, note, ledger, now);
@@ -340,6 +340,13 @@ impl Shared {
     fn inform(&self, gossip: &mut Gossip) {
         gossip.set_wakes(self.handle.0.metrics.wakes.get());
         gossip.book_mut().set_roster(self.roster());
+    }
+
+    fn role(&self) -> Role {
+        match self.handle.config().provider_key {
+            Some(_) => Role::Carrier,
+            None => Role::of_lite_node(self.handle.is_relaying(), *self.handle.0.reach.borrow()),
+        }
     }
 
     fn roster(&self) -> Vec<[u8; 32]> {

@@ -359,6 +359,7 @@ impl Machine {
             dialled: peer.dialled,
             also_at: peer.also_at,
             relays,
+            reach: peer.reach,
         });
         let is_rescue = peer.errand == Errand::Rescue;
         if peer.supplies() {

@@ -36,8 +36,8 @@ impl Machine {
         for (&id, peer) in self.peers.iter_mut() {
             if let Some(place) = peer.provider().and_then(new_place) {
                 peer.dialled = Some(Target::Provider(place));
-                let (dialled, also_at) = (peer.dialled, peer.also_at);
-                self.out.event(Event::PeerUp { peer: id, dialled, also_at, relays: false });
+                let (dialled, also_at, reach) = (peer.dialled, peer.also_at, peer.reach);
+                self.out.event(Event::PeerUp { peer: id, dialled, also_at, relays: false, reach });
             }
             let has_said_hello = peer.dialled.is_some() && peer.phase == Phase::Greeting;
             if (peer.is_greeted() || has_said_hello) && !peer.is_source() {

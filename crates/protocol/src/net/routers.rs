@@ -79,12 +79,13 @@ impl Machine {
             return self.expel(id);
         }
         peer.take_profile(profile);
-        let (kind, origin) = (peer.kind, peer.origin);
+        let (kind, origin, reach) = (peer.kind, peer.origin, peer.reach);
         self.out.event(Event::PeerUp {
             peer: id,
             dialled: None,
             also_at: None,
             relays: profile.relays,
+            reach,
         });
         self.downloads.supplier_mut(id).into_iter().for_each(|supplier| supplier.kind = kind);
         if profile.relays {

@@ -12,11 +12,13 @@ use kestrel_market::api::Traded;
 use kestrel_market::limits::{BOOK_SLOTS, HEARING_TIMEOUT};
 use kestrel_market::message::{self, decode, encode};
 use kestrel_market::{
-    Book, Clearance, Effect, Gossip, Id, Listing, OrderError, Output, OwnSwaps, ShortlistDraft,
-    Situation, Switchboard, Switched, Trading,
+    Book, Clearance, Effect, Gossip, Id, Listing, OrderError, Output, OwnSwaps, Role,
+    ShortlistDraft, Situation, Switchboard, Switched, Trading,
 };
 use kestrel_messages::{Call, Submitter};
-use kestrel_protocol::{Attendance, Callee, Command, Event, Now, PeerId, Service, Status, Target};
+use kestrel_protocol::{
+    Attendance, Callee, Command, Event, Now, PeerId, Reach, Service, Status, Target,
+};
 use kestrel_scenario::{Cheat, Timeline};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Parcel, Wallet};
@@ -125,9 +127,10 @@ pub struct Marketplace {
     /// The height of the release, below which a node that started from it has no blocks.
     lacks_below: u32,
     providers: usize,
+    reach: Reach,
     is_relay: bool,
     /// Each lasting peer, where it was dialled, and whether it relays.
-    peers: BTreeMap<PeerId, (Option<Target>, bool)>,
+    peers: BTreeMap<PeerId, (Option<Target>, Role)>,
     callers: BTreeMap<u64, (PeerId, u64)>,
     last_caller: u64,
     /// A provider's shortlists that wait for its full node, and the questions that it has yet to put.
@@ -148,7 +151,8 @@ pub struct Marketplace {
 impl Marketplace {
     pub fn new(id: HostId, seed: [u8; 32], world: &World) -> Self {
         let is_provider = world.is_provider(id);
-        let mut gossip = Gossip::new(Book::new(world.coin, BOOK_SLOTS), is_provider);
+        let role = if is_provider { Role::Carrier } else { Role::Leaf };
+        let mut gossip = Gossip::new(Book::new(world.coin, BOOK_SLOTS), role);
         let roster = world.keys.iter().map(|key| key.verifying_key().to_bytes());
         gossip.book_mut().set_roster(roster.collect());
         if is_provider {
@@ -162,6 +166,7 @@ impl Marketplace {
             hearings: Vec::new(),
             lacks_below: world.coin.genesis_height + 1,
             providers: world.keys.len(),
+            reach: if is_provider { Reach::Direct } else { Reach::Unknown },
             is_relay: is_provider,
             peers: BTreeMap::new(),
             callers: BTreeMap::new(),
@@ -216,7 +221,10 @@ impl Marketplace {
     ) -> Option<Event> {
         let mut rest = None;
         match event {
-            Event::Relaying(_) | Event::PeerUp { .. } | Event::PeerDown { .. } => {
+            Event::Relaying(_)
+            | Event::Reached(_)
+            | Event::PeerUp { .. }
+            | Event::PeerDown { .. } => {
                 if carriers != Carriers::Everyone {
                     return Some(event);
                 }
@@ -259,9 +267,10 @@ impl Marketplace {
     fn follow_peers(&mut self, event: &Event) {
         match *event {
             Event::Relaying(is_relay) => self.is_relay = is_relay,
-            Event::PeerUp { peer, dialled, relays, .. } => {
-                _ = self.peers.insert(peer, (dialled, relays))
+            Event::PeerUp { peer, dialled, relays, reach, .. } => {
+                _ = self.peers.insert(peer, (dialled, Role::of_peer(dialled, relays, reach)))
             }
+            Event::Reached(reach) => self.reach = reach,
             Event::PeerDown { peer } => {
                 self.peers.remove(&peer);
                 self.switchboard.retain(|its| its != peer);
@@ -342,11 +351,8 @@ impl Marketplace {
             (gossip.book().version(), sides.map(|side| gossip.coverage(side)))
         };
         let before = standing(gossip);
-        let carries = |(&peer, &(dialled, relays)): (&PeerId, &(Option<Target>, bool))| {
-            (peer, relays || dialled.is_some())
-        };
-        gossip.carry(self.is_relay);
-        gossip.set_peers(&self.peers.iter().map(carries).collect());
+        gossip.set_role(Role::of_lite_node(self.is_relay, self.reach));
+        gossip.set_peers(&self.peers.iter().map(|(&peer, &(_, role))| (peer, role)).collect());
         self.listings.drain(..).for_each(|listing| gossip.publish(listing, ledger, now));
         for (peer, body) in self.notes.drain(..) {
             decode::<message::Note>(&body)

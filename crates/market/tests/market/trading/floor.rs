@@ -8,8 +8,8 @@ use kestrel_market::api::{Order, Traded};
 use kestrel_market::channel::Key;
 use kestrel_market::message::{Call, Note, Reply, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Id, Listing, OrderError, OwnSwaps, Situation, Switchboard, Switched,
-    Trading,
+    Book, Effect, Gossip, Id, Listing, OrderError, OwnSwaps, Role, Situation, Switchboard,
+    Switched, Trading,
 };
 use kestrel_messages::outspend::Outspend;
 use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
@@ -126,7 +126,7 @@ impl Floor {
         let node = |(mut trader, seed): (Trader, u8)| {
             trader.sync(&mut world);
             let (trading, book) = (Trading::new([seed; 32]), Book::new(world.network, 100));
-            let (gossip, delay) = (Gossip::new(book, true), Duration::ZERO);
+            let (gossip, delay) = (Gossip::new(book, Role::Carrier), Duration::ZERO);
             let (is_disk_full, provider_calls, is_sending) = Default::default();
             let providers = vec![Habit::Honest];
             Node {
@@ -155,8 +155,8 @@ impl Floor {
         let (now, effects, emitted, drained, callers, results) = Default::default();
         let is_gossiping = true;
         let mut floor = Self {
-            provider: Gossip::new(Book::new(world.network, 100), true),
-            sheets: Gossip::new(Book::new(world.network, 100), true),
+            provider: Gossip::new(Book::new(world.network, 100), Role::Carrier),
+            sheets: Gossip::new(Book::new(world.network, 100), Role::Carrier),
             gives_shortlists: false,
             peers_withhold_book: false,
             asked_for_swaps: None,

@@ -1,5 +1,6 @@
 //! A maker that starts again, from its own data folder or from an older copy of it.
 
+use kestrel_market::Role;
 use kestrel_market::limits::SHEET_BLOCKS;
 
 use super::*;
@@ -9,8 +10,10 @@ impl Floor {
     fn start_maker(&mut self, providers: &[Habit]) {
         self.world.mine(SHEET_BLOCKS + 1);
         let maker = &mut self.nodes[MAKER];
-        (maker.trading, maker.gossip) =
-            (Trading::new([99; 32]), Gossip::new(Book::new(self.world.network, 100), true));
+        (maker.trading, maker.gossip) = (
+            Trading::new([99; 32]),
+            Gossip::new(Book::new(self.world.network, 100), Role::Carrier),
+        );
         maker.providers = providers.into();
         self.mine();
         self.run(seconds(5.0));
@@ -189,7 +192,7 @@ fn a_maker_that_restarts_with_its_clock_set_back_replaces_its_old_sheet() {
     maker.trader.sync(&mut floor.world);
     maker.trader.wallet.resume_all(0);
     (maker.trading, maker.gossip) =
-        (Trading::new([99; 32]), Gossip::new(Book::new(floor.world.network, 100), false));
+        (Trading::new([99; 32]), Gossip::new(Book::new(floor.world.network, 100), Role::Leaf));
     maker.lead = Duration::ZERO;
     floor.turn(MAKER);
     floor.run(seconds(5.0));
@@ -301,8 +304,10 @@ fn a_locked_maker_takes_its_quotes_off_the_book_after_a_crash() {
         let maker = &mut floor.nodes[MAKER];
         maker.trader.restart_paused(&floor.world);
         assert_eq!(maker.trader.wallet.check_unlocked(), Err(Error::Locked));
-        (maker.trading, maker.gossip) =
-            (Trading::new([98; 32]), Gossip::new(Book::new(floor.world.network, 100), true));
+        (maker.trading, maker.gossip) = (
+            Trading::new([98; 32]),
+            Gossip::new(Book::new(floor.world.network, 100), Role::Carrier),
+        );
         floor.settle();
         assert!(floor.sheets.book().rows(Side::Sell, floor.now).is_empty(), "{was_withdrawing}");
     }

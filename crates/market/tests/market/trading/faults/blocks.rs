@@ -1,7 +1,7 @@
 //! Trading while blocks come and go.
 
 use kestrel_market::limits::REFILL_BLOCKS;
-use kestrel_market::{Output, Sheet, Stall};
+use kestrel_market::{Output, Role, Sheet, Stall};
 use kestrel_wallet::{Ledger, Quote};
 
 use super::*;
@@ -107,8 +107,8 @@ impl Floor {
     fn with_spent_stake(delay: f64) -> Self {
         let mut floor = Floor::new();
         floor.spend_stake(delay);
-        floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
-        floor.nodes[TAKER].gossip.set_peers(&[(PeerId(1), true)].into());
+        floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), Role::Carrier);
+        floor.nodes[TAKER].gossip.set_peers(&[(PeerId(1), Role::Carrier)].into());
         floor
     }
 
@@ -121,7 +121,7 @@ impl Floor {
     fn pass_notes(&mut self, way: FirstLook) {
         let (shown, now) = (self.world.shown(), self.now);
         let (taker, carrier) = (&mut self.nodes[TAKER].gossip, &mut self.sheets);
-        carrier.set_peers(&[(PeerId(2), false)].into());
+        carrier.set_peers(&[(PeerId(2), Role::Leaf)].into());
         carrier.advance(&shown, now);
         for _ in 0..3 {
             taker.advance(&shown, now);
@@ -205,8 +205,8 @@ fn a_node_that_wakes_with_an_older_sheet_on_the_spent_stake_waits_for_the_newer_
     stall.quotes[0].rate.price *= 2;
     let (wallet, height) = (&floor.nodes[MAKER].trader.wallet, floor.world.shown().block().height);
     let dearer = Sheet::sign(wallet, wallet.stake(None).unwrap(), stall, height, old.serial - 1);
-    let mut sleeper = Gossip::new(Book::new(floor.world.network, 100), true);
-    sleeper.set_peers(&[(PeerId(1), true)].into());
+    let mut sleeper = Gossip::new(Book::new(floor.world.network, 100), Role::Carrier);
+    sleeper.set_peers(&[(PeerId(1), Role::Carrier)].into());
     let listings = vec![Listing::Sheet(dearer.unwrap().into())];
     give(&mut sleeper, listings, &floor.world.shown(), floor.now);
     assert!(sleeper.book().at(&stake).is_some());

@@ -2,7 +2,7 @@
 
 use bitcoin::consensus::serialize;
 use kestrel_ledger::{SpendProof, View};
-use kestrel_market::{Sheet, Stall};
+use kestrel_market::{Role, Sheet, Stall};
 use kestrel_wallet::Ledger;
 
 use super::*;
@@ -70,7 +70,7 @@ fn a_quote_that_the_book_has_no_room_for_reads_paused() {
     let mut floor = Floor::new();
     let paused = |floor: &Floor| floor.nodes[MAKER].trader.items()[0].paused.clone();
     assert_eq!(paused(&floor), None);
-    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), Role::Carrier);
     floor.turn(MAKER);
     assert!(paused(&floor).unwrap().contains("the book is full"));
 }
@@ -92,12 +92,12 @@ fn a_quote_leaves_the_book_while_the_estimate_is_far_above_what_its_stocks_paren
 #[test]
 fn an_offer_that_the_book_has_no_room_for_reads_paused() {
     let mut floor = Floor::new();
-    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), Role::Carrier);
     floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
     floor.mine();
     let offer = floor.nodes[MAKER].trader.items().remove(0);
     assert!(offer.paused.unwrap().contains("the book is full"));
-    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), Role::Carrier);
     floor.mine();
     assert_eq!(floor.nodes[MAKER].trader.items()[0].paused, None);
 }
@@ -105,7 +105,7 @@ fn an_offer_that_the_book_has_no_room_for_reads_paused() {
 #[test]
 fn a_listing_that_only_others_books_have_no_room_for_reads_paused() {
     let mut floor = Floor::new();
-    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), false);
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), Role::Leaf);
     floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
     floor.mine();
     floor.reprice(101);
@@ -115,7 +115,7 @@ fn a_listing_that_only_others_books_have_no_room_for_reads_paused() {
         let mut swarm = Swarm::new(3, 1, 0);
         for (index, node) in swarm.nodes[..3].iter_mut().enumerate() {
             let slots = if index < full { 0 } else { 100 };
-            node.gossip = Gossip::new(Book::new(floor.world.network, slots), true);
+            node.gossip = Gossip::new(Book::new(floor.world.network, slots), Role::Carrier);
         }
         std::mem::swap(&mut swarm.nodes[3].gossip, &mut floor.nodes[MAKER].gossip);
         (0..3).for_each(|carrier| swarm.connect(3, carrier));
@@ -140,8 +140,10 @@ fn after_a_restart_a_maker_replaces_or_empties_its_old_listing() {
         maker.trader.restart(&floor.world);
         maker.trader.sync(&mut floor.world);
         withdraws.then(|| maker.trader.wallet.withdraw_all());
-        (maker.trading, maker.gossip) =
-            (Trading::new([99; 32]), Gossip::new(Book::new(floor.world.network, 100), true));
+        (maker.trading, maker.gossip) = (
+            Trading::new([99; 32]),
+            Gossip::new(Book::new(floor.world.network, 100), Role::Carrier),
+        );
         floor.now += seconds(1.0);
         floor.turn(MAKER);
         floor.run(seconds(1.0));

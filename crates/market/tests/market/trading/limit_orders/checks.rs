@@ -1,6 +1,6 @@
 //! What a limit order does before it lists its rest, and what its preview and its reply say of that.
 
-use kestrel_market::{BestRows, Book, Gossip};
+use kestrel_market::{BestRows, Book, Gossip, Role};
 
 use super::*;
 use crate::trader::send;
@@ -328,7 +328,7 @@ fn floor_with_withheld_book() -> Floor {
     let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
     let mut floor = Floor::with(1, Posting::new(terms, Tokens(100), 86_400));
     (floor.peers_withhold_book, floor.gives_shortlists) = (true, true);
-    floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), false);
+    floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), Role::Leaf);
     floor
 }
 
