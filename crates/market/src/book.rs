@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use kestrel_ledger::{Owner, Tokens};
+use kestrel_ledger::{LedgerHash, Owner, Tokens};
 use kestrel_wallet::{Ledger, Network, Quote, Side, Terms, Wallet};
 
 use crate::limits::{
@@ -118,6 +118,8 @@ pub struct Book {
     taken: BTreeSet<OutPoint>,
     free_slots: usize,
     height: u32,
+    /// The ledger that bears out every standing listing, if that is known.
+    checked: Option<LedgerHash>,
     version: u64,
 }
 
@@ -137,6 +139,7 @@ impl Book {
             taken,
             free_slots: slots,
             height: 0,
+            checked: None,
             version: 0,
         }
     }
@@ -281,6 +284,7 @@ impl Book {
         let Some(evicted) = self.room_for(outpoint, stake, slots) else { return Ok(false) };
         listing.verify(entry.owner.as_ref(), &self.network)?;
 
+        self.checked.take_if(|checked| Some(*checked) != ledger.ledger_hash());
         let old = self.remove(&outpoint);
         evicted.iter().for_each(|outpoint| drop(self.remove(outpoint)));
         let (announced, failures, shunned_until) = old
@@ -368,16 +372,25 @@ impl Book {
         Some(held)
     }
 
-    /// Checks every listing against another block. It looks only at the ledger there, so no missed
-    /// block or reorganisation can leave the book wrong.
+    /// Checks the listings against another block. It passes over a standing offer only if the ledger
+    /// says that its entry is as it was, so no missed block or reorganisation can leave the book wrong.
     pub(crate) fn follow(&mut self, ledger: &dyn Ledger, now: Duration) {
         // A chain that has gone back may return an entry in any block up to its former height.
         let highest = self.height.max(ledger.block().height);
         self.height = ledger.block().height;
         self.version += 1;
+        let checked = std::mem::replace(&mut self.checked, ledger.ledger_hash());
+        let touched = checked.and_then(|it| ledger.touched_since(it)).map(BTreeSet::from_iter);
         let changes: Vec<_> = (self.held.iter())
             .filter_map(|(outpoint, held)| {
                 let has_expired = held.listing.has_expired(self.height);
+                if matches!(held.listing, Listing::Offer { .. })
+                    && !has_expired
+                    && held.dormant_since.is_none()
+                    && touched.as_ref().is_some_and(|touched| !touched.contains(outpoint))
+                {
+                    return None;
+                }
                 let entry =
                     (!has_expired).then(|| held.listing.backing(ledger, &self.roster)).flatten();
                 let given_up = |(since, _)| entry.is_none() && since + DORMANT_BLOCKS < self.height;

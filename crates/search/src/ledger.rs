@@ -2,7 +2,7 @@
 
 use bitcoin::{BlockHash, OutPoint};
 use kestrel_chain::{BlockId, Chain, Header};
-use kestrel_ledger::{Entry, Owner, View};
+use kestrel_ledger::{Entry, LedgerHash, Owner, View};
 
 /// The node's ledger and headers at the block that it shows.
 pub trait Ledger: View {
@@ -20,6 +20,16 @@ pub trait Ledger: View {
 
     /// The headers that the node has in memory. They still tell where a fork began once the ledger has left them.
     fn recent_chain(&self) -> Option<&Chain> {
+        None
+    }
+
+    /// The hash of the entries, if it can tell what has changed since an earlier one.
+    fn ledger_hash(&self) -> Option<LedgerHash> {
+        None
+    }
+
+    /// The outpoints whose entries may differ from those of that earlier ledger. None if any may.
+    fn touched_since(&self, _earlier: LedgerHash) -> Option<Vec<OutPoint>> {
         None
     }
 

@@ -98,6 +98,23 @@ impl LedgerView {
         Ok(None)
     }
 
+    /// The outpoints whose entries may differ from those of the ledger with the hash `earlier`. `None`
+    /// unless this view is that ledger with a few blocks on top, which are not merged yet.
+    pub fn touched_since(&self, earlier: LedgerHash) -> Result<Option<Vec<OutPoint>>> {
+        let mut touched = Vec::new();
+        for layer in self.layers().iter().rev() {
+            if layer.span().ledger == earlier {
+                return Ok(Some(touched));
+            }
+            let Some(changes) = layer.changes() else { break };
+            touched.extend(changes.rows()?.iter().map(Row::outpoint));
+            if layer.span().from.is_some_and(|(_, hash)| hash == earlier) {
+                return Ok(Some(touched));
+            }
+        }
+        Ok(None)
+    }
+
     /// One lookup in each layer, however many entries the owner has.
     pub fn balance(&self, owner: &Owner) -> Result<Tokens> {
         let add = |sum: u64, layer: &Arc<Layer>| {

@@ -292,3 +292,39 @@ fn a_provider_gives_its_best_rows_only_as_far_as_its_allowance_goes() {
         assert!(given <= most && most < given + 4_000, "{given} bytes");
     }
 }
+
+#[test]
+fn a_block_has_only_the_offers_that_it_touches_looked_up() {
+    let (mut stock, mut gossip) = (Stock::new(), gossip(200));
+    let mine = |stock: &mut Stock, gossip: &mut Gossip, [hash, parent]: [u8; 2], touched| {
+        stock.height += 1;
+        let [hash, parent] = [hash, parent].map(|it| kestrel_ledger::LedgerHash([it; 32]));
+        stock.last_change = Some((hash, parent, touched));
+        stock.lookups.take();
+        gossip.follow(stock, Duration::ZERO);
+        (gossip.book().listings(), stock.lookups.take())
+    };
+    let listings = Vec::from_iter((0..100).map(|number| stock.listing(number, 10, 1_000)));
+    listings.iter().for_each(|it| gossip.publish(it.clone(), &stock, Duration::ZERO));
+    let spend = |stock: &mut Stock, listing: &Listing| {
+        stock.ledger.entries.remove(&listing.outpoint());
+        vec![listing.outpoint()]
+    };
+    assert_eq!(mine(&mut stock, &mut gossip, [1, 0], vec![]), (100, 200));
+    let touched = spend(&mut stock, &listings[0]);
+    assert_eq!(mine(&mut stock, &mut gossip, [2, 1], touched), (99, 1));
+
+    // The book has missed the block that spent this one.
+    spend(&mut stock, &listings[1]);
+    assert_eq!(mine(&mut stock, &mut gossip, [4, 3], vec![]).0, 98);
+
+    // This one comes on a block that the book never follows, and that then loses to its sibling.
+    stock.is_synced = false;
+    let orphaned = stock.listing(100, 10, 1_000);
+    mine(&mut stock, &mut gossip, [5, 4], vec![orphaned.outpoint()]);
+    gossip.publish(orphaned.clone(), &stock, Duration::ZERO);
+    assert_eq!(gossip.book().listings(), 99);
+    spend(&mut stock, &orphaned);
+    stock.is_synced = true;
+    assert_eq!(mine(&mut stock, &mut gossip, [6, 4], vec![]).0, 98);
+}

@@ -1,5 +1,7 @@
 //! A ledger with as many signed offers as a test wants, and no chain behind it.
 
+use std::cell::Cell;
+
 use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
 use bitcoin::key::{Keypair, Secp256k1, TweakedPublicKey};
@@ -11,7 +13,7 @@ use bitcoin::{
     TxMerkleNode, TxOut, Txid,
 };
 use kestrel_chain::{BlockId, Header};
-use kestrel_ledger::{Entry, MemoryLedger, Owner, Tokens, View};
+use kestrel_ledger::{Entry, LedgerHash, MemoryLedger, Owner, Tokens, View};
 use kestrel_market::Listing;
 use kestrel_wallet::{Ledger, Network, Offer};
 
@@ -19,6 +21,9 @@ pub struct Stock {
     pub ledger: MemoryLedger,
     pub height: u32,
     pub is_synced: bool,
+    /// The ledger's hash, its parent's, and the outpoints that differ between them.
+    pub last_change: Option<(LedgerHash, LedgerHash, Vec<OutPoint>)>,
+    pub lookups: Cell<usize>,
     secp: Secp256k1<All>,
     key: Keypair,
 }
@@ -31,7 +36,8 @@ impl Stock {
     pub fn new() -> Self {
         let secp = Secp256k1::new();
         let key = Keypair::from_seckey_slice(&secp, &[1; 32]).unwrap();
-        Self { ledger: MemoryLedger::default(), height: 100, is_synced: true, secp, key }
+        let (ledger, last_change, lookups) = Default::default();
+        Self { ledger, height: 100, is_synced: true, last_change, lookups, secp, key }
     }
 
     /// An offer of entry `number`, which is made if need be.
@@ -79,6 +85,7 @@ impl Stock {
 
 impl View for Stock {
     fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
+        self.lookups.update(|count| count + 1);
         self.ledger.entry(outpoint)
     }
 
@@ -98,6 +105,14 @@ impl Ledger for Stock {
 
     fn is_synced(&self) -> bool {
         self.is_synced
+    }
+
+    fn ledger_hash(&self) -> Option<LedgerHash> {
+        self.last_change.as_ref().map(|(hash, ..)| *hash)
+    }
+
+    fn touched_since(&self, earlier: LedgerHash) -> Option<Vec<OutPoint>> {
+        self.last_change.clone().filter(|(_, parent, _)| *parent == earlier).map(|it| it.2)
     }
 
     fn header(&self, _: u32) -> Option<Header> {

@@ -188,3 +188,29 @@ fn a_version_stays_ended_though_its_evidence_is_damaged_or_finds_no_room() {
     notes.end_version(2, b"evidence");
     assert_eq!([notes.evidence(1), notes.evidence(2)], [Some("".into()), Some("".into())]);
 }
+
+#[test]
+fn a_view_names_every_entry_that_has_changed_since_an_earlier_one_or_says_that_it_cannot() {
+    let (mut world, disk) = (World::new(3, SMALL), MemoryDisk::new());
+    let branch = world.grow(&world.genesis(), 60);
+    let rival = world.grow(branch.ancestor(30).unwrap(), 1);
+    let mut store = world.open(&disk);
+    for height in 1..=60 {
+        let block = world.block(branch.ancestor(height).unwrap().id());
+        store.commit(&block.chain, block.delta.clone()).unwrap();
+        let view = store.view();
+        assert_eq!(view.touched_since(world.block(rival.id()).hash).unwrap(), None);
+        for from in height.saturating_sub(8).max(1)..=height {
+            let earlier = world.block(branch.ancestor(from).unwrap().id());
+            let Some(touched) = view.touched_since(earlier.hash).unwrap() else {
+                assert!(from + 1 < height, "the newest block is never merged yet");
+                continue;
+            };
+            for outpoint in earlier.ledger.keys().chain(block.ledger.keys()) {
+                let is_same = earlier.ledger.get(outpoint) == block.ledger.get(outpoint);
+                assert!(is_same || touched.contains(outpoint));
+            }
+        }
+        store.run_tasks().unwrap();
+    }
+}

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
-use kestrel_ledger::{Entry, Owner, View};
+use kestrel_ledger::{Entry, LedgerHash, Owner, Tokens, View};
 use kestrel_store::LedgerView;
 use kestrel_wallet::Ledger;
 
@@ -75,7 +75,19 @@ impl Ledger for Shown<'_> {
         Some(self.ledger.chain())
     }
 
+    fn ledger_hash(&self) -> Option<LedgerHash> {
+        Some(self.ledger.ledger_hash())
+    }
+
+    fn touched_since(&self, earlier: LedgerHash) -> Option<Vec<OutPoint>> {
+        self.read(self.ledger.touched_since(earlier))
+    }
+
     fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)> {
-        self.read(self.ledger.entries_of(owner, None, usize::MAX))
+        // No entry is empty. Most of a wallet's keys own nothing, and a balance takes no search.
+        match self.read(self.ledger.balance(owner)) {
+            Tokens::ZERO => Vec::new(),
+            _ => self.read(self.ledger.entries_of(owner, None, usize::MAX)),
+        }
     }
 }
