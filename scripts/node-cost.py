@@ -2,7 +2,7 @@
 """Prints what one real node costs in the home world: CPU, wake-ups, packets, bytes and memory.
 
 `--play blocks` has an idle half minute, blocks, a reorganisation and starts. `--play market` has
-10,000 offers and 20 makers, who are left out of the means. The lab fails that run for having no swap.
+10,000 offers and 20 makers, who are left out of the means. It has no swap, so the lab fails it.
 Figures are means over the nodes of each role. An event is net of the idle rate, and a start is not.
 CPU and wake-ups include the lab's line shaping and its client's calls. Bytes include IP headers.
 
@@ -43,7 +43,7 @@ class Play:
     traders: int = 0
 
 
-# A block restarts the 10 s heartbeat. Gaps of 15 s displace half of one, as blocks at random times do.
+# A block restarts the 10 s heartbeat. Gaps of 15 s displace half of one, as random gaps do.
 PLAYS = {
     "blocks": Play(
         """
@@ -71,7 +71,7 @@ homes = {}
         """
 step = [
   { at_s = 2, do = "mine", repeat = 2, every_s = 10 },
-  { at_s = 82, do = "trade", how = "quote", nodes = "traders", over_s = 2, repeat = 15, every_s = 2 },
+{ at_s = 82, do = "trade", how = "quote", nodes = "traders", over_s = 2, repeat = 15, every_s = 2 },
   { at_s = 118, do = "mine", repeat = 2, every_s = 15, event = "mean" },
   { at_s = 148, do = "start", nodes = "late", over_s = 2, event = "start" },
 ]
@@ -195,7 +195,14 @@ def measure(program: str, args: argparse.Namespace, out: Path) -> None:
     play = PLAYS[args.play]
     (out / "cost.toml").write_text(play.scenario)
     command = [program, "lab", "run", str(out / "cost.toml"), "--out", str(out), "--proofs", "off"]
-    command += ["--nodes", args.nodes, "--seed", args.seed, "--worlds", args.worlds or f"{out}/worlds"]
+    command += [
+        "--nodes",
+        args.nodes,
+        "--seed",
+        args.seed,
+        "--worlds",
+        args.worlds or f"{out}/worlds",
+    ]
     with subprocess.Popen(command, stderr=subprocess.PIPE, bufsize=0) as runner:
         try:
             assert runner.stderr
@@ -220,12 +227,16 @@ def measure(program: str, args: argparse.Namespace, out: Path) -> None:
         finally:
             runner.kill()
     print(f"{program}: exit code {runner.returncode}, {missed} packets not counted")
-    (out / "samples.json").write_text(json.dumps({"zero": zero, "samples": samples, "states": states}))
+    (out / "samples.json").write_text(
+        json.dumps({"zero": zero, "samples": samples, "states": states})
+    )
     # The traders are the first nodes, and have the lowest ports.
     for trader in sorted(samples[0], key=lambda pid: meter.api_ports[pid])[: play.traders]:
         del states[trader]
     for role in ["leaf", "relay", "dialable relay", "any node"]:
-        report(role, play, samples, {k: v for k, v in states.items() if role in (v.role, "any node")})
+        report(
+            role, play, samples, {k: v for k, v in states.items() if role in (v.role, "any node")}
+        )
 
 
 def report(role: str, play: Play, samples: list[Sample], states: dict[int, State]) -> None:
@@ -244,7 +255,9 @@ def report(role: str, play: Play, samples: list[Sample], states: dict[int, State
             for at in range(len(COLUMNS))
         ]
         idle = idle_minute if is_net else zeros
-        row = [(it - rate * (last - first) / 60) / events for it, rate in zip(row, idle, strict=True)]
+        row = [
+            (it - rate * (last - first) / 60) / events for it, rate in zip(row, idle, strict=True)
+        ]
         idle_minute = idle_minute or row
         print(f"  {name:20}" + "".join(f"{it:13.1f}" for it in row))
     threads = mean(states[pid].threads for pid in early)
@@ -253,7 +266,9 @@ def report(role: str, play: Play, samples: list[Sample], states: dict[int, State
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("--play", choices=PLAYS, default="blocks")
     parser.add_argument("--nodes", default="100")
     parser.add_argument("--seed", default="1")
