@@ -29,9 +29,9 @@ pub enum Command {
         #[command(flatten)]
         signers: Signers,
     },
-    /// Spread the nodes' polls in an outage over this time, and sign and publish the new roster
+    /// Spread the nodes' polls in an outage over at least this time, and sign and publish the new roster
     PollWindow {
-        /// One second for each 14,500 nodes. While half of the providers are down, a block waits up to this much longer
+        /// One second for each 14,500 nodes, if there are over 200,000. While half of the providers are down, a block waits up to this much longer
         #[arg(value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_POLL_WINDOW_S)))]
         seconds: u8,
         #[command(flatten)]

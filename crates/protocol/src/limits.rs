@@ -241,6 +241,10 @@ pub(crate) const KEPT_LACKS: usize = 4 * NOTED_LACKS;
 pub(crate) const KEPT_SIDES: usize = 8;
 /// The most seconds that a roster may spread a fleet's polls over. That serves 870,000 nodes.
 pub const MAX_POLL_WINDOW_S: u8 = 60;
+/// The most that providers can ask for by themselves. That serves 200,000.
+pub const LONGEST_SIGNED_WINDOW_S: u8 = 14;
+/// A provider's count of arrivals fades with this time constant, which is longer than most laptops stay open.
+pub(crate) const ARRIVALS_FADE: Duration = secs(8 * 3_600);
 /// A poll that has failed is repeated after a pause, which doubles up to this.
 pub(crate) const LONGEST_POLL_PAUSE: Duration = secs(60);
 /// A minority that dissents from a branch with this lead is no longer current.

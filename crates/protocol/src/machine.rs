@@ -18,6 +18,7 @@ use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
 use crate::net::briefing::Briefer;
 use crate::net::calls::Calls;
+use crate::net::census::{Census, SignedWindows};
 use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
 use crate::net::disputes::Exchanges;
@@ -128,6 +129,8 @@ pub struct Machine {
     pub(crate) max_inbound: Option<usize>,
     pub(crate) door: Door,
     pub(crate) downlink: Downlink,
+    pub(crate) census: Census,
+    pub(crate) windows: SignedWindows,
     pub(crate) effort: Effort,
     pub(crate) reach: Reachability,
     pub(crate) introducer: Introducer,
@@ -157,6 +160,7 @@ impl Machine {
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, door) = (Members::of_provider(&config), Door::new(&config));
         let downlink = Downlink::new(config.download_rate());
+        let census = Census::new(config.download_rate());
         let reach = Reachability::new(&config.role, now.elapsed);
         let (monitor, has_udp) = (Monitor::new(&config), config.has_udp);
         let salt = u16::from_le_bytes([config.seed[0], config.seed[1]]);
@@ -204,6 +208,8 @@ impl Machine {
             max_inbound,
             door,
             downlink,
+            census,
+            windows: SignedWindows::new(rules.roster.len()),
             effort: Effort::default(),
             reach,
             introducer: Introducer::new(rules.private_addresses),

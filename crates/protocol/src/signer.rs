@@ -19,6 +19,7 @@ use crate::limits::{
     MINER_CLOCK_SLACK, REPLAY_TAKES, SILENCE, SOURCE_SILENCE,
 };
 use crate::net::annexes::OwnAnnex;
+use crate::net::census::Census;
 use crate::net::downlink::Downlink;
 use crate::outbox::Outbox;
 use crate::sync::headers::PeerHeaders;
@@ -51,6 +52,7 @@ pub(crate) struct Context<'a> {
     pub replay: &'a mut Replay,
     pub check: &'a mut CrossCheck,
     pub downlink: &'a Downlink,
+    pub census: &'a Census,
     /// What the full node has announced, while it is connected.
     pub source: Option<&'a PeerHeaders>,
     /// The signer runs with every review, so it shares the review's alarm.
@@ -308,6 +310,7 @@ impl Signer {
             dissents: self.dissents.clone(),
             annex: self.annex.of(block),
             busy: cx.downlink.is_busy(cx.out.now),
+            window_s: cx.census.window_s(cx.out.now),
             ..Claim::new(self.id, (block, ledger), self.last_time_ms, self.boot)
         })
     }

@@ -21,6 +21,7 @@ impl Machine {
             replay: &mut self.replay,
             check: &mut self.check,
             downlink: &self.downlink,
+            census: &self.census,
             source: signer.source.and_then(|id| Some(&self.peers.get(&id)?.headers)),
             alarm: &mut self.alarms.review,
         };

@@ -41,6 +41,9 @@ pub struct Claim {
     /// Callers are filling its downlink, so nodes put off the calls that can wait. It excuses nothing.
     #[serde(default)]
     pub busy: bool,
+    /// The seconds over which it wants the fleet to spread a question that all nodes have at once.
+    #[serde(default)]
+    pub window_s: u8,
 }
 
 /// A block that a provider's full node has not followed. The block's fields stand here by themselves,
@@ -83,15 +86,27 @@ impl Claim {
         time_ms: u64,
         boot: u32,
     ) -> Self {
-        let (dissents, nonce, annex, waives, busy) = Default::default();
-        Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives, busy }
+        let (dissents, nonce, annex, waives, busy, window_s) = Default::default();
+        Self {
+            provider,
+            block,
+            ledger,
+            time_ms,
+            boot,
+            dissents,
+            nonce,
+            annex,
+            waives,
+            busy,
+            window_s,
+        }
     }
 
     /// The bytes that the signature covers. The annex, the grounds, the index, the boot and the flags come last, and only if
     /// there are any, so the evidence that nodes have kept from before those still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
-        let Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex, waives, busy } =
-            self;
+        let Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex, .. } = self;
+        let flags = (self.waives, self.busy, self.window_s);
         let blocks: Vec<_> = dissents.iter().map(|dissent| dissent.block()).collect();
         let grounds: Vec<_> = dissents.iter().map(|dissent| dissent.ground).collect();
         let fields = (provider, block, ledger.unwrap_or_default(), time_ms, blocks, nonce);
@@ -99,8 +114,8 @@ impl Claim {
         let prefix = prefix.unwrap_or_else(|| [DOMAIN, network].concat());
         let (annex, index) = annex.map(Annex::former_fields).unwrap_or_default();
         let bytes = match (annex, grounds.contains(&Ground::Rejected)) {
-            _ if *waives || *busy => {
-                postcard::to_extend(&(fields, annex, grounds, index, boot, waives, busy), prefix)
+            _ if flags != Default::default() => {
+                postcard::to_extend(&(fields, annex, grounds, index, boot, flags), prefix)
             }
             _ if *boot != 0 => postcard::to_extend(&(fields, annex, grounds, index, boot), prefix),
             _ if index.is_some() => postcard::to_extend(&(fields, annex, grounds, index), prefix),
@@ -173,6 +188,7 @@ pub(crate) mod runs {
         nonce: Option<Nonce>,
         waives: bool,
         busy: bool,
+        window_s: u8,
         signature: [[u8; 32]; 2],
     }
 
@@ -190,6 +206,7 @@ pub(crate) mod runs {
                 annex,
                 waives,
                 busy,
+                window_s,
             } = statement.claim.clone();
             let state = Some(State(block, ledger, annex));
             let state = state.filter(|_| std::mem::replace(&mut last, state) != state);
@@ -202,6 +219,7 @@ pub(crate) mod runs {
                 nonce,
                 waives,
                 busy,
+                window_s,
                 signature: statement.signature,
             }
         }))
@@ -216,13 +234,23 @@ pub(crate) mod runs {
         }
         let mut last = None;
         let statements = items.into_iter().map(|item| {
-            let Item { state, provider, time_ms, boot, dissents, nonce, waives, busy, signature } =
-                item;
+            let Item {
+                state,
+                provider,
+                time_ms,
+                boot,
+                dissents,
+                nonce,
+                waives,
+                busy,
+                window_s,
+                signature,
+            } = item;
             last = state.or(last);
             let State(block, ledger, annex) =
                 last.ok_or_else(|| D::Error::missing_field("state"))?;
             let plain = Claim::new(provider, (block, ledger), time_ms, boot);
-            let claim = Claim { dissents, nonce, annex, waives, busy, ..plain };
+            let claim = Claim { dissents, nonce, annex, waives, busy, window_s, ..plain };
             Ok(Arc::new(Statement { claim, signature }))
         });
         statements.collect()

@@ -139,7 +139,7 @@ impl Role {
             circle: circle(stage, timeline, host),
             members_bytes_per_s: line
                 .upload_cap(host, timeline.homes.is_some())
-                .filter(|_| matches!(host, Host::Provider(_)) && scale > 1),
+                .filter(|_| scale > 1),
         };
         Self { host, launch, start, needs_backup: false, awaits_wallet: timeline.awaits_wallets() }
     }

@@ -72,6 +72,7 @@ pub struct Timeline {
 }
 
 const NODES_PER_POLL_SECOND: f64 = 14_500.0;
+const LONGEST_SIGNED_WINDOW_S: f64 = 14.0;
 const LONGEST_POLL_WINDOW_S: f64 = 60.0;
 
 impl Timeline {
@@ -80,10 +81,12 @@ impl Timeline {
         self.steps.last().map_or(0, |step| step.at) + millis(self.run.linger_s)
     }
 
-    /// The roster's poll window in seconds, as the manual has the maintainer set it for a fleet of this size.
+    /// The roster's poll window in seconds, as the manual has the maintainer set it for a fleet of this size. Up to
+    /// 200,000 nodes that is none, since the providers ask for one.
     pub fn poll_window_s(&self) -> u8 {
         let fleet = self.nodes.len() as f64 * f64::from(self.run.scale);
-        (fleet / NODES_PER_POLL_SECOND).round().min(LONGEST_POLL_WINDOW_S) as u8
+        let window = (fleet / NODES_PER_POLL_SECOND).round().min(LONGEST_POLL_WINDOW_S);
+        if window > LONGEST_SIGNED_WINDOW_S { window as u8 } else { 0 }
     }
 
     /// Whether any step trades in the market.

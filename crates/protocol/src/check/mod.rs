@@ -237,6 +237,10 @@ impl CrossCheck {
         &self.minority_dissents
     }
 
+    pub fn set_poll_window(&mut self, window: Duration) {
+        self.polls.set_window(window);
+    }
+
     /// When the target last gained work.
     pub fn target_grew_at(&self) -> Duration {
         self.roster.growth.last_gain()

@@ -235,6 +235,10 @@ impl Polls {
         &self.schedule
     }
 
+    pub fn set_window(&mut self, window: Duration) {
+        self.schedule.window = window;
+    }
+
     pub fn knows_tip(&self) -> bool {
         self.knows_tip
     }

@@ -9,7 +9,7 @@ use crate::limits::{LONGEST_POLL_PAUSE, ROUND_DEADLINE};
 
 pub(super) struct Schedule {
     /// The fleet's polls are spread over this time.
-    window: Duration,
+    pub window: Duration,
     /// The node's own random number, which places its polls in the window.
     salt: u16,
     /// The oldest block that waits for a poll, and since when.

@@ -56,6 +56,8 @@ pub struct Briefing {
 pub struct Questioned {
     /// The new questions that wait for a briefing.
     pub waiting: u32,
+    /// The questions that had no valid cookie.
+    pub arrivals: u32,
     pub answered: u32,
     pub cookies: u32,
     /// The questions that got neither.
@@ -217,6 +219,7 @@ impl Responder {
         let waits = question.waits || !matches!(briefing.word, Some(Word::Claim(_)));
         let ip = asker.remote.ip();
         let is_proven = question.cookie.is_some_and(|it| self.cookie_key.proves(now, ip, it));
+        self.tally.arrivals += u32::from(!is_proven);
         if !self.admits(now, ip, is_proven) {
             return self.turn_away(now, asker, question.tag(), is_proven);
         }

@@ -148,8 +148,9 @@ impl OwnAnnex {
 }
 
 impl Machine {
-    /// Takes the annex of a checked statement, which the peer `via` has passed on.
+    /// Takes the annex and the window of a checked statement, which the peer `via` has passed on.
     pub(super) fn take_annex(&mut self, statement: &Statement, via: Option<PeerId>) {
+        self.take_window(&statement.claim);
         if self.annexes.offer(&statement.claim, via, &self.target) {
             self.out.event(Event::ProvidersChanged);
         }

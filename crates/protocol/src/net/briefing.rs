@@ -31,11 +31,12 @@ impl Machine {
     }
 
     pub(crate) fn on_questioned(&mut self, tally: Questioned) {
-        let Questioned { waiting, answered, cookies, shed, bytes, registered } = tally;
+        let Questioned { waiting, arrivals, answered, cookies, shed, bytes, registered } = tally;
         self.stats.questions_answered += u64::from(answered);
         self.stats.cookies_sent += u64::from(cookies);
         self.stats.questions_shed += u64::from(shed);
         self.out.count_replies(bytes);
+        self.census.count(self.out.now, arrivals);
         let each = (QUESTION_BYTES + DATAGRAM_FRAMING_BYTES) as u64;
         self.count_inflow(u64::from(answered + cookies + shed) * each);
         if self.monitor.is_some() {

@@ -55,7 +55,7 @@ impl Machine {
     }
 
     pub(crate) fn turns(&self) -> Turns {
-        self.dialler.turns(self.rules.poll_window, self.out.lateness)
+        self.dialler.turns(self.poll_window(), self.out.lateness)
     }
 
     fn serve_dialler(&mut self) {

@@ -8,6 +8,7 @@ pub(crate) mod balance;
 pub(crate) mod briefing;
 pub(crate) mod call_counts;
 pub(crate) mod calls;
+pub(crate) mod census;
 pub(crate) mod connections;
 pub(crate) mod dialler;
 pub(crate) mod directory;

@@ -47,13 +47,9 @@ impl Machine {
         if let Some(signer) = &mut self.signer {
             signer.move_to(new_place(signer.id).expect("the roster has this provider"));
         }
-        self.check.change_roster(
-            self.out.time(),
-            &former,
-            records,
-            rules.poll_window,
-            &self.replay.tip,
-        );
+        self.windows.change_roster(&former);
+        let window = self.poll_window();
+        self.check.change_roster(self.out.time(), &former, records, window, &self.replay.tip);
         self.sendings.change_roster(&mut self.out, &former);
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));

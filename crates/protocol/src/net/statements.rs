@@ -36,7 +36,8 @@ impl Machine {
                 continue;
             }
             self.peers.update(from, |peer| peer.feed.brought_news());
-            self.dialler.on_relayed(&mut self.out, claim, watch, self.rules.poll_window);
+            let window = self.poll_window();
+            self.dialler.on_relayed(&mut self.out, claim, watch, window);
             self.want_header(from, statement.claim.block);
             self.take_annex(&statement, Some(from));
             let (now, provider) = (self.out.now, claim.provider);

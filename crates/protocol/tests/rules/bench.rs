@@ -49,6 +49,7 @@ pub struct Script {
     /// It gives up its noes, as no real provider does.
     pub waives: bool,
     pub busy: bool,
+    pub window_s: u8,
     /// No datagram reaches it.
     pub lacks_udp: bool,
     /// It has no place for the node.
@@ -354,7 +355,7 @@ impl Bench {
             Some(Dissent::new(self.blocks[name.as_ref()?].id(), ground))
         }));
         let (annex, boot, waives) = (script.annex, 1 + script.restarts, script.waives);
-        let busy = script.busy;
+        let (busy, window_s) = (script.busy, script.window_s);
         // A datagram and the visit after it must not push the clock ahead.
         let clock = at(self.now).unix.as_millis() as u64;
         let is_shared = nonce.is_some() && self.blocks.has_udp && self.signed == clock;
@@ -362,7 +363,8 @@ impl Bench {
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
         let place = provider - u8::from(script.has_newer_roster);
         let plain = Claim::new(place, (block, ledger), time_ms, boot);
-        Claim { dissents, nonce, annex, waives, busy, ..plain }.sign(&NETWORK, &key(provider))
+        Claim { dissents, nonce, annex, waives, busy, window_s, ..plain }
+            .sign(&NETWORK, &key(provider))
     }
 
     fn send(&mut self, provider: ProviderId, message: Message) {

@@ -255,6 +255,18 @@ fn a_provider_signs_at_once_that_it_is_busy_and_again_when_the_crowd_has_gone() 
 }
 
 #[test]
+fn a_provider_asks_for_a_longer_poll_window_the_more_nodes_have_arrived() {
+    let mut provider = Provider::one_of(1);
+    // Half of its line carries 1,160 answers a second.
+    let windows = [1_000, 8_000, 900_000].map(|arrivals| {
+        provider.give(Input::Questioned(Questioned { arrivals, ..Questioned::default() }.into()));
+        provider.wait(limits::HEARTBEAT.as_secs() + 1);
+        provider.window_s
+    });
+    assert_eq!(windows, [0, 7, 14]);
+}
+
+#[test]
 fn the_table_shows_who_is_busy_and_that_excuses_nobody() {
     let standings = |is_busy: bool| {
         let mut bench = Bench::synced(3);

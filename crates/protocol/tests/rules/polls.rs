@@ -99,6 +99,26 @@ fn a_fleet_spreads_its_polls_of_one_survivor_over_the_window() {
 }
 
 #[test]
+fn most_providers_can_ask_for_a_window_of_up_to_14_s_and_a_restart_does_not_undo_that() {
+    for (asked, latest) in [([0, 0, 200], 0), ([14, 14, 0], 13), ([200, 200, 200], 13)] {
+        let second_of_poll = |seed| {
+            let mut bench = Bench::new(3);
+            bench.blocks.seed = seed;
+            bench.providers.iter_mut().zip(asked).for_each(|(it, asked)| it.window_s = asked);
+            bench.restart();
+            bench.wait(1);
+            bench.providers.iter_mut().for_each(|it| it.window_s = 0);
+            let mut bench = in_an_outage(bench, 1);
+            let from = bench.now;
+            bench.reach(0..1, "a2");
+            bench.wait(25);
+            sendings(&bench, from)[0]
+        };
+        assert_eq!((0..=u8::MAX).step_by(8).map(second_of_poll).max(), Some(latest), "{asked:?}");
+    }
+}
+
+#[test]
 fn small_rosters_need_a_majority_or_a_poll() {
     for (roster, backers, seconds) in [(1, 1, 0), (2, 2, 0), (2, 1, 10), (3, 2, 0), (3, 1, 10)] {
         let mut bench = in_an_outage(Bench::new(roster), backers);

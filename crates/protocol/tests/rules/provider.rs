@@ -45,6 +45,7 @@ pub struct Provider {
     pub annexes: Vec<Option<Annex>>,
     /// Whether each said that it was busy.
     pub busy: Vec<bool>,
+    pub window_s: u8,
     /// Whatever else it has sent to lite nodes.
     pub sent: Vec<Message>,
     pub reason: Reason,
@@ -100,6 +101,7 @@ impl Provider {
             told: Vec::new(),
             annexes: Vec::new(),
             busy: Vec::new(),
+            window_s: 0,
             sent: Vec::new(),
             reason: Reason::Starting,
             closed: Vec::new(),
@@ -317,6 +319,7 @@ impl Provider {
                 self.told.push(self.read(&told[0].claim));
                 self.annexes.push(told[0].claim.annex);
                 self.busy.push(told[0].claim.busy);
+                self.window_s = told[0].claim.window_s;
             }
             other => self.sent.push(other),
         }

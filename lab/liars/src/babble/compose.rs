@@ -327,6 +327,7 @@ impl Composer<'_> {
             boot: if odd_time == 0 { 0 } else { 1 },
             waives: self.style.random(),
             busy: self.style.random(),
+            window_s: 0,
             dissents: self.several(most_dissents.min(1), most_dissents, |it| {
                 Dissent::new(it.block(), it.pick(&[Ground::Lacking, Ground::Rejected]))
             }),

@@ -1,9 +1,9 @@
-//! Leaves a provider's members out of a fleet's scale, since a larger fleet has no more of them.
+//! Leaves a server's lasting peers out of a fleet's scale, since a larger fleet has no more of them.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Input, Link, Machine, Output, PeerId, Transport};
+use kestrel_protocol::{Event, Input, Link, Machine, Output, PeerId};
 
 use crate::line::Front;
 
@@ -11,7 +11,7 @@ pub struct Members {
     /// The upload cap of the real line, until the machine has been given it.
     cap: Option<u64>,
     front: Front,
-    /// Each QUIC connection's address, and whether it is a lasting one.
+    /// Each connection's address, and whether it is a lasting one.
     links: BTreeMap<PeerId, (SocketAddr, bool)>,
 }
 
@@ -23,7 +23,7 @@ impl Members {
     pub fn on_input(&mut self, machine: &mut Machine, input: &Input) {
         self.cap.take().into_iter().for_each(|cap| machine.raise_upload_cap(cap));
         match *input {
-            Input::Secured { peer, link: Link { transport: Transport::Quic, address, .. } } => {
+            Input::Secured { peer, link: Link { address, .. } } => {
                 let address = SocketAddr::new(address.ip().to_canonical(), address.port());
                 self.links.insert(peer, (address, false));
             }

@@ -98,7 +98,7 @@ struct State {
     lanes: [Lane; 2],
     as_of: Instant,
     ignores_syns_until: Instant,
-    /// The addresses whose datagrams weigh one, beside the servers'.
+    /// The addresses whose packets weigh one, beside the servers'.
     members: BTreeSet<SocketAddr>,
     rng: SmallRng,
 }
@@ -176,6 +176,11 @@ impl Front {
         self.fronts.of(address).is_some()
     }
 
+    fn is_member(&self, address: SocketAddr) -> bool {
+        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+        self.state().members.contains(&address)
+    }
+
     /// Whether a packet passes. `is_server` says what is at its other end.
     fn offer(&self, way: Way, bytes: usize, is_server: bool) -> bool {
         let weight = bytes as u64 * if is_server { 1 } else { u64::from(self.fronts.scale) };
@@ -192,8 +197,7 @@ impl Front {
     }
 
     fn sift(&self, way: Way, batch: Batch) -> Option<Packets> {
-        let remote = SocketAddr::new(batch.remote.ip().to_canonical(), batch.remote.port());
-        let is_server = self.is_server(batch.remote) || self.state().members.contains(&remote);
+        let is_server = self.is_server(batch.remote) || self.is_member(batch.remote);
         Packets::sift(None, batch, |len| self.offer(way, len + DATAGRAM_OVERHEAD_BYTES, is_server))
     }
 
@@ -211,6 +215,7 @@ pub struct Crossing {
     front: Front,
     way: Way,
     pub is_server: bool,
+    pub remote: Option<SocketAddr>,
     /// The bytes that have got through, and that the stream has yet to take.
     cleared: usize,
     retry: Option<(Pin<Box<Sleep>>, Duration)>,
@@ -218,7 +223,7 @@ pub struct Crossing {
 
 impl Crossing {
     pub fn new(front: Front, way: Way, is_server: bool, cleared: usize) -> Self {
-        Self { front, way, is_server, cleared, retry: None }
+        Self { front, way, is_server, remote: None, cleared, retry: None }
     }
 
     /// Ready once the stream's next `len` bytes have got through.
@@ -231,8 +236,9 @@ impl Crossing {
             }
             let (most, overhead) = (SEGMENT_BYTES as usize, SEGMENT_OVERHEAD_BYTES as usize);
             let segments = (0..lacking).step_by(most).map(|at| most.min(lacking - at));
-            let passes =
-                |bytes: &usize| self.front.offer(self.way, bytes + overhead, self.is_server);
+            let weighs_one =
+                self.is_server || self.remote.is_some_and(|it| self.front.is_member(it));
+            let passes = |bytes: &usize| self.front.offer(self.way, bytes + overhead, weighs_one);
             let passed: usize = segments.filter(passes).sum();
             self.cleared += passed;
             // As in TCP, the time-out stops growing once anything is acknowledged.

@@ -47,7 +47,9 @@ impl ShapedStream {
             // A caller's hello has got through before it connects.
             let hello = if dialed.is_none() { HELLO_BYTES } else { 0 };
             let crossing = |(way, cleared)| Crossing::new(front.clone(), way, is_server, cleared);
-            Box::new([(Way::In, hello), (Way::Out, 0)].map(crossing))
+            let mut crossings = Box::new([(Way::In, hello), (Way::Out, 0)].map(crossing));
+            crossings.iter_mut().for_each(|it| it.remote = tcp.peer_addr().ok());
+            crossings
         });
         Self { line, id, tcp, dialed, card, held: Bytes::new(), turn: None, crossings }
     }
