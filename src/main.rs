@@ -81,6 +81,8 @@ enum Command {
     Send(trade::send::Args),
     /// Pay a list of payees with one order
     SendMany(trade::send::Many),
+    /// Show the price of one token, its history, or the latest swaps
+    Price(trade::price::Args),
     /// Buy tokens with base coin
     Buy(trade::buy::Args),
     /// Sell tokens for base coin
@@ -166,6 +168,7 @@ fn main() -> ExitCode {
         Command::Balance(args) => trade::balance::run(args, &context),
         Command::Send(args) => trade::send::run(args, &context),
         Command::SendMany(args) => trade::send::many(args, &context),
+        Command::Price(args) => trade::price::run(&args, &context),
         Command::Buy(args) => trade::buy::run(args, &context),
         Command::Sell(args) => trade::sell::run(args, &context),
         Command::Offer(command) => trade::offer::run(command, &context),

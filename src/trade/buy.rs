@@ -2,20 +2,20 @@
 
 use kestrel_wallet::Side;
 
-use super::market::{Deal, Live, PriceFlag, Rows};
+use super::market::{Deal, Live, Price, Rows};
 use super::order::Consent;
 use crate::cli::Context;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("Listed").args(["live", "rest"]).multiple(true))]
 #[command(mut_arg("minutes", |arg| arg.requires("Listed")))]
+#[command(mut_arg("total", |arg| arg.help("The most base coin to pay for all of them, fees aside [default: what the preview shows]")))]
 pub struct Args {
     /// How many KST to buy, at most
     #[arg(allow_negative_numbers = true)]
     tokens: String,
-    /// The most base coin to pay for all of them, fees aside [default: what the preview shows]
-    #[arg(long = "for", value_name = "COIN")]
-    price: Option<String>,
+    #[command(flatten)]
+    price: Price,
     /// Buy only from this row of `kestrel offer list --ids`
     #[arg(long, value_name = "ID")]
     row: Option<String>,
@@ -26,15 +26,13 @@ pub struct Args {
     #[arg(long, value_name = "PERCENT", conflicts_with_all = ["any_row", "live", "rest"])]
     tolerance: Option<f64>,
     #[command(flatten)]
-    _slip: PriceFlag,
-    #[command(flatten)]
     live: Live,
     #[command(flatten)]
     consent: Consent,
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
-    let deal = Deal::new(Side::Buy, &args.tokens, args.price.as_deref())?;
+    let deal = Deal::new(Side::Buy, &args.tokens, &args.price)?;
     if args.live.rest {
         return super::limit::run(deal, args.live, None, &args.consent, context);
     }

@@ -43,17 +43,33 @@ pub struct Rows {
     pub tolerance: Option<f64>,
 }
 
-/// Refuses `--price` with its reason. Told only that the flag is unknown, a trader would give the
-/// price of one token to `--for`.
+/// A price, for the whole amount or for one token.
 #[derive(clap::Args)]
-pub struct PriceFlag {
+#[group(id = "price", multiple = false)]
+pub struct Price {
+    /// Base coin for all of them, fees aside, such as 0.015
+    #[arg(long = "for", value_name = "COIN")]
+    total: Option<String>,
+    /// Base coin for one KST, as the page, `kestrel price` and `kestrel offer list` show prices
+    #[arg(long, value_name = "COIN")]
+    each: Option<String>,
     #[arg(long = "price", hide = true, value_name = "COIN", value_parser = refuse_price)]
     price_flag: Option<String>,
 }
 
+impl Price {
+    /// For all of `tokens`.
+    fn of(&self, tokens: Units) -> anyhow::Result<Option<Units>> {
+        let read = |text: &Option<String>| text.as_ref().map(|it| Units::parse(it, Asset::COIN));
+        let each = read(&self.each).transpose()?.map(|it| Units(it.0.saturating_mul(tokens.0)));
+        Ok(read(&self.total).transpose()?.or(each))
+    }
+}
+
+/// Told only that the flag is unknown, a trader would give the price of one token to `--for`.
 fn refuse_price(_: &str) -> Result<String, &'static str> {
     Err(
-        "--price could mean one token or all of them; give --for with the base coin for the whole amount",
+        "--price could mean one token or all of them; give --for with the base coin for the whole amount, or --each with that for one token",
     )
 }
 
@@ -87,23 +103,21 @@ impl Settings {
 #[derive(clap::Args)]
 #[command(mut_arg("fee_rate", |arg| arg.hide(true).conflicts_with("id")))]
 #[command(mut_arg("minutes", |arg| arg.help("How long the quote lasts from now on")))]
+#[command(mut_arg("total", |arg| arg.required_unless_present("each")))]
 pub struct Change {
     /// The quote's id in `kestrel history`
     id: u64,
     /// How many KST to trade from now on, whatever has been filled
     #[arg(allow_negative_numbers = true)]
     tokens: String,
-    /// Base coin for all of them, such as 0.015
-    #[arg(long = "for", value_name = "COIN")]
-    price: String,
+    #[command(flatten)]
+    price: Price,
     /// Change only the rate, to that of these amounts, and trade no more than is left
     #[arg(long)]
     rate_only: bool,
     /// List at this price even if the other side of the book has a better one
     #[arg(long)]
     allow_crossing: bool,
-    #[command(flatten)]
-    _slip: PriceFlag,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
@@ -115,7 +129,7 @@ impl Change {
         let Self { id, settings, consent, .. } = &self;
         let tokens = Units::parse(&self.tokens, Asset::TOKEN)?;
         let mut change = Requote {
-            price: Units::parse(&self.price, Asset::COIN)?,
+            price: self.price.of(tokens)?.context("a change needs --for or --each")?,
             per: Some(tokens),
             tokens: Some(tokens).filter(|_| !self.rate_only),
             least: settings.least()?,
@@ -179,9 +193,9 @@ pub struct Deal {
 }
 
 impl Deal {
-    pub fn new(side: Side, tokens: &str, price: Option<&str>) -> anyhow::Result<Self> {
-        let price = price.map(|price| Units::parse(price, Asset::COIN)).transpose()?;
-        Ok(Self { side, tokens: Units::parse(tokens, Asset::TOKEN)?, price })
+    pub fn new(side: Side, tokens: &str, price: &Price) -> anyhow::Result<Self> {
+        let tokens = Units::parse(tokens, Asset::TOKEN)?;
+        Ok(Self { side, tokens, price: price.of(tokens)? })
     }
 
     /// Without a price, the trader agrees to the one in the preview, and the order keeps to its bound.
@@ -193,7 +207,7 @@ impl Deal {
     ) -> anyhow::Result<()> {
         ensure!(
             self.price.is_some() || consent.dry_run || !consent.yes,
-            "with --yes, name your limit with --for; --dry-run shows what the book offers"
+            "with --yes, name your limit with --for or --each; --dry-run shows what the book offers"
         );
         let (client, path) = (context.client()?, format!("/v1/market/{}", self.verb()));
         let mut order = Order {

@@ -13,6 +13,7 @@ mod market;
 pub mod offer;
 mod order;
 pub mod outputs;
+pub mod price;
 pub mod psbt;
 pub mod reattach;
 pub mod receive;

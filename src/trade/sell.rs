@@ -3,18 +3,18 @@
 use kestrel_wallet::Side;
 use kestrel_wallet::api::{Options, Sell};
 
-use super::market::{Deal, Live, PriceFlag, Rows};
+use super::market::{Deal, Live, Price, Rows};
 use super::order::Consent;
 use crate::cli::Context;
 
 #[derive(clap::Args)]
+#[command(mut_arg("total", |arg| arg.required_unless_present_any(["now", "each"])))]
 pub struct Args {
     /// How many KST to sell. Without --now, --live or --rest they are one lot, which sells while you are offline too
     #[arg(allow_negative_numbers = true)]
     tokens: String,
-    /// Base coin for all of them, such as 0.015
-    #[arg(long = "for", value_name = "COIN", required_unless_present = "now")]
-    price: Option<String>,
+    #[command(flatten)]
+    price: Price,
     /// Sell at once to the best bids, for no less than --for or what the preview shows
     #[arg(long, conflicts_with_all = ["live", "rest", "minutes"])]
     now: bool,
@@ -31,15 +31,13 @@ pub struct Args {
     #[arg(long, value_name = "COUNT", requires = "rest", conflicts_with_all = ["live", "now"])]
     lots: Option<u32>,
     #[command(flatten)]
-    _slip: PriceFlag,
-    #[command(flatten)]
     live: Live,
     #[command(flatten)]
     consent: Consent,
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
-    let deal = Deal::new(Side::Sell, &args.tokens, args.price.as_deref())?;
+    let deal = Deal::new(Side::Sell, &args.tokens, &args.price)?;
     if args.live.rest {
         return super::limit::run(deal, args.live, args.lots, &args.consent, context);
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kestrel_basechain::Order;
 use kestrel_market::api::Book;
 use kestrel_market::message::{Note, decode};
+use kestrel_market::prices;
 use kestrel_node::{Clock, Hooks, Node, SystemClock};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_store::MemoryDisk;
@@ -48,6 +49,8 @@ struct Laptop {
     is_asleep: AtomicBool,
     /// How many more times it misses the best rows that providers give.
     misses_book: AtomicU32,
+    /// Providers' candles reach it as refusals.
+    misses_candles: AtomicBool,
     sleeps: AtomicU32,
     /// The seconds by which its wall clock is fast.
     lead: AtomicU32,
@@ -70,7 +73,12 @@ pub const CATCH_UP: usize = usize::MAX / 2;
 struct Deaf(Arc<AtomicUsize>, Vec<Input>, Arc<AtomicUsize>, Arc<Laptop>, Vec<Vec<u8>>);
 
 impl Tap for Deaf {
-    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Received { message: Message::Answer { body, .. }, .. } = &mut input
+            && self.3.misses_candles.load(Ordering::SeqCst)
+        {
+            body.take_if(|body| decode::<prices::Answer>(body).is_some());
+        }
         if let Input::Received { message: Message::Tell { service: Service::Market, .. }, .. } =
             input
             && self.3.is_asleep.load(Ordering::SeqCst)
@@ -305,6 +313,10 @@ impl Trader<'_> {
 
     pub fn miss_best_rows(&self, times: u32) {
         self.laptop.misses_book.store(times, Ordering::SeqCst);
+    }
+
+    pub fn miss_candles(&self) {
+        self.laptop.misses_candles.store(true, Ordering::SeqCst);
     }
 
     pub fn sleep_during(&self, events: impl FnOnce()) {

@@ -14,6 +14,7 @@ mod limits;
 mod making;
 mod migrating;
 mod previews;
+mod prices;
 #[path = "../programs/mod.rs"]
 mod programs;
 mod providers;

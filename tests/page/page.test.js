@@ -9,6 +9,7 @@ import { limitOrders } from "./limit-orders.js";
 import { making } from "./making.js";
 import { oddReplies } from "./odd-replies.js";
 import { pausedQuotes } from "./paused-quotes.js";
+import { prices } from "./prices.js";
 import { secrets } from "./secrets.js";
 import { shops } from "./shops.js";
 import { slips } from "./slips.js";
@@ -33,6 +34,7 @@ describe("the page", { concurrency }, () => {
   describe("resumes paused quotes", inOrder, () => pausedQuotes(world, browser));
   describe("places limit orders", inOrder, () => limitOrders(world, browser));
   describe("serves an outside signer", inOrder, () => watching(world, browser));
+  describe("charts the price", inOrder, () => prices(world, browser));
   describe("serves a shop", inOrder, () => shops(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

@@ -416,6 +416,9 @@ pub struct Trades {
     pub lacks_below: Option<u32>,
     /// Newest first.
     pub trades: Vec<Trade>,
+    /// Pass this as `before` for the trades before these. It is null if the node holds no older block.
+    #[serde(default)]
+    pub next: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -435,7 +438,7 @@ pub struct Trade {
 impl Trade {
     pub fn new(trade: &crate::Trade, block: BlockId, time: u32) -> Self {
         let crate::Trade { txid, tokens, price } = *trade;
-        let unit_price = unit_price(price, tokens);
+        let unit_price = trade.unit_price();
         Self { txid, block, time, tokens: tokens.0.into(), price: price.into(), unit_price }
     }
 }

@@ -11,7 +11,7 @@ use crate::limits::{
     CALLS_AT_MAKER, LATEST_SWAPS, MAKER_TIMEOUT, MAX_NOTE_BYTES, SHORTLIST_IDS, WAITING_CALLS,
 };
 use crate::message::{Call, Slot, decode, encode};
-use crate::{Draw, Id};
+use crate::{Draw, Id, prices};
 
 /// What a [`Switchboard`] asks of its driver.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +62,11 @@ pub enum Switched {
     Listings {
         caller: u64,
         ids: Vec<Id>,
+    },
+    /// A provider replies with [`Prices::answer`](prices::Prices::answer), and any other node refuses.
+    Candles {
+        caller: u64,
+        question: prices::Question,
     },
 }
 
@@ -117,6 +122,9 @@ impl Switchboard {
             }
             (Some(Call::Listings(ids)), _) if ids.len() <= SHORTLIST_IDS => {
                 self.outputs.push_back(Switched::Listings { caller, ids })
+            }
+            (Some(Call::Candles(question)), _) => {
+                self.outputs.push_back(Switched::Candles { caller, question })
             }
             _ => self.refuse([caller]),
         }

@@ -8,7 +8,7 @@
 //! - [`Trading`] carries out a wallet's orders, keeps its listings in the book, and has a [`Maker`]
 //!   answer the takers of its live quotes. A relay's [`Switchboard`] passes their calls on.
 //! - A [`Clearance`] takes any other order of the wallet through the same waits.
-//! - [`Trade`] reads swaps from the chain.
+//! - [`Trade`] reads swaps from the chain, and [`prices`] sums them up.
 
 mod agreement;
 pub mod api;
@@ -26,6 +26,7 @@ mod listing;
 mod maker;
 pub mod message;
 mod price;
+pub mod prices;
 mod row;
 mod sizes;
 mod spends;

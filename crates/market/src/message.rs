@@ -6,7 +6,7 @@ use kestrel_wallet::{Bond, Offer, Quote, Share, Terms};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Draw, Id, Listing};
+use crate::{Draw, Id, Listing, prices};
 
 const VERSION: u8 = 2;
 
@@ -90,6 +90,8 @@ pub enum Call {
     Proofs(Vec<Id>),
     /// The same for the [`Listing`]s that a shortlist has named.
     Listings(Vec<Id>),
+    /// Trader to provider, about blocks that it lacks. The answer is a [`prices::Answer`].
+    Candles(prices::Question),
 }
 
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.

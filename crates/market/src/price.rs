@@ -10,10 +10,10 @@ use crate::limits::{FAR_PRICE_FACTOR, ODD_PRICE_SHARE};
 const UNCOMPARED: &str =
     "The node could not get all of the recent swaps, and so may not warn you of a bad price.";
 
-/// Whole coins for one token, to five significant digits.
+/// Whole coins for one token, to the base unit and to at least five significant digits. The page does the same.
 pub fn coins_each(unit_price: f64) -> String {
     let coins = unit_price / 1e8;
-    format!("{coins:.*}", (4.0 - coins.log10().floor()).clamp(0.0, 30.0) as usize)
+    format!("{coins:.*}", (4.0 - coins.log10().floor()).clamp(8.0, 30.0) as usize)
 }
 
 /// The prices of one token in the latest swaps.

@@ -20,6 +20,11 @@ impl Trade {
         block.into().marked().filter_map(|tx| Self::read(tx, carrier)).collect()
     }
 
+    /// Base units for one token.
+    pub fn unit_price(&self) -> f64 {
+        self.price as f64 / self.tokens.0 as f64
+    }
+
     /// The proof that a trade is in the block of `bundle`.
     pub fn prove(txid: Txid, height: u32, bundle: &Bundle) -> Option<SpendProof> {
         let tx = bundle.marked().find(|tx| tx.txid() == txid)?;

@@ -1,6 +1,14 @@
 // Builds elements, and brings the document into line with them. No string is ever parsed as markup.
 
-const HANDLERS = /** @type {const} */ (["onclick", "onsubmit", "oninput"]);
+const HANDLERS = /** @type {const} */ ([
+  "onclick",
+  "onsubmit",
+  "oninput",
+  "onkeydown",
+  "onpointerdown",
+  "onpointermove",
+  "onpointerleave",
+]);
 
 /**
  * `key` gives an element its identity among its siblings, so that it keeps its focus and its input.

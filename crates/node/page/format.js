@@ -55,12 +55,21 @@ export function change(units, asset) {
 }
 
 /**
- * Coin for one token, to at least four figures.
+ * Coin for one token, to the base unit and to at least five figures, as the commands give it.
  * @param {number} units
  */
 export function unitPrice(units) {
-  const extra = units > 0 ? Math.max(0, 3 - Math.floor(Math.log10(units))) : 0;
+  const extra = units > 0 ? Math.max(0, 4 - Math.floor(Math.log10(units))) : 0;
   return (units / 10 ** COIN_DECIMALS).toFixed(COIN_DECIMALS + extra);
+}
+
+/**
+ * A sum in the trader's currency, to four figures and at least to the cent.
+ * @param {number} sum
+ */
+export function money(sum) {
+  const places = sum > 0 ? Math.min(30, Math.max(2, 3 - Math.floor(Math.log10(sum)))) : 2;
+  return sum.toFixed(places).replace(/^\d+/, grouped);
 }
 
 /** @param {Block} block */

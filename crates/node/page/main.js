@@ -7,11 +7,11 @@ import { changes, feeds, isSynced, redraw, state } from "./state.js";
 import { unsettledOrders } from "./unsettled.js";
 import { balance } from "./views/balance.js";
 import { book } from "./views/book.js";
-import { chart } from "./views/chart.js";
 import { alarm, condition, masthead, updateNotice } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
 import { ownQuotes, resumeReminder } from "./views/own-quotes.js";
+import { price } from "./views/price.js";
 import { oldOfferReminder, orderReminder } from "./views/reminders.js";
 import { forgetSeed, seedReminder } from "./views/seed.js";
 import { ticket } from "./views/ticket.js";
@@ -27,7 +27,7 @@ const VIEWS = {
       "div.desk",
       {},
       h("div.stack", {}, balance(), ticket()),
-      h("div.stack", {}, chart(), book(), ownQuotes(), recentHistory()),
+      h("div.stack", {}, price(), book(), ownQuotes(), recentHistory()),
     ),
   history: fullHistory,
   network,

@@ -5,7 +5,16 @@ import { get, Refusal } from "./api.js";
 const BOOK_ROWS = 8;
 const HISTORY_ROWS = 25;
 const RECENT_ROWS = 6;
-const CHART_TRADES = 500;
+
+/** The candles of each of the chart's ranges. @type {Record<string, string>} */
+export const RANGES = {
+  "1H": "interval=1m&limit=60",
+  "1D": "interval=15m&limit=96",
+  "1W": "interval=1h&limit=168",
+  "1M": "interval=4h&limit=180",
+  "6M": "interval=1d&limit=183",
+  All: "interval=1w&limit=1000",
+};
 
 export const changes = new EventTarget();
 
@@ -78,6 +87,8 @@ export const state = {
   /** Absent while the node has not answered lately. @type {Status | undefined} */
   status: undefined,
   unreachable: false,
+  /** The chart's, once the trader or the token's age has chosen it. @type {string | undefined} */
+  range: undefined,
   /** From zero. */
   bookPage: 0,
   /** The `before` of each history page on the way to the one shown. @type {number[]} */
@@ -115,8 +126,17 @@ export const feeds = {
       return state.bookPage < asked;
     },
   ),
-  /** @type {Feed<Trades>} */
-  trades: new Feed(() => `/v1/market/trades?limit=${CHART_TRADES}`),
+  /** @type {Feed<Ticker>} */
+  ticker: new Feed(() => "/v1/market/ticker"),
+  /** @type {Feed<Candles>} */
+  candles: new Feed(
+    () => `/v1/market/candles?${RANGES[state.range ?? "1D"]}`,
+    ({ candles, synced }) => {
+      const isNewToken = !state.range && synced && candles.length <= 4;
+      if (isNewToken) state.range = "1H";
+      return isNewToken;
+    },
+  ),
   /** @type {Feed<Providers>} */
   providers: new Feed(() => "/v1/providers"),
 };

@@ -283,8 +283,37 @@ interface Trade {
 }
 
 interface Trades {
-  complete: boolean;
+  lacks_below: number | null;
   trades: Trade[];
+  next: string | null;
+}
+
+type Trust = "verified" | "unverified" | "unknown";
+
+interface Candle extends Record<"open" | "high" | "low" | "close" | "trades", number | null> {
+  time: number;
+  state: Trust;
+  tokens: Units | null;
+  coin: Units | null;
+}
+
+interface PriceBasis {
+  block: Block;
+  synced: boolean;
+  complete: boolean;
+  reported_by: string[];
+}
+
+interface Candles extends PriceBasis {
+  interval: string;
+  candles: Candle[];
+  total: Candle;
+}
+
+interface Ticker extends PriceBasis {
+  last: { unit_price: number; time: number; state: Trust } | null;
+  day: Candle;
+  change_percent: number | null;
 }
 
 interface LimitOrder {

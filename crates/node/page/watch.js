@@ -11,7 +11,7 @@ const SILENCE_MS = 4_000;
 
 /** @type {Record<string, import("./state.js").Feed<unknown>[]>} */
 const FEEDS_OF_VIEW = {
-  trade: [feeds.recent, feeds.book, feeds.trades],
+  trade: [feeds.recent, feeds.book],
   history: [feeds.history],
   network: [feeds.providers],
   wallet: [feeds.recent, feeds.outputs, feeds.unsigned],
@@ -22,7 +22,30 @@ function inSight() {
   return [feeds.balance, feeds.quotes, ...(FEEDS_OF_VIEW[state.view] ?? []), ...dialogFeeds()];
 }
 
+let isPricing = false;
+
+/** Prices change only with a block. Nothing waits for them, since they may wait for a provider. */
+async function refreshPrices() {
+  if (isPricing || state.view !== "trade") return;
+  const { ticker, candles } = feeds;
+  const isFinal = (
+    /** @type {PriceBasis | undefined} */ it,
+    /** @type {Candle | undefined} */ sum,
+  ) =>
+    it?.complete &&
+    it.synced &&
+    it.block.hash === state.status?.block.hash &&
+    sum?.state !== "unknown";
+  isPricing = true;
+  await Promise.all([
+    isFinal(ticker.value, ticker.value?.day) || ticker.refresh(),
+    isFinal(candles.value, candles.value?.total) || candles.refresh(),
+  ]);
+  isPricing = false;
+}
+
 export async function refresh() {
+  void refreshPrices();
   await Promise.all([feeds.wallet, ...inSight()].map((feed) => feed.refresh()));
 }
 
@@ -48,7 +71,7 @@ export async function watch() {
     const status = await get(`/v1/status${wait}`, SILENCE_MS).catch(() => undefined);
     state.unreachable = !status;
     // What a dead node last said is no longer known to hold.
-    if (!status) for (const feed of inSight()) feed.clear();
+    if (!status) for (const feed of [...inSight(), feeds.ticker, feeds.candles]) feed.clear();
     accept(status);
     if (!status) await new Promise((wake) => setTimeout(wake, BEAT_S * 1000));
     else if (!refreshing) {

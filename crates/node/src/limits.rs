@@ -264,3 +264,15 @@ pub const TRADE_BLOCKS: u32 = 1_440;
 pub const TRADE_READING: Duration = Duration::from_millis(200);
 /// A preview waits for about so many such calls.
 pub const TRADE_READINGS: usize = 10;
+/// Candles in a reply, unless told.
+pub const CANDLES_PAGE: u32 = 200;
+/// For how long blocks are read for candles at a time, and the pause before the node goes on by itself.
+pub const PRICE_READING: Duration = Duration::from_millis(100);
+pub const PRICE_PAUSE: Duration = Duration::from_millis(200);
+/// How often a long reading is saved. The candles' file has 2 MB for two years.
+pub const PRICE_SAVE_GAP: Duration = Duration::from_secs(60);
+/// How long a reply waits for providers' candles, and how many providers are tried in turn.
+pub const PRICE_PATIENCE: Duration = Duration::from_secs(2);
+pub const PRICE_PROVIDERS: usize = 3;
+/// The calls for candles that a provider has in hand.
+pub const CANDLE_CALLS: usize = 16;

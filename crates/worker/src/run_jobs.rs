@@ -7,12 +7,25 @@ use kestrel_chain::{BlockId, Bundle, Extent, FalseProof, Run, TokenBlock};
 use kestrel_protocol::{Edition, RunId, RunVerdict};
 
 use crate::Reader;
+use crate::limits::UNLOGGED_BLOCKS;
 use crate::runs::{CheckedRun, block_of};
 
 impl Reader {
     /// A held or logged block, from its bundle or from a run.
     pub fn token_block(&self, block: BlockId) -> Option<TokenBlock> {
         self.bundle(block).map(Into::into).or_else(|| self.pieces.runs.as_ref()?.block(block))
+    }
+
+    /// The height from which bundles and runs reach up to `tip`. It goes by the names of files, so a read may
+    /// still miss.
+    pub fn held_from(&self, tip: u32) -> u32 {
+        let lower = |&from: &u32| {
+            let below = from.checked_sub(1)?;
+            let run = self.pieces.runs.as_ref().and_then(|runs| runs.first_over(below));
+            Some(self.log().held_from(below).min(run.unwrap_or(from))).filter(|it| *it < from)
+        };
+        let unlogged = tip.saturating_sub(UNLOGGED_BLOCKS as u32) + 1;
+        std::iter::successors(Some(unlogged), lower).last().unwrap_or(unlogged)
     }
 
     /// A logged run that has this block.

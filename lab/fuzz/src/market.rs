@@ -1,10 +1,12 @@
-//! The market's notes, calls, requests and replies.
+//! The market's notes, calls, requests and replies, and its file of candles.
 
 use std::fmt::Debug;
+use std::time::Duration;
 
 use kestrel_market::message::{
     Call, Note, Reply, Request, Shortlist, Slot, Ticket, decode, encode,
 };
+use kestrel_market::prices::{Answer, Candle, Hearsay, Interval, Pages, Question, Window};
 use kestrel_market::{Id, Listing, TakenNote};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +22,11 @@ pub fn request() -> Request {
     Request::Settle { ticket: Ticket([1; 32]), proposal: vec![2; 40] }
 }
 
+fn question() -> Question {
+    let window = Window { interval: Interval::Hour, numbers: 72..99 };
+    Question { first: 1, last: FIXTURE.genesis.block, window }
+}
+
 pub const MARKET: Target = Target {
     name: "market",
     run: |data| {
@@ -27,6 +34,12 @@ pub const MARKET: Target = Target {
             (read::<Note>(data), read::<Call>(data), read::<Reply>(data), read::<Shortlist>(data));
         let _ = (read::<Vec<Id>>(data), read::<Vec<Listing>>(data));
         let _ = read::<Vec<kestrel_ledger::SpendProof>>(data);
+        if let Some(answer) = decode(data) {
+            let mut hearsay = Hearsay::default();
+            hearsay.asking(&question(), Duration::ZERO);
+            hearsay.hear(&question(), "", answer);
+        }
+        let _ = Pages::from_bytes(data);
         if let Some(Request::Settle { proposal, .. }) = read(data) {
             let _ = bitcoin::Psbt::deserialize(&proposal);
         }
@@ -48,6 +61,9 @@ pub const MARKET: Target = Target {
             encode(&Note::Listings(vec![spent, Listing::Taken(taken.into())])),
             encode(&Call::Forward(Slot::of(&[1; 32]), vec![2; 80])),
             encode(&Call::Listings(vec![Id([1; 12])])),
+            encode(&Call::Candles(question())),
+            encode(&Answer { known_from: 72, candles: vec![Candle::default()] }),
+            Pages::default().to_bytes(),
             encode(&request()),
         ]
     },

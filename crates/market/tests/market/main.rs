@@ -14,8 +14,10 @@ mod trader;
 mod world;
 
 mod best;
+mod chart_chain;
 mod listing;
 mod live;
+mod prices;
 mod shortlists;
 mod spreading;
 mod standby;

@@ -7,6 +7,7 @@ import { reviewFromButton } from "../review.js";
 import { canTrade, confirmedBalance, feeds, isSynced, foundNothing } from "../state.js";
 import { badge, blockTag, button, card, facts, note, waitingFor } from "../widgets.js";
 import { condition } from "./frame.js";
+import { worth } from "./rate.js";
 
 const DETACHED =
   "Other software spent a token output as plain coin. The tokens are still yours, and can be reattached 100 blocks later.";
@@ -91,6 +92,8 @@ function holding(asset, block, figures, more) {
   const { total, unknown, spendable, swappable, pending, waiting, maturing } = figures;
   /** @type {[string, Units][]} */
   const parts = [["Waiting for a block or the search", waiting], ...more, ["Maturing", maturing]];
+  const last = feeds.ticker.value?.last;
+  const each = asset === "coin" ? 1 : last?.state === "verified" ? last.unit_price : undefined;
   return h(
     "div.holding",
     { role: "group", "aria-label": `${ASSET_NAMES[asset]} balance` },
@@ -102,6 +105,10 @@ function holding(asset, block, figures, more) {
       h("small", {}, ASSET_NAMES[asset]),
     ),
     h("p.hint", {}, unknown ? sentence(unknown) : ["at ", blockTag(block)]),
+    total !== null &&
+      total !== "0" &&
+      each !== undefined &&
+      h("p.hint", {}, worth(Number(total) * each)),
     figures.isUnsure && h("p", {}, badge("warn", "Not certain")),
     waitingFor(figures.awaited),
     facts([

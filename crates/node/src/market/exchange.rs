@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Market;
 use super::trading::Input;
-use crate::limits::{OFFER_CHECK_WAIT, SHORTLIST_CALLS};
+use crate::limits::{CANDLE_CALLS, OFFER_CHECK_WAIT, SHORTLIST_CALLS};
 use crate::{Call, Mail, Mailbox, fair};
 
 pub(super) async fn run(
@@ -26,6 +26,8 @@ pub(super) async fn run(
     let (mut callers, mut last_caller) = (BTreeMap::<u64, Call>::new(), 0);
     let (peers, mut calls) = (handle.peers(), JoinSet::new());
     let shortlists = fair::Tasks::new(SHORTLIST_CALLS);
+    // They have places of their own, so that no chart displaces a purchase.
+    let charts = fair::Tasks::new(CANDLE_CALLS);
     // Any other node refuses a call by dropping it.
     let for_provider = |callers: &mut BTreeMap<u64, Call>, caller| {
         callers.remove(&caller).filter(|_| handle.config().provider_key.is_some())
@@ -78,6 +80,11 @@ pub(super) async fn run(
                 Switched::Listings { caller, ids } => {
                     if let Some(call) = for_provider(&mut callers, caller) {
                         shortlists.spawn(call.origin, 1, market.clone().give_listings(call, ids));
+                    }
+                }
+                Switched::Candles { caller, question } => {
+                    if let Some(call) = for_provider(&mut callers, caller) {
+                        charts.spawn(call.origin, 1, market.clone().give_candles(call, question));
                     }
                 }
                 Switched::Deliver { caller, sealed, .. } => {

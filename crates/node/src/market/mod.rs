@@ -4,6 +4,7 @@
 
 mod exchange;
 mod orders;
+mod prices;
 mod proven_swaps;
 mod quotes;
 mod routes;
@@ -50,6 +51,7 @@ struct Shared {
     trading: mpsc::UnboundedSender<trading::Input>,
     trades: Mutex<trades::Cache>,
     swaps: proven_swaps::ProvenSwaps,
+    chartist: prices::Chartist,
     under_way: under_way::UnderWay,
     /// What a stopping node has not handed over.
     closed: tokio::sync::OnceCell<Vec<u64>>,
@@ -85,6 +87,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         trading,
         trades: Mutex::default(),
         swaps: Default::default(),
+        chartist: prices::Chartist::new(setup.disk()),
         under_way: Default::default(),
         closed: Default::default(),
         full_node: OnceLock::new(),
@@ -95,12 +98,14 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
     setup.private_routes(
         routes::routes()
             .merge(orders::routes().merge(unsigned::routes()))
-            .merge(quotes::routes())
+            .merge(quotes::routes().merge(prices::routes()))
             .layer(axum::middleware::from_fn(crate::wallet::add_preview_to_refusal))
             .with_state(market.clone()),
     );
     setup.spawn(exchange::run(market.clone(), mailbox, notes));
     setup.spawn(market.clone().spread(inbox));
+    setup.spawn(market.clone().keep_reading_prices());
+    setup.spawn(market.clone().keep_prices_saved());
     setup.spawn(trading::run(market.clone(), seed, inputs));
     Ok(market)
 }

@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use super::Market;
 use crate::{Call, blocking};
 
-type BundleSource = dyn Fn(BlockId) -> Option<Bundle> + Send + Sync;
+pub(super) type BundleSource = dyn Fn(BlockId) -> Option<Bundle> + Send + Sync;
 /// None if the provider can't tell that there are no swaps.
 type Proofs = Option<Arc<[(Id, SpendProof)]>>;
 
@@ -24,8 +24,14 @@ pub(super) struct ProvenSwaps {
     made: Mutex<Option<(BlockId, Proofs)>>,
 }
 
+impl ProvenSwaps {
+    pub fn source(&self) -> Option<&BundleSource> {
+        self.source.get().map(|source| &**source)
+    }
+}
+
 impl Market {
-    /// Lets this provider prove swaps. Its own history may lack their Merkle branches. `source` may block.
+    /// Lets this provider prove swaps and chart old ones. Its own history may lack them. `source` may block.
     pub fn read_bundles_with(&self, source: Box<BundleSource>) {
         self.0.swaps.source.get_or_init(|| source);
     }
@@ -52,7 +58,7 @@ impl Market {
     }
 
     fn prove_latest_swaps(&self) -> Proofs {
-        let (source, latest) = (self.0.swaps.source.get()?, self.latest_trades());
+        let (source, latest) = (self.0.swaps.source()?, self.latest_trades());
         let (mut proofs, mut room) = (Vec::new(), MAX_NOTE_BYTES);
         for trades in latest.trades.chunk_by(|a, b| a.block == b.block) {
             let (block, bundle) = (trades[0].block, source(trades[0].block)?);

@@ -17,6 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
+use super::trades::Place;
 use crate::api::{ApiError, with_key};
 use crate::blocking;
 use crate::limits::{
@@ -140,16 +141,29 @@ async fn trade(market: Market, side: Side, order: Order, key: Option<String>) ->
 struct Recent {
     /// 500 unless given, and at most 10,000.
     limit: Option<usize>,
+    /// The `next` of an earlier reply. It gets `reorganised` if its block has left the chain.
+    before: Option<String>,
 }
 
-/// The swaps in the last 1,440 blocks whose bundles this node holds.
+/// The swaps in the blocks that this node holds, newest first. One call reads at most 1,440 blocks.
 #[utoipa::path(get, path = "/v1/market/trades", tag = "market", params(Recent), security(("token" = [])),
     responses((status = OK, body = Trades), Refusal))]
 async fn trades(
     State(market): State<Market>,
     recent: Result<Query<Recent>, QueryRejection>,
 ) -> Reply<Trades> {
-    let limit = recent.map_err(bad_request)?.limit.unwrap_or(TRADES_PAGE).min(MAX_TRADES);
-    let read = move || market.0.purse.with_ledger(|ledger| market.recent_trades(ledger, limit));
-    Ok(Json(blocking(read).await))
+    let Query(Recent { limit, before }) = recent.map_err(bad_request)?;
+    let limit = limit.unwrap_or(TRADES_PAGE).min(MAX_TRADES);
+    let malformed = || bad_request("before must be the next of an earlier reply");
+    let before = before.map(|text| Place::parse(&text).ok_or_else(malformed)).transpose()?;
+    let read = move || {
+        market.0.purse.with_ledger(|ledger| {
+            let from = before.map_or(Some(Place::tip(ledger)), |it| it.is_on(ledger).then_some(it));
+            Some(market.trades(ledger, from?, limit))
+        })
+    };
+    let cause =
+        "that page's block is no longer on the chain, so start again from the newest trades";
+    let trades = blocking(read).await;
+    trades.map(Json).ok_or_else(|| ApiError::new(StatusCode::CONFLICT, "reorganised", cause))
 }

@@ -39,6 +39,11 @@ impl Replayed {
         Self { ledger: ledger.0, proven: hasher.finalize().into() }
     }
 
+    /// False if the block came by a proof of other marked transactions than these.
+    pub fn admits(&self, marked: impl IntoIterator<Item = Txid>) -> bool {
+        [Self::plain(self.ledger_hash()), Self::proven(self.ledger_hash(), marked)].contains(self)
+    }
+
     pub fn ledger_hash(&self) -> LedgerHash {
         LedgerHash(self.ledger)
     }

@@ -150,6 +150,12 @@ impl Runs {
         logged.filter_map(|logged| self.decode(id_of(&logged)))
     }
 
+    /// The first height of a logged run that has a block at this height. It reads no run.
+    pub(crate) fn first_over(&self, height: u32) -> Option<u32> {
+        let span = Span::of(height);
+        (height..span.next().first()).find_map(|last| self.log.get(last)).map(|_| span.first())
+    }
+
     /// The logged runs that have a block at this height.
     fn over(&self, height: u32) -> impl Iterator<Item = Run> {
         self.ending_in(height..Span::of(height).next().first())

@@ -397,6 +397,8 @@ impl Marketplace {
                     let none = is_provider.then(|| encode(&Vec::<Id>::new()));
                     commands.push((TURN_TIME, self.reply(caller, none)));
                 }
+                // No simulated trader looks at a chart.
+                Switched::Candles { caller, .. } => commands.push((0, self.reply(caller, None))),
                 Switched::Listings { caller, ids } => {
                     let listings = is_provider.then(|| encode(&self.gossip.listings(&ids)));
                     commands.push((TURN_TIME, self.reply(caller, listings)));
