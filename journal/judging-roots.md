@@ -1,7 +1,7 @@
 # Who judges a root, and what a monitor says of it
 
 A wallet that is far behind waits for every provider's root, since the slowest may be the only honest one. Something must end the wait for a liar, and never for an honest provider that anybody can reach.
-[The manual](../docs/operate/monitor.md#providers-indexes) has the rules. This replaces [hearings](hearings.md).
+[The manual](../docs/operate/monitor.md#providers-indexes) has the rules. This replaces [hearings](hearings.md). [The monitors' own root](monitors-root.md) has since replaced the word *lacking*, and the hand-over of a root that was given in private.
 
 ## What the plan had, and what was left out
 
@@ -46,5 +46,3 @@ At 12 s it brings 17,000 datagrams, which a monitor can answer, and no dials.
 
 - A monitor judges 4 roots of one provider at a time. A liar with accomplices that stall can keep those places filled, and have a root go unjudged for over two minutes. That only delays a total.
 - Relays don't pass on the buckets of merged tables, which would tell them bits of a wallet's keys. So beyond two eras, a provider that the wallet can't call keeps its say and the total stays unknown.
-- A liar can still show monitors one root, or none, and wallets another that it never opens. A node could send the monitors the statement that it waits on, but they would need a way to tell it from an honest provider's old root on a lost fork.
-- Without monitors, a provider that opens nothing holds a long search until the maintainer drops it.

@@ -57,8 +57,7 @@ The price is that a night still calls a provider, for about 40 KB. And a provide
 A dead provider looks like a slow honest one among liars, so its 45 s can't be shortened. A block needs nobody's word, though, and relays pass it on. In the wallet's tests a new outage now holds a total for 2 s after a block, and 3 s after a nap.
 [An earlier attempt](bugs/hidden-deposit-total-has-no-caveat.md#what-failed) had providers serve those blocks, for as long as the outage lasted.
 
-Gaps of over 16 blocks are never read whole. 0.6.0 read any number, up to 300 GB, because nothing else could tell a silent liar from an honest provider out of reach. Monitors now make that call.
-One case [escapes them](bugs/pruned-liar-holds-long-search.md). A timer would end it, and would also let liars hide a payment from a wallet that can't call its only honest provider, so there is none.
+At first no gap of over 16 blocks was read whole, and monitors ended those waits. That let liars hide a payment, and [another entry](monitors-root.md) has the cure.
 
 ## What failed
 

@@ -14,4 +14,4 @@ A provider returned after 500 blocks and rebuilt its index. Idle wallets each do
 
 **What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out.
 
-**Fix.** With [one search of tables](../search-by-tables.md), no gap of over 16 blocks is read whole. The total waits for the index, or until two monitors report that the root lacks those blocks.
+**Fix.** [The monitors' root](../monitors-root.md) ends the wait with no whole block. Without monitors the wallet reads on a ration, of which a build of four minutes costs 2 MB at most. A much slower build still has its blocks read.

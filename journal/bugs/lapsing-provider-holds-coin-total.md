@@ -1,7 +1,7 @@
 # lapsing-provider-holds-coin-total: A provider that keeps lapsing holds the base-coin total for minutes
 
-- **State:** open, on a network without monitors
-- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most`, `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_keeps_lapsing_gains_no_time_by_it`
 - **Found by:** a model that followed up leads
 
 A provider lacked its index, paused until it had just lapsed, and ran again for 8 s. The total stayed 118 blocks old for nearly all of 285 s.
@@ -16,6 +16,4 @@ In return, a search of under 425 blocks is read whole sooner beside a very slow 
 **What that left.** Past about 120 blocks the wait can be over 240 s, and at 500 it is six to seven minutes, so that [an honest rebuild costs no whole blocks](index-rebuild-sends-wallets-for-blocks.md).
 That bug's case allows no whole block of 500 within 241 s, so no one patience passes both at that size.
 
-**Fix.** With [one search of tables](../search-by-tables.md), two monitors report a root that has lacked some blocks for 45 s, and their word outlasts a lapse. That ends the wait at any length of gap, with no whole block.
-
-**Only with monitors.** The outside reproduction has none, and still fails. The fix also rests on the rule that reopened [rebuilding-provider-lets-liars-hide](rebuilding-provider-lets-liars-hide.md).
+**Fix.** [The monitors' root](../monitors-root.md) ends the wait at any length of gap, with no whole block. Without monitors the wallet reads the blocks, by a stopwatch that stands during a lapse.

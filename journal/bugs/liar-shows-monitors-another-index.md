@@ -1,6 +1,6 @@
 # liar-shows-monitors-another-index: A liar that shows monitors another index than wallets holds the base-coin total
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_gives_monitors_no_root_and_wallets_a_false_one_holds_no_total`, `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_tells_only_monitors_that_it_is_pruned_holds_no_total`
 - **Found by:** a model that gave [the search by tables](../search-by-tables.md) a second reading; no release had it
 
@@ -14,6 +14,4 @@ The monitors' page may show nothing wrong with it. Release 0.6.0 read the blocks
 
 **Cause.** Only monitors can end a long wait, and they judge what they were given, which need not be what the wallet waits for. The tests model the monitors, and no real provider has told these lies.
 
-**What is mended.** Monitors hand over a root's peaks, and up to 64 nodes at which it differs, so a liar can no longer open those for monitors alone.
-
-**Left to try.** A node could send monitors the statement that it waits for, so that they judge that one too. That needs a rule of freshness, or an honest provider's old root of a fork would get it reported.
+**Fix.** Monitors report [their own root](../monitors-root.md), which stands in for a provider that gives the wallet no root, or none that opens. What the liar has shown them no longer matters. Without monitors the wallet reads the blocks.

@@ -1,6 +1,6 @@
 # pruned-liar-holds-long-search: A liar that claims to be pruned holds a restore's base-coin total
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/figures/liars.rs::a_liar_that_claims_to_be_pruned_holds_no_restore_by_tables_that_nobody_else_has`
 - **Found by:** a model, while it designed [the search by tables](../search-by-tables.md)
 
@@ -18,5 +18,4 @@ No figure is wrong, the wallet signs, and `kestrel balance` names the provider. 
 | Providers rebuild the tables of each other's lowest peaks | It takes hours, and a liar moves its first block sooner |
 | The wallet takes such a table whole, by a bisection's steps from relays | A liar chooses seven tables of 180 MB |
 
-**Left to try.** A wallet could send its request through a monitor, which would pass the answer back or report the provider. The liar must then answer or be excused. The monitor would learn what that provider learns,
-and it needs a ration, lest callers make an honest provider look silent.
+**Fix.** The others' larger table is true if [two monitors have computed it](../monitors-root.md), so their root stands in for tables that only their signer can open. Without monitors the wallet reads the blocks.

@@ -14,4 +14,4 @@ A rescan downloaded 13.6 MB of a chain of 14.2 MB, while one honest provider reb
 
 **What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out.
 
-**Fix.** With [one search of tables](../search-by-tables.md), no gap of over 16 blocks is read whole. The total waits for the index, or until two monitors report that the root lacks those blocks.
+**Fix.** [The monitors' root](../monitors-root.md) ends the wait with no whole block. Without monitors the wallet reads on a ration, of which a build of four minutes costs 2 MB at most. A much slower build still has its blocks read.

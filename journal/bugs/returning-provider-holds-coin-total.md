@@ -1,7 +1,7 @@
 # returning-provider-holds-coin-total: One returning provider takes the base-coin total back, and holds it
 
-- **State:** open, on a network without monitors
-- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_returns_without_its_index_holds_no_total`, `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_returns_without_its_index_holds_no_total_for_long`
 - **Found by:** a model that followed up leads
 
 A provider returned after 1,100 blocks without its index. The total went back to where the wallet had left that provider, and stayed there.
@@ -10,6 +10,5 @@ A provider returned after 1,100 blocks without its index. The total went back to
 
 **What failed.** Going on without such a provider [let liars hide a payment](rebuilding-provider-lets-liars-hide.md), and was taken out. It seems that [no rule can bound both the time and the bytes](../hearings.md#why-no-rule-meets-the-aim).
 
-**Fix.** With [one search of tables](../search-by-tables.md), a provider that returns with the root that the wallet has searched vouches for its whole absence at once. One that returns without its index holds the total until two monitors report that, which takes 45 s from its return.
-
-**Only with monitors.** The outside reproduction has none, and still fails. The fix also rests on the rule that reopened [rebuilding-provider-lets-liars-hide](rebuilding-provider-lets-liars-hide.md).
+**Fix.** With [one search of tables](../search-by-tables.md), a provider that returns with the root that the wallet has searched vouches for its whole absence at once.
+One that returns without its index holds the total until [somebody has read those blocks](../monitors-root.md). With monitors that takes about 5 s. Without them the wallet begins after a minute, on a ration of bytes that doubles each minute, so 1,100 blocks of 0.3 MB would take twelve minutes or more.

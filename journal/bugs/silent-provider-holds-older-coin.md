@@ -17,4 +17,4 @@ An honest provider that is still indexing sends the same, so [no rule can bound 
 
 **Not tried.** Those blocks never change, so the network file could pin their parts' roots, signed like a release. Any one provider could then prove a whole search. That changes what providers sign for a release, and has not been built.
 
-**Fix.** With [one search of tables](../search-by-tables.md), the older blocks are the lower part of the same tree. Two monitors report a root that has lacked them for 45 s, or that does not open, and the provider then counts as unheard. No older block is read whole for it.
+**Fix.** With [one search of tables](../search-by-tables.md), the older blocks are the lower part of the same tree. [The monitors' own root](../monitors-root.md) stands in for one that lacks them or does not open, and the provider then counts as unheard. No older block is read whole for it.

@@ -30,7 +30,7 @@ pub use dispute::{Comparison, compare};
 pub use fingerprint::{Fingerprint, Hit};
 pub use index::{Index, Work};
 pub use lookup::{Lookup, Request};
-pub use name::{Missing, Name, Rooted, Source};
+pub use name::{Missing, Name, Source};
 pub use piece::{Damaged, MergeError, Piece, PieceId};
 pub use range::{OFFERED_BLOCKS, Range, SIZES};
 pub use sketch::Sketch;

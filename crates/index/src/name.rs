@@ -27,9 +27,6 @@ pub enum Name {
     Block(BlockId),
 }
 
-/// An object, with its name and a root that it lies under.
-pub type Rooted = (Root, Name, Bytes);
-
 /// Gives the objects that are at hand. Their bytes are checked again, and bad ones count as missing.
 pub trait Source: Fn(&Name) -> Option<Bytes> {}
 impl<T: Fn(&Name) -> Option<Bytes>> Source for T {}

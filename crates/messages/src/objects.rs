@@ -29,7 +29,7 @@ pub enum Route {
     Held,
     /// It does the same, and then fetches the rest, since the caller will ask again.
     Later,
-    /// The peer that first brought it the best header.
+    /// The peer that first brought it the best header. A node's own wallet says so to have no provider dialled.
     Header,
     /// That one, or the peer that first brought it the root.
     Signer,
@@ -135,6 +135,11 @@ pub(crate) fn usual_bytes(name: &Name) -> usize {
 /// Whether the whole fleet may need it while the best header is at this height.
 pub(crate) fn is_new(name: &Name, target: u32) -> bool {
     matches!(name, Name::Peaks(_)) || name.heights().end().saturating_add(NEW_BLOCKS) > target
+}
+
+/// Whether it is a whole block that only a long gap, or the odd hit, can need.
+pub(crate) fn is_old_block(name: &Name, target: u32) -> bool {
+    matches!(name, Name::Block(_)) && !is_new(name, target)
 }
 
 pub(crate) fn table_height(name: &Name) -> Option<u32> {

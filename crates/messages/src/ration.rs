@@ -3,6 +3,7 @@
 use kestrel_index::Name;
 
 use crate::limits::{INDEX_RATE, NEW_BLOCKS, WAITING_BULK, WAITING_LIGHT};
+use crate::objects::is_old_block;
 use crate::query::Query;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,7 +14,7 @@ pub enum Kind {
     Members,
     /// Visitors' calls for peaks, nodes and steps. A provider keeps its say by answering those.
     Steps,
-    /// Visitors' calls for whole blocks.
+    /// Visitors' calls for whole blocks, and members' for old ones.
     Blocks,
     /// All other calls of visitors. They get what the three above leave.
     Visitors,
@@ -59,7 +60,10 @@ impl Kind {
             _ => return None,
         };
         let has_tables_up_to = |most| !has_block && tables.is_some_and(|tables| tables <= most);
+        let is_for_old_block = matches!(query, Query::Objects(wanted)
+            if wanted.names.iter().any(|it| is_old_block(it, wanted.root.block.height)));
         Some(match is_member {
+            _ if is_for_old_block => Self::Blocks,
             true if has_tables_up_to(NEW_BLOCKS as usize) => Self::Urgent,
             true => Self::Members,
             // A bisection may end with one block's table.

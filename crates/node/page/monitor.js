@@ -35,13 +35,15 @@ function row({ name, standing, tip, outage, outage_s, index, version, delay_ms, 
 }
 
 /** @param {Monitored} seen */
-function view({ listed, online, target, providers }) {
+function view({ listed, online, target, indexed, providers }) {
   const sick = providers.filter((provider) => provider.drop_command);
   return [
     h("h1", {}, "Kestrel monitor"),
     !listed && note("The roster does not list this monitor, so no node asks it."),
     !online &&
       note("Half of the providers or more do not answer. This monitor’s own line may be down."),
+    (indexed?.height ?? -Infinity) < target.height - 2 &&
+      note("This monitor is still indexing the chain, so wallets cannot use its root yet."),
     card(
       "Providers",
       `Best block ${target.height}`,

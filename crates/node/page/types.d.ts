@@ -365,6 +365,7 @@ interface Monitored {
   listed: boolean;
   online: boolean;
   target: Block;
+  indexed: Block | null;
   providers: MonitoredProvider[];
 }
 

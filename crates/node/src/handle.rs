@@ -348,8 +348,9 @@ impl Handle {
         let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;
     }
 
-    pub(crate) async fn give_opened(&self, objects: Vec<kestrel_index::Rooted>) {
-        let _ = self.0.requests.send(Request::Command(Command::Opened(objects))).await;
+    /// Gives a monitor's machine the root that it reports.
+    pub async fn indexed(&self, root: kestrel_index::Root) {
+        let _ = self.0.requests.send(Request::Command(Command::Indexed(root))).await;
     }
 
     pub(crate) async fn report_findings(&self, findings: kestrel_protocol::Findings) {

@@ -238,6 +238,12 @@ fn register_observations(registry: &mut Registry, report: &Report) {
     }
     let online = ConstGauge::new(i64::from(observed.is_online));
     registry.register("monitor_online", "1 while most of the roster answer", online);
+    let indexed = ConstGauge::new(observed.root.map_or(0, |root| i64::from(root.block.height)));
+    registry.register(
+        "monitor_index_height",
+        "The last block of its index, or 0 until that is whole",
+        indexed,
+    );
     registry.register("provider_outage_seconds", "How long each symptom has lasted", outage);
     registry.register("provider_index_fault", "1 while its index has that fault", index);
     registry.register("provider_version", "1 for the release that it says it runs", version);

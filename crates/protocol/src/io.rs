@@ -257,8 +257,8 @@ pub enum Command {
     Annex { block: BlockId, annex: Annex },
     /// Replaces the last ones. A new roster voids them.
     Findings(crate::Findings),
-    /// Gives a monitor the peaks and nodes that it has of the providers' newest roots, in place of the last ones.
-    Opened(Vec<kestrel_index::Rooted>),
+    /// The root of a monitor's own index, which it reports from now on. A new roster voids it.
+    Indexed(kestrel_index::Root),
 }
 
 #[derive(Clone, Debug)]

@@ -265,9 +265,6 @@ pub(crate) const REPLAY_TAKES: Duration = secs(2);
 pub const ANNEX_TAKES: Duration = ms(150);
 /// The roots of each provider that a node keeps. A relay fetches only what lies under one of those.
 pub const KEPT_ROOTS: usize = 8;
-/// The objects that a node takes from a monitor for one root, and the bytes of each.
-pub(crate) const SUPPLIED_OBJECTS: usize = 64;
-pub(crate) const SUPPLIED_OBJECT_BYTES: usize = 20_000;
 /// A node ignores a root that is more blocks than this above its best header.
 pub const MAX_ROOT_LEAD: u32 = 10_000_000;
 /// The least and the most time between two questions to the monitors, while a wallet waits for a root.

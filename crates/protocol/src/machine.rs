@@ -320,7 +320,7 @@ impl Machine {
         let mut frontier =
             self.annexes.frontier(&self.peers, &self.target, self.check.shown(), self.turns());
         (0..).zip(&mut frontier.annexes).for_each(|(id, it)| self.inquiry.describe(id, it));
-        frontier.supplied_objects = self.inquiry.objects.clone();
+        frontier.monitors_root = self.inquiry.root;
         frontier
     }
 
@@ -540,7 +540,7 @@ impl Machine {
                 self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
                 self.alarms.review.ring();
             }
-            Command::Opened(objects) => self.inquiry.objects = objects,
+            Command::Indexed(root) => self.monitor.iter_mut().for_each(|it| it.root = Some(root)),
             Command::Findings(findings) => self.on_findings(findings),
             Command::HearProvider => self.check.want_contact(self.out.now),
             Command::AcceptClock => {

@@ -24,7 +24,7 @@ use kestrel_node::{Config, Error, Hooks, Node};
 
 pub use base::{BaseNode, Submitted, Unready};
 pub use check::{Finding, Grade, check};
-pub use index::{IndexError, OfflineIndex};
+pub use index::{IndexError, OfflineIndex, attach_monitors_index};
 pub use proving::{least_prover_memory, usual_prover_memory};
 pub use rpc::{Login, Rpc, RpcError};
 
@@ -51,7 +51,8 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
     })
 }
 
-/// Starts a monitor. It needs `config.listen`. With `rpc`, it passes that full node's headers on.
+/// Starts a monitor. It needs `config.listen`. With `rpc`, it indexes that full node's blocks and passes its
+/// headers on.
 pub fn start_monitor(
     mut config: Config,
     key: SigningKey,
@@ -68,7 +69,9 @@ pub fn start_monitor(
     }
     config.monitor_key = Some(key);
     Node::start_with(config, hooks, |setup| {
-        rpc.into_iter().for_each(|rpc| _ = source::attach(setup, BaseNode::new(rpc)));
+        let base = rpc.map(BaseNode::new);
+        base.iter().for_each(|base| _ = source::attach(setup, base.clone()));
+        attach_monitors_index(setup, base);
         Ok(())
     })
 }

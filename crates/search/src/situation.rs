@@ -23,6 +23,8 @@ pub struct Situation {
     pub providers: Vec<Provider>,
     /// The root that the node's release pins.
     pub pin: Option<Root>,
+    /// A root that two monitors have each computed from the blocks themselves.
+    pub monitors_root: Option<Root>,
 }
 
 /// What the search reads of a row in the table of providers.
@@ -47,8 +49,6 @@ pub struct Provider {
     pub is_pruned: bool,
     /// Monitors say that its root is false, or has long been unopened.
     pub is_unproved: bool,
-    /// Monitors say that its roots have long lacked some blocks.
-    pub is_lacking: bool,
     /// The node has evidence that one of its roots is false.
     pub is_convicted: bool,
 }

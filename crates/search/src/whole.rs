@@ -12,16 +12,29 @@ pub type Witnesses = BTreeMap<ProviderKey, Say>;
 pub enum Say {
     /// The node hears it. If it has returned, it must make up the blocks that were whole without it.
     All,
+    /// The same, but the monitors' root has been searched in its place up to this height.
+    Above(u32),
     /// It may be back at any moment, and holds up only blocks that are not whole yet.
     New,
     /// The same, for a provider that has no blocks above this height.
     NewUpTo(u32),
 }
 
+impl Say {
+    /// Whether the figures go back to a provider that has missed blocks.
+    pub(crate) fn reaches_back(self) -> bool {
+        matches!(self, Self::All | Self::Above(_))
+    }
+}
+
 /// The highest block that a witness lets be whole, if it has `vouched` up to some height, and the blocks up to
 /// `before` were whole. A block that the wallet has `read` itself needs nobody's word.
 pub(crate) fn allowed(say: Say, vouched: u32, before: u32, read: &BTreeSet<u32>) -> u32 {
-    let from = if say == Say::All { vouched } else { vouched.max(before) };
+    let from = vouched.max(match say {
+        Say::All => 0,
+        Say::Above(verified) => verified,
+        Say::New | Say::NewUpTo(_) => before,
+    });
     let reach = (from + 1..).take_while(|it| read.contains(it)).last().unwrap_or(from);
     match say {
         Say::NewUpTo(last) if reach >= last => u32::MAX,
@@ -40,6 +53,8 @@ mod tests {
             (Say::All, 10, 10),
             (Say::All, 20, 22),
             (Say::All, 23, 24),
+            (Say::Above(15), 10, 15),
+            (Say::Above(20), 10, 22),
             (Say::New, 10, 22),
             (Say::New, 30, 30),
             (Say::NewUpTo(25), 10, 22),

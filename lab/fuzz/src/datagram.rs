@@ -38,7 +38,8 @@ fn words() -> [Word; 2] {
     let claim = Honest { tip, now: now(Duration::ZERO) }.statement(0, None).claim;
     let (block, outages) = (claim.block, vec![Outage::default()]);
     let report = OutageReport {
-        indexes: Default::default(),
+        unproved: Default::default(),
+        root: claim.root(),
         nonce: [0; 16],
         outages,
         least_work: 1,

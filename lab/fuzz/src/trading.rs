@@ -128,6 +128,7 @@ fn search(from: u32, mut answer: impl FnMut(&Query) -> Option<Answer>) -> Wallet
         let roots = HOST.0.root(1, tip).into_iter().collect();
         let situation = Situation {
             pin: None,
+            monitors_root: None,
             now,
             attended_at: now,
             online_since: Duration::ZERO,

@@ -36,6 +36,9 @@ pub struct Launch {
     pub provider: Option<ProviderLaunch>,
     #[serde(default)]
     pub monitor_key: Option<[u8; 32]>,
+    /// From where a monitor takes the blocks for its index. It follows no headers of that full node's.
+    #[serde(default)]
+    pub monitors_blocks: Option<SocketAddr>,
     /// Whether to track unsynced writes, so that [`Order::LosePower`] can drop them.
     pub fragile_disk: bool,
     pub conditions: Conditions,

@@ -122,6 +122,8 @@ impl Role {
                 Host::Monitor(_) => Some(product::monitor_key(stage.seed, host).to_bytes()),
                 Host::Node(_) | Host::Provider(_) => None,
             },
+            monitors_blocks: matches!(host, Host::Monitor(_))
+                .then(|| stage.layout.full_node_address(miners.followed_by(0))),
             fragile_disk: false,
             conditions: Conditions {
                 speed,

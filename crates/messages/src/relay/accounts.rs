@@ -17,6 +17,8 @@ pub(super) enum Account {
     /// What it fetches of older blocks for one origin, and for all together.
     Caller(u64),
     Callers,
+    /// Whole blocks count apart from that, since one provider can make every wallet want them.
+    OldBlocks,
 }
 
 impl Account {
@@ -25,7 +27,7 @@ impl Account {
             Self::Upload(_) => CALLER_UPLOAD,
             Self::Signer(_) | Self::Blocks(_) => SIGNER_FETCHES,
             Self::Caller(_) => CALLER_FETCHES,
-            Self::Callers => OLD_FETCHES,
+            Self::Callers | Self::OldBlocks => OLD_FETCHES,
         }
     }
 }

@@ -18,10 +18,16 @@ pub(super) struct Cache {
     uses: BTreeMap<u64, Name>,
     last_use: u64,
     bytes: usize,
+    /// Those of them that whole blocks take.
+    block_bytes: usize,
 }
 
 fn weight(object: &Checked) -> usize {
     ENTRY_BYTES + object.bytes.len() + size_of_val(&*object.links)
+}
+
+fn is_block(name: &Name) -> bool {
+    matches!(name, Name::Block(_))
 }
 
 impl Cache {
@@ -42,6 +48,7 @@ impl Cache {
             // A slice would keep the whole reply that it came in.
             object.bytes = Bytes::copy_from_slice(&object.bytes);
             self.bytes += weight(&object);
+            self.block_bytes += if is_block(&name) { weight(&object) } else { 0 };
             self.last_use += 1;
             self.held.insert(name, (object, self.last_use));
             self.uses.insert(self.last_use, name);
@@ -52,13 +59,18 @@ impl Cache {
         self.last_use + 1
     }
 
-    /// It keeps all objects from the use `kept_from` on.
+    /// It keeps all objects from the use `kept_from` on. Whole blocks go first while they take over half of the
+    /// room, or wallets that read a long gap would drive out the tables that all others need.
     pub fn shrink_to(&mut self, bytes: usize, kept_from: u64) {
-        while self.bytes > bytes
-            && let Some(oldest) = self.uses.first_entry().filter(|it| *it.key() < kept_from)
-        {
-            let name = oldest.remove();
-            self.bytes -= self.held.remove(&name).map_or(0, |(object, _)| weight(&object));
+        while self.bytes > bytes {
+            let mut older = self.uses.range(..kept_from).map(|(used, name)| (*used, *name));
+            let block =
+                (2 * self.block_bytes > bytes).then(|| older.clone().find(|it| is_block(&it.1)));
+            let Some((used, name)) = block.flatten().or(older.next()) else { return };
+            self.uses.remove(&used);
+            let freed = self.held.remove(&name).map_or(0, |(object, _)| weight(&object));
+            self.bytes -= freed;
+            self.block_bytes -= if is_block(&name) { freed } else { 0 };
         }
     }
 }

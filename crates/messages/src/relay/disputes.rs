@@ -22,7 +22,8 @@ pub struct Findings {
     pub convicted: Vec<ProviderKey>,
     /// These are convicted, or have owed a root's opening for [`PROOF_TIME`].
     pub unproved: Vec<ProviderKey>,
-    /// The roots of these have for as long lacked blocks that another provider's has.
+    /// The roots of these have for as long lacked blocks that another provider's has. That is only for the maintainer
+    /// to see, since an honest provider's do while it builds its index.
     pub lacking: Vec<ProviderKey>,
 }
 
@@ -171,10 +172,7 @@ impl Disputes {
             // A root that began lower would have peaks with which no other can be compared.
             (provider.is_pruned || newest.first == situation.floor).then_some(newest.block.height)
         };
-        let reaches = Vec::from_iter(situation.providers.iter().filter_map(reach));
-        // While most are building their indexes, a minority of liars may be all that has the blocks.
-        let is_usual = reaches.len() * 2 > situation.providers.len();
-        let furthest = reaches.into_iter().max().filter(|_| is_usual);
+        let furthest = situation.providers.iter().filter_map(reach).max();
         for provider in judged {
             let docket = self.dockets.entry(provider.key).or_default();
             docket.lacks.take_if(|(_, height)| reach(provider) >= furthest.min(Some(*height)));

@@ -38,12 +38,14 @@ impl Claimant {
 
 pub(super) type Key = (Name, Root, Claimant);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Demand {
     /// Who pays for the bytes.
     pub payers: Vec<Account>,
     /// For peaks: the tables that should come with them.
     pub tables_from: Option<u32>,
+    /// If not, only lasting peers are asked while there are any. A provider then hears from its members alone.
+    pub may_dial: bool,
 }
 
 pub(super) type Demands = BTreeMap<Key, Demand>;
@@ -189,6 +191,7 @@ impl Fetcher {
                 claimant,
                 situation,
                 lacking: lacking[&root],
+                may_dial: demand.may_dial || situation.sources.is_empty(),
                 is_monitor: self.is_monitor,
             };
             let stripe = batches.len().saturating_sub(usize::from(
@@ -273,7 +276,8 @@ impl Fetcher {
         let mut peers = peers.filter(|&(to, route)| {
             is_unasked(&to) && !self.has_asked(to, route, turn) && self.may_ask(to, turn, first_new)
         });
-        let (peer, signer) = (peers.next(), self.signers(turn).into_iter().find(is_unasked));
+        let signer = self.signers(turn).into_iter().find(|to| turn.may_dial && is_unasked(to));
+        let peer = peers.next();
         let has_tried_enough = turn.is_monitor || fetch.asked.len() >= RELAY_TRIES;
         let signers_at = match signer {
             Some(signer) if now >= signers_at && (has_tried_enough || peer.is_none()) => {
@@ -388,6 +392,7 @@ struct Turn<'a> {
     situation: &'a Situation,
     /// About the bytes that the node lacks under this root, which share its line.
     lacking: usize,
+    may_dial: bool,
     is_monitor: bool,
 }
 
@@ -449,12 +454,16 @@ impl Turn<'_> {
     /// One signer is not enough, since it may be one that answers nobody. The node's own wallet may know a root
     /// from elsewhere, and then any provider may have the object.
     fn signers(&self, random: u64) -> Vec<Recipient> {
-        let mut keys = Vec::from_iter(self.situation.signers(self.root));
-        if keys.is_empty() {
-            keys.extend(self.situation.providers.iter().map(|it| it.key));
-        }
-        let turn = random as usize % keys.len().max(1);
-        keys.rotate_left(turn);
-        keys.into_iter().map(Recipient::Provider).collect()
+        let signers = Vec::from_iter(self.situation.signers(self.root));
+        let all = self.situation.providers.iter().map(|it| it.key);
+        let mut others = Vec::from_iter(all.filter(|key| !signers.contains(key)));
+        // The only honest provider has a block even before it has indexed it.
+        others.retain(|_| signers.is_empty() || matches!(self.name, Name::Block(_)));
+        let keys = [signers, others].into_iter().flat_map(|mut keys| {
+            let turn = random as usize % keys.len().max(1);
+            keys.rotate_left(turn);
+            keys
+        });
+        keys.map(Recipient::Provider).collect()
     }
 }

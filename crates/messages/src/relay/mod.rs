@@ -11,7 +11,7 @@ mod fetcher;
 mod situation;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_index::{Name, Root};
@@ -24,10 +24,10 @@ use self::fetcher::{Claimant, Demand, Demands, Fetcher, Open};
 pub use self::situation::{Signed, Signer, Situation};
 use crate::ProviderKey;
 use crate::limits::{
-    LEAF_CACHE_BYTES, LEAST_FETCH_BYTES, MAX_WANTED_NAMES, NEW_BLOCKS, OWN_CALL_TIME,
-    RELAY_CACHE_BYTES, RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, UNSIGNED_CALL_TIME,
+    LEAF_CACHE_BYTES, LEAST_FETCH_BYTES, NEW_BLOCKS, OWN_CALL_TIME, RELAY_CACHE_BYTES,
+    RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, UNSIGNED_CALL_TIME,
 };
-use crate::objects::{Checked, Gathered, Route, Wanted, is_new, table_height};
+use crate::objects::{Checked, Gathered, Route, Wanted, is_new, is_old_block, table_height};
 use crate::query::{Answer, Query, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,8 +48,6 @@ pub enum Action {
     Ask(Request),
     /// They have changed, or the roster has.
     Found(Findings),
-    /// A monitor has other peaks and nodes of the providers' newest roots to hand over than before.
-    Opened(Vec<kestrel_index::Rooted>),
 }
 
 struct Call {
@@ -69,8 +67,6 @@ pub struct Relaying {
     fetcher: Fetcher,
     accounts: Accounts,
     disputes: Disputes,
-    /// What was in the last [`Action::Opened`].
-    opened: Vec<(Root, Name)>,
     replies: Vec<Action>,
     deadline: Option<Duration>,
 }
@@ -141,13 +137,6 @@ impl Relaying {
     pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
         let (mut demands, mut deadlines) = (Demands::new(), Vec::new());
         self.accounts.forget_paid(situation.now);
-        for (_, name, bytes) in &situation.supplied_objects {
-            if self.cache.get(name).is_none()
-                && let Some(object) = Checked::new(name, bytes.clone())
-            {
-                self.cache.keep(*name, object);
-            }
-        }
         let mut calls = std::mem::take(&mut self.calls);
         calls.sort_by_key(|call| call.caller == Caller::Own);
         // What the node is working with itself must stay, or it would fetch the same objects for ever.
@@ -169,11 +158,9 @@ impl Relaying {
             .disputes
             .review(situation, &|name: &Name| Some(cache.borrow_mut().get(name)?.bytes));
         for (root, name) in review.needs {
-            let demand = Demand { payers: Vec::new(), tables_from: None };
-            demands.entry((name, root, Claimant::Own)).or_insert(demand);
+            demands.entry((name, root, Claimant::Own)).or_default().may_dial = true;
         }
         actions.extend(review.findings.map(Action::Found));
-        actions.extend(self.newly_opened(situation).map(Action::Opened));
         actions.extend(self.fetcher.poll(&demands, situation).into_iter().map(Action::Ask));
         self.deadline =
             deadlines.into_iter().chain(self.fetcher.deadline()).chain(review.deadline).min();
@@ -184,25 +171,6 @@ impl Relaying {
         };
         self.cache.shrink_to(room, own_from);
         actions
-    }
-
-    fn newly_opened(&mut self, situation: &Situation) -> Option<Vec<kestrel_index::Rooted>> {
-        self.disputes.is_monitor().then_some(())?;
-        let newest = situation.providers.iter().filter_map(|it| Some(it.roots.first()?.root));
-        let mut opened = Vec::new();
-        // It has the nodes at which a root differs from another, which only that root's signer can give.
-        for root in BTreeSet::from_iter(newest) {
-            let (mut names, end) =
-                (VecDeque::from([Name::Peaks(root)]), opened.len() + MAX_WANTED_NAMES);
-            while let Some(name) = names.pop_front().filter(|_| opened.len() < end) {
-                let Some(Checked { bytes, links }) = self.cache.get(&name) else { continue };
-                names.extend(links.iter().filter(|it| matches!(it, Name::Node(_))));
-                opened.push((root, name, bytes));
-            }
-        }
-        let before =
-            std::mem::replace(&mut self.opened, opened.iter().map(|it| (it.0, it.1)).collect());
-        (before != self.opened).then_some(opened)
     }
 
     /// Every poll goes through all the calls that wait, so they must be few. The origin with the most gives way.
@@ -270,8 +238,12 @@ impl Relaying {
             };
             if !self.fetcher.has_failed((name, root, claimant), now) {
                 let tables_from = self.tables_to_prefetch(&name, wanted);
-                let demand =
-                    demands.entry((name, root, claimant)).or_insert(Demand { payers, tables_from });
+                let new = Demand { payers, ..Demand::default() };
+                let demand = demands.entry((name, root, claimant)).or_insert(new);
+                demand.may_dial |= match caller {
+                    Caller::Own => wanted.route == Route::Signer,
+                    Caller::Peer(_) => !is_old_block(&name, situation.target),
+                };
                 demand.tables_from = demand.tables_from.into_iter().chain(tables_from).min();
                 waits = true;
             }
@@ -304,11 +276,13 @@ impl Relaying {
         situation: &Situation,
     ) -> Option<Vec<Account>> {
         let has_credit = |account: &Account| self.accounts.has_credit(*account, situation.now);
-        let of_signer =
-            if matches!(name, Name::Block(_)) { Account::Blocks } else { Account::Signer };
+        let (of_signer, of_callers): (fn(_) -> _, _) = match name {
+            Name::Block(_) => (Account::Blocks, Account::OldBlocks),
+            _ => (Account::Signer, Account::Callers),
+        };
         match is_new(name, situation.target) {
             true => Some(vec![situation.signers(root).map(of_signer).find(has_credit)?]),
-            false => Some(vec![Account::Caller(origin), Account::Callers])
+            false => Some(vec![Account::Caller(origin), of_callers])
                 .filter(|payers| payers.iter().all(has_credit)),
         }
     }

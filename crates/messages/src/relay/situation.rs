@@ -30,8 +30,6 @@ pub struct Situation {
     pub expects_relay: bool,
     /// When it may visit a provider for what those peers don't give.
     pub turns: Turns,
-    /// Peaks and nodes that monitors have handed over.
-    pub supplied_objects: Vec<kestrel_index::Rooted>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -176,3 +176,42 @@ fn a_liar_whose_ever_new_roots_name_a_true_table_cannot_keep_a_relay_from_fetchi
     let (objects, at) = net.finish(call.unwrap());
     assert!(objects.len() == 1 && at < 5 * SECOND, "{at:?}");
 }
+
+#[test]
+fn wallets_that_read_a_long_gap_reach_a_provider_only_through_its_member() {
+    for conduct in [Conduct::Honest, Conduct::Refuses] {
+        let mut net = Net::new(blocks(40, 20), 2);
+        let member = net.add_relay([to_provider(0)]);
+        let relay = net.add_relay([to_relay(member)]);
+        net.ask(relay, Own, Wanted::peaks(net.root(0)).with_tables_from(0));
+        let before = net.providers[0].calls;
+        net.nodes[member].conduct = conduct;
+        let wanted = Wanted { route: Route::Header, ..whole_block(&net, 3) };
+        let leaves = [(); 20].map(|()| net.add_leaf([to_relay(relay)]));
+        let calls = leaves.map(|leaf| net.begin(leaf, Own, wanted.clone()));
+        let served: usize = calls.into_iter().map(|call| net.finish(call).0.len()).sum();
+        let calls = net.providers[0].calls - before + net.providers[1].calls;
+        assert_eq!((served, calls), if conduct == Conduct::Honest { (20, 1) } else { (0, 0) });
+    }
+}
+
+#[test]
+fn wallets_that_read_a_long_gap_leave_a_relay_its_tables_and_its_budget_for_more() {
+    let mut net = large_blocks(420);
+    let (relay, root) = (net.add_relay([to_provider(0)]), net.root(0));
+    let tables = net.tables(0, 0);
+    let [held, other] = [0, 1].map(|at| Wanted::new(root, vec![tables[at]]));
+    assert_eq!(net.ask(relay, Peer(100), held.clone()).0, 1);
+    (0..400).for_each(|it| _ = net.ask(relay, Peer(u64::from(it) % 50), whole_block(&net, it)));
+    assert_eq!(net.ask(relay, Peer(101), Wanted { route: Route::Held, ..held }).0, 1);
+    assert_eq!(net.ask(relay, Peer(101), other).0, 1);
+}
+
+#[test]
+fn a_block_that_a_roots_signers_withhold_is_asked_of_the_other_providers() {
+    let mut net = Net::new(blocks(5, 20), 2);
+    net.providers[0].withholds = Some(|name| matches!(name, Name::Block(_)));
+    net.providers[1].roots.clear();
+    let leaf = net.add_leaf([]);
+    assert_eq!(net.ask(leaf, Own, whole_block(&net, 4)).0, 1);
+}

@@ -4,7 +4,6 @@ use bitcoin::consensus::serialize;
 use kestrel_index::{BlockTable, Index, Name, Piece};
 use kestrel_messages::ProviderKey;
 use kestrel_messages::limits::{CHARGE_TIME, CONVICTION_BLOCKS};
-use kestrel_messages::relay::Caller::Own;
 
 use crate::net::{Conduct, Net, Provider, SECOND, blocks, to_provider, to_relay};
 
@@ -143,19 +142,6 @@ fn a_provider_whose_root_lacks_new_or_old_blocks_is_lacking_but_not_one_that_alw
 }
 
 #[test]
-fn nobody_is_lacking_while_most_providers_build_their_indexes() {
-    let (mut net, monitor) = watched(100);
-    net.sign(0, 99);
-    for builder in [1, 2] {
-        let partial = net.providers[builder].index.root(30, net.block(99)).unwrap();
-        net.providers[builder].roots = vec![partial];
-    }
-    assert_eq!(lacking_after(&mut net, monitor, 100), [0; 0]);
-    net.sign(1, 99);
-    assert_eq!(lacking_after(&mut net, monitor, 46), [2]);
-}
-
-#[test]
 fn relays_that_lie_to_a_monitor_make_no_honest_provider_unproved() {
     for (liars, conduct) in [(1, Conduct::Refuses), (1, Conduct::Silent), (13, Conduct::Silent)] {
         let mut net = Net::new(blocks(2_000, 5), 14);
@@ -208,18 +194,4 @@ fn sign_ever_new_lies(liars: usize, delay: std::time::Duration) {
         let unproved = numbers(&net.nodes[monitor].findings.unproved);
         assert!(!unproved.contains(&(liars as u8)), "after {:?}", net.now);
     }
-}
-
-#[test]
-fn a_root_that_is_opened_only_to_a_monitor_is_opened_by_the_peaks_that_the_monitor_hands_over() {
-    let (mut net, monitor) = watched(40);
-    let own = net.providers[2].index.root(1, net.block(39)).unwrap();
-    (net.providers[2].roots, net.providers[2].only_caller) = (vec![own], Some(monitor));
-    (0..2).for_each(|it| net.providers[it].withholds = Some(|it| *it.heights().start() == 1));
-    let (leaf, wanted) = (net.add_leaf([]), kestrel_messages::Wanted::peaks(own));
-    assert_eq!(net.ask(leaf, Own, wanted.clone()).0, 0);
-    net.nodes[leaf].supplied = net.nodes[monitor].opened.clone();
-    assert_eq!(net.ask(leaf, Own, wanted).0, 1);
-    // The comparison has needed the node of the first span, so the monitor hands that over too.
-    assert!(net.nodes[monitor].opened.iter().any(|(_, name, _)| matches!(name, Name::Node(_))));
 }

@@ -88,8 +88,6 @@ pub struct Node {
     pub requests: Vec<(Recipient, Wanted)>,
     pub bytes_taken: usize,
     pub findings: Findings,
-    pub opened: Vec<kestrel_index::Rooted>,
-    pub supplied: Vec<kestrel_index::Rooted>,
     callers: BTreeMap<u64, (Option<usize>, u64)>,
 }
 
@@ -332,13 +330,11 @@ impl Net {
             is_first_upstream: node.is_first_upstream,
             expects_relay: node.expects_relay,
             turns: node.turns,
-            supplied_objects: node.supplied.clone(),
         };
         for action in self.nodes[id].relaying.poll(&situation) {
             let node = &mut self.nodes[id];
             match action {
                 Action::Found(findings) => node.findings = findings,
-                Action::Opened(objects) => node.opened = objects,
                 Action::Ask(request) => {
                     let Some(Query::Objects(wanted)) =
                         query::decode(&query::encode(&request.query))

@@ -21,6 +21,9 @@ pub struct MonitorReply {
     pub online: bool,
     /// The best undisputed block that it knows of.
     pub target: Block,
+    /// The last block of its own index. Null until that is whole, and until then it ends no wait for a provider
+    /// that lacks blocks.
+    pub indexed: Option<Block>,
     /// In the roster's order.
     pub providers: Vec<MonitoredProvider>,
 }
@@ -79,6 +82,7 @@ async fn monitor(State(handle): State<Handle>) -> Result<Json<MonitorReply>, Api
         listed: report.roster.monitors.iter().any(|monitor| monitor.key == key.into()),
         online: observed.is_online,
         target: handle.view().target.into(),
+        indexed: observed.root.map(|root| root.block.into()),
         providers: rows
             .map(|((listed, row), seen)| entry(listed, &row, seen, observed.indexes))
             .collect(),

@@ -83,7 +83,6 @@ pub(super) async fn serve(
                     Action::Found(found) => {
                         handle.report_findings(findings(&found, &keys_of(&handle.roster()))).await
                     }
-                    Action::Opened(objects) => handle.give_opened(objects).await,
                     Action::Ask(request) => {
                         let purse = purse.clone();
                         requests.spawn(async move { (request.id, purse.send(request).await) });

@@ -83,7 +83,7 @@ async fn await_providers(purse: &Purse, changes: &mut watch::Receiver<()>, seen:
 /// Whether each provider stands as it did, and has at most moved on to a root that another had signed.
 fn only_repeat_roots(now: &[Provider], seen: &[Provider]) -> bool {
     let standing = |it: &Provider| {
-        let index = (it.roots.is_empty(), it.is_unproved, it.is_lacking, it.is_convicted);
+        let index = (it.roots.is_empty(), it.is_unproved, it.is_convicted);
         (it.key, it.is_blamed, it.presence, it.stuck_at, index)
     };
     let is_seen = |root| seen.iter().any(|earlier| earlier.roots.contains(root));

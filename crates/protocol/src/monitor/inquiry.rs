@@ -2,20 +2,24 @@
 //!
 //! It asks only while its wallet waits for some provider's root, and now and then while it relies on an answer.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use kestrel_index::{Name, Root};
+use kestrel_index::Root;
 use kestrel_poll::Turns;
 
-use super::{IndexFaults, MonitorId, MonitorMessage};
-use crate::limits::{
-    INQUIRY_PAUSES, INQUIRY_RENEWAL, MAX_MONITORS, MONITORS_NEEDED, SILENCE, SUPPLIED_OBJECT_BYTES,
-    SUPPLIED_OBJECTS, UNPROVED_FOR,
-};
+use super::{MonitorId, OutageReport};
+use crate::limits::{INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, UNPROVED_FOR};
 use crate::timing::Alarm;
-use crate::{Annexed, Event, Machine, ProviderId, ProviderSet, Statement};
+use crate::{Annexed, Event, Machine, ProviderId, ProviderSet};
+
+/// What a monitor has found wrong with providers' indexes for 45 s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IndexFaults {
+    /// These have not opened a root, or have signed a false one.
+    pub unproved: ProviderSet,
+    /// Their roots lack new or old blocks. An honest provider's do while it builds its index, so no node is told.
+    pub lacking: ProviderSet,
+}
 
 /// What the node's own services have found of providers' roots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +35,8 @@ pub struct Findings {
 struct Report {
     monitor: MonitorId,
     asked_at: Duration,
-    faults: IndexFaults,
+    unproved: ProviderSet,
+    root: Option<Root>,
 }
 
 #[derive(Default)]
@@ -43,33 +48,44 @@ pub(crate) struct Inquiry {
     /// The newest of each monitor.
     reports: Vec<Report>,
     /// What those reports come to.
-    faults: IndexFaults,
-    /// The root that a provider has given to a monitor, which need not be the one that it gives this node.
-    supplied: Vec<(ProviderId, MonitorId, Root)>,
-    /// On a monitor, peaks and nodes of the providers' newest roots. Elsewhere, those of the supplied ones.
-    pub objects: Vec<kestrel_index::Rooted>,
+    unproved: ProviderSet,
+    pub root: Option<Root>,
 }
 
 impl Inquiry {
-    pub fn on_report(&mut self, monitor: MonitorId, asked_at: Duration, faults: IndexFaults) {
+    pub fn on_report(&mut self, monitor: MonitorId, asked_at: Duration, report: &OutageReport) {
         self.reports.retain(|report| report.monitor != monitor);
-        self.reports.push(Report { monitor, asked_at, faults });
+        self.reports.push(Report {
+            monitor,
+            asked_at,
+            unproved: report.unproved,
+            root: report.root,
+        });
     }
 
     /// Returns whether the monitors' word has changed.
     fn review(&mut self, now: Duration, online_since: Duration, alarm: &mut Alarm) -> bool {
         self.reports.retain(|report| {
             report.asked_at >= online_since
-                && (report.faults.is_empty() || !alarm.reached(now, report.asked_at + UNPROVED_FOR))
+                && (report.unproved.is_empty()
+                    || !alarm.reached(now, report.asked_at + UNPROVED_FOR))
         });
-        let sets = self.reports.iter().map(|report| report.faults);
-        let common = sets.reduce(IndexFaults::common);
-        let faults = common.filter(|_| self.reports.len() >= MONITORS_NEEDED).unwrap_or_default();
-        std::mem::replace(&mut self.faults, faults) != faults
+        let sets = self.reports.iter().map(|report| report.unproved);
+        let common = sets.reduce(|a, b| a.without(a.without(b)));
+        let unproved = common.filter(|_| self.reports.len() >= MONITORS_NEEDED).unwrap_or_default();
+        let roots = self.reports.iter().filter_map(|report| report.root);
+        let is_agreed = |root: &Root| {
+            let rivals = roots.clone().filter(|it| it.block == root.block);
+            rivals.clone().count() >= MONITORS_NEEDED && rivals.clone().all(|it| it == *root)
+        };
+        let root = roots.clone().find(is_agreed);
+        let before = (self.unproved, self.root);
+        (self.unproved, self.root) = (unproved, root);
+        before != (unproved, root)
     }
 
     fn awaited(&self) -> ProviderSet {
-        self.findings.doubted.without(self.faults.unproved).without(self.findings.convicted)
+        self.findings.doubted.without(self.unproved).without(self.findings.convicted)
     }
 
     /// Whether to ask now. The pauses grow with the wait, so a fleet that is stuck asks little.
@@ -77,7 +93,7 @@ impl Inquiry {
         let (least, most) = INQUIRY_PAUSES;
         let pause = |at: Duration| match self.awaited().is_empty() {
             false => Some((at.saturating_sub(self.waits_since) / 4).clamp(least, most)),
-            true => (!self.faults.is_empty()).then_some(INQUIRY_RENEWAL),
+            true => (!self.unproved.is_empty()).then_some(INQUIRY_RENEWAL),
         };
         let last = self.asked_at.max(self.reports.iter().map(|it| it.asked_at).min());
         let due = match last {
@@ -96,10 +112,7 @@ impl Inquiry {
 
     pub fn describe(&self, provider: ProviderId, annexed: &mut Annexed) {
         annexed.is_convicted = self.findings.convicted.contains(provider);
-        annexed.is_unproved = self.faults.unproved.contains(provider);
-        annexed.is_lacking = self.faults.lacking.contains(provider);
-        let supplied = self.supplied.iter().filter(|it| it.0 == provider);
-        annexed.supplied = supplied.map(|it| it.2).collect();
+        annexed.is_unproved = self.unproved.contains(provider);
     }
 }
 
@@ -121,61 +134,8 @@ impl Machine {
         if self.inquiry.review(now, self.check.online_since(), alarm) {
             self.out.event(Event::ProvidersChanged);
         }
-        if self.monitor.is_some() || !self.inquiry.ask(now, turns, alarm) {
-            return;
-        }
-        self.call_monitors();
-        // The monitors have had time to find a fault, so they may have been given a better root.
-        if !self.inquiry.awaited().is_empty() && now >= self.inquiry.waits_since + SILENCE {
-            self.ask_monitors_for_roots();
-        }
-    }
-
-    /// The newest statement of each of these providers, for a node that has asked this monitor.
-    pub(super) fn supply(&self, providers: ProviderSet) -> MonitorMessage {
-        let asked = self.check.roster.iter().filter(|(it, _)| providers.contains(*it));
-        let statements = Vec::from_iter(asked.filter_map(|(_, watch)| watch.latest.clone()));
-        let is_asked = |root: Root| statements.iter().any(|it| it.claim.root() == Some(root));
-        let peaks = self.inquiry.objects.iter().filter(|it| is_asked(it.0)).cloned().collect();
-        MonitorMessage::Statements(statements, peaks)
-    }
-
-    pub(super) fn awaited_roots(&self) -> ProviderSet {
-        self.inquiry.awaited()
-    }
-
-    /// They count only for their roots. A monitor may have chosen old ones.
-    pub(super) fn on_supplied(
-        &mut self,
-        monitor: MonitorId,
-        statements: &[Arc<Statement>],
-        objects: &[kestrel_index::Rooted],
-    ) {
-        for statement in statements {
-            let provider = statement.claim.provider;
-            if let Some(root) = statement.claim.root_near(&self.target)
-                && self.inquiry.awaited().contains(provider)
-                && self.verifier.is_signed(&self.rules, statement)
-            {
-                self.inquiry.supplied.retain(|it| (it.0, it.1) != (provider, monitor));
-                self.inquiry.supplied.push((provider, monitor, root));
-                let Inquiry { supplied, objects: held, .. } = &mut self.inquiry;
-                held.retain(|(root, ..)| supplied.iter().any(|it| it.2 == *root));
-                for (_, name, bytes) in
-                    objects.iter().filter(|it| it.0 == root).take(SUPPLIED_OBJECTS)
-                {
-                    if matches!(name, Name::Peaks(_) | Name::Node(_))
-                        && bytes.len() <= SUPPLIED_OBJECT_BYTES
-                        && held.iter().filter(|it| it.0 == root).count()
-                            < MAX_MONITORS * SUPPLIED_OBJECTS
-                        && held.iter().all(|it| (it.0, it.1) != (root, *name))
-                        && name.links(bytes).is_some()
-                    {
-                        held.push((root, *name, Bytes::copy_from_slice(bytes)));
-                    }
-                }
-                self.out.event(Event::ProvidersChanged);
-            }
+        if self.monitor.is_none() && self.inquiry.ask(now, turns, alarm) {
+            self.call_monitors();
         }
     }
 }

@@ -12,10 +12,11 @@ mod report;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
+use kestrel_index::Root;
 
 pub(crate) use self::comeback::Comeback;
-pub use self::inquiry::Findings;
 pub(crate) use self::inquiry::Inquiry;
+pub use self::inquiry::{Findings, IndexFaults};
 pub use self::observer::Observation;
 use self::observer::Observer;
 pub(crate) use self::queries::Queries;
@@ -40,6 +41,7 @@ pub(crate) struct Monitor {
     has_full_node: bool,
     /// The last link to that full node.
     source: Option<PeerId>,
+    pub root: Option<Root>,
 }
 
 /// What a monitor's status page shows.
@@ -49,8 +51,9 @@ pub struct Observations {
     pub is_online: bool,
     /// In the roster's order.
     pub providers: Vec<Observation>,
-    /// As in its reports.
     pub indexes: IndexFaults,
+    /// As in its reports.
+    pub root: Option<Root>,
 }
 
 impl Monitor {
@@ -59,7 +62,15 @@ impl Monitor {
         let Role::Monitor { key, has_full_node } = config.role.clone() else { return None };
         let observer = Observer::new(config.rules.roster.len());
         let next_turn = Duration::ZERO;
-        Some(Box::new(Self { key, observer, turn: 0, next_turn, has_full_node, source: None }))
+        Some(Box::new(Self {
+            key,
+            observer,
+            turn: 0,
+            next_turn,
+            has_full_node,
+            source: None,
+            root: None,
+        }))
     }
 
     pub fn deadline(&self) -> Duration {
@@ -70,12 +81,13 @@ impl Monitor {
 impl Machine {
     /// `None` unless this is a monitor.
     pub fn observations(&self) -> Option<Observations> {
-        let (observer, now) = (&self.monitor.as_ref()?.observer, self.out.now);
+        let (Monitor { observer, root, .. }, now) = (self.monitor.as_deref()?, self.out.now);
         let providers = observer.observations(now, &self.check.roster);
         Some(Observations {
             is_online: observer.is_online(now),
             providers,
             indexes: self.index_faults(),
+            root: *root,
         })
     }
 
@@ -115,7 +127,8 @@ impl Machine {
         Some(OutageReport {
             nonce,
             outages,
-            indexes: self.index_faults(),
+            unproved: self.index_faults().unproved,
+            root: self.monitor.as_ref()?.root,
             least_work,
             heaviest,
             parent: heaviest,
@@ -213,13 +226,6 @@ impl Machine {
                 self.out.send(id, Message::Monitor(MonitorMessage::Report(Box::new(signed))));
                 self.stats.monitor_reports += 1;
                 // The caller hangs up, so that a report whose packet is lost is sent again.
-                return self.peers.update(id, |peer| peer.phase = Phase::Visitor);
-            }
-            Message::Monitor(MonitorMessage::GetStatements(providers))
-                if self.effort.take(now, peer, SIGNATURE_EFFORT) =>
-            {
-                let reply = self.supply(providers);
-                self.out.send(id, Message::Monitor(reply));
                 return self.peers.update(id, |peer| peer.phase = Phase::Visitor);
             }
             Message::Monitor(MonitorMessage::Returned(statement)) => {

@@ -19,8 +19,6 @@ pub(super) struct Query {
     pub asked_at: Option<Duration>,
     /// How many unknown messages have come.
     skipped: u8,
-    /// It asks a monitor for providers' statements, and not for a report.
-    is_for_roots: bool,
 }
 
 /// Ids grow with time, so the first is the oldest.
@@ -44,15 +42,6 @@ impl Queries {
 }
 
 impl Machine {
-    pub(crate) fn query(&mut self, target: Target) {
-        self.begin_query(target, false);
-    }
-
-    pub(super) fn ask_monitors_for_roots(&mut self) {
-        let monitors = ProviderSet::all(self.rules.monitors.len());
-        monitors.iter().for_each(|id| self.begin_query(Target::Monitor(id), true));
-    }
-
     /// Takes the checked answer to a question of `asked_at`.
     pub(crate) fn on_monitors_report(
         &mut self,
@@ -60,12 +49,12 @@ impl Machine {
         asked_at: Duration,
         report: OutageReport,
     ) {
-        self.inquiry.on_report(monitor, asked_at, report.indexes);
+        self.inquiry.on_report(monitor, asked_at, &report);
         self.check.on_report(self.out.now, monitor, asked_at, report);
         self.alarms.review.ring();
     }
 
-    fn begin_query(&mut self, target: Target, is_for_roots: bool) {
+    pub(crate) fn query(&mut self, target: Target) {
         let (peer, now) = (self.peers.next_dial(), self.out.now);
         let query = Query {
             target,
@@ -73,7 +62,6 @@ impl Machine {
             dialled_at: now,
             asked_at: None,
             skipped: 0,
-            is_for_roots,
         };
         self.queries.0.insert(peer, query);
         // No gate keeps these dials, and one by QUIC that gets no reply is the dearest of all.
@@ -132,11 +120,6 @@ impl Machine {
     /// Returns whether the connection is still needed.
     fn on_monitors_input(&mut self, monitor: MonitorId, query: Query, input: Input) -> bool {
         match input {
-            Input::Connected { peer } if query.is_for_roots => {
-                let question = MonitorMessage::GetStatements(self.awaited_roots());
-                self.out.send(peer, Message::Monitor(question));
-                return true;
-            }
             Input::Connected { peer } => {
                 let own =
                     self.signer.as_ref().and_then(|it| self.check.roster[it.id].latest.clone());
@@ -160,10 +143,6 @@ impl Machine {
                 self.follow(|it, cx| it.on_report(cx, peer, &report));
                 self.on_monitors_report(monitor, query.dialled_at, report);
             }
-            Input::Received {
-                message: Message::Monitor(MonitorMessage::Statements(all, peaks)),
-                ..
-            } => self.on_supplied(monitor, &all, &peaks),
             _ => {}
         }
         false

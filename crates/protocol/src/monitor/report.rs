@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use kestrel_chain::{BlockId, Header};
+use kestrel_index::Root;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FAR_GRACE, MAX_HEADERS, ROUND_DEADLINE, SILENCE};
@@ -30,13 +31,6 @@ pub enum MonitorMessage {
     /// Asks a provider which release it runs.
     GetVersion,
     Version(String),
-    /// A node's only message to a monitor, if it waits for these providers' roots.
-    GetStatements(ProviderSet),
-    /// With the peaks and nodes of their roots, which a provider may have given to monitors alone.
-    Statements(
-        #[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>,
-        Vec<kestrel_index::Rooted>,
-    ),
 }
 
 /// The ways in which a provider can be of no use.
@@ -85,37 +79,16 @@ impl Outage {
     }
 }
 
-/// What has been wrong with providers' indexes for 45 s.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IndexFaults {
-    /// These have not opened a root, or have signed a false one.
-    pub unproved: ProviderSet,
-    /// Their roots lack new or old blocks. An honest provider's do while it builds its index, so this excuses
-    /// nobody from the blocks that its roots have.
-    pub lacking: ProviderSet,
-}
-
-impl IndexFaults {
-    pub fn is_empty(self) -> bool {
-        self == Self::default()
-    }
-
-    pub(super) fn common(self, other: Self) -> Self {
-        let common = |a: ProviderSet, b| a.without(a.without(b));
-        Self {
-            unproved: common(self.unproved, other.unproved),
-            lacking: common(self.lacking, other.lacking),
-        }
-    }
-}
-
 /// A monitor's answer to a nonce. It leaves out the providers that are sound.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutageReport {
     pub nonce: Nonce,
     /// In the roster's order.
     pub outages: Vec<Outage>,
-    pub indexes: IndexFaults,
+    /// These have not opened a root for 45 s, or have signed a false one.
+    pub unproved: ProviderSet,
+    /// The root of the monitor's own index, once that is whole.
+    pub root: Option<Root>,
     /// A tip with less work is stale: most of the roster have passed it, or a header is 3 blocks ahead.
     pub least_work: u128,
     /// The monitor's heaviest header.

@@ -31,8 +31,8 @@ pub struct Frontier {
     pub expects_relay: bool,
     /// When it may visit a provider for what those peers don't give.
     pub turns: Turns,
-    /// The peaks and nodes of roots that monitors have supplied.
-    pub supplied_objects: Vec<kestrel_index::Rooted>,
+    /// Two monitors have each computed it from the blocks, and no other has another for its block.
+    pub monitors_root: Option<Root>,
 }
 
 /// What one provider has told wallets.
@@ -43,13 +43,10 @@ pub struct Annexed {
     pub is_pruned: bool,
     /// Its last few distinct roots, newest first.
     pub roots: Vec<HeldRoot>,
-    /// Roots that it has signed for monitors, if the wallet has had to wait for it.
-    pub supplied: Vec<Root>,
     /// A block has shown this node that one of its recent roots is false.
     pub is_convicted: bool,
-    /// Two monitors name it among their [`IndexFaults`](crate::IndexFaults).
+    /// Two monitors say that a root of its is false, or has long been unopened.
     pub is_unproved: bool,
-    pub is_lacking: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -108,7 +105,7 @@ impl Annexes {
             sources: sources.collect(),
             is_first_upstream,
             turns,
-            supplied_objects: Vec::new(),
+            monitors_root: None,
             expects_relay: peers
                 .chosen()
                 .any(|(_, it)| matches!(it.dialled, Some(Target::Relay(_))) && !it.is_greeted()),

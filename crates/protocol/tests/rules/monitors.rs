@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_index::{BlockTable, Index, Name, Piece};
+use kestrel_index::Root;
 use kestrel_protocol::Presence::{Expected, Lapsed, Present, Stuck};
 use kestrel_protocol::Symptom::{Behind, Late, Replaying, Unheard};
 use kestrel_protocol::*;
@@ -95,7 +95,8 @@ impl Bench {
     fn bare_report(&self, outages: &[Outage]) -> OutageReport {
         let (outages, heaviest) = (outages.to_vec(), self.block("a0").id());
         OutageReport {
-            indexes: Default::default(),
+            unproved: ProviderSet::default(),
+            root: None,
             nonce: [0; 16],
             outages,
             least_work: 0,
@@ -528,11 +529,6 @@ fn set(providers: &[ProviderId]) -> ProviderSet {
     providers.iter().copied().collect()
 }
 
-/// The provider after each of these is lacking.
-fn faults(unproved: &[ProviderId]) -> IndexFaults {
-    IndexFaults { unproved: set(unproved), lacking: unproved.iter().map(|it| it + 1).collect() }
-}
-
 impl Bench {
     fn doubt(&mut self, providers: &[ProviderId]) {
         let findings = Findings { doubted: set(providers), ..Findings::default() };
@@ -543,13 +539,12 @@ impl Bench {
     fn report_unproved(&mut self, monitors: Range<MonitorId>, providers: &[ProviderId]) {
         self.give_report(
             monitors,
-            OutageReport { indexes: faults(providers), ..self.bare_report(&[]) },
+            OutageReport { unproved: set(providers), ..self.bare_report(&[]) },
         );
     }
 
     fn unproved(&self) -> Vec<usize> {
         let annexes = self.machine.frontier().annexes;
-        assert!(annexes.windows(2).all(|pair| pair[0].is_unproved == pair[1].is_lacking));
         (0..annexes.len()).filter(|&it| annexes[it].is_unproved).collect()
     }
 
@@ -615,46 +610,43 @@ fn a_wallet_that_waits_for_a_root_asks_the_monitors_ever_less_often_and_stops_wi
 }
 
 #[test]
-fn a_monitor_supplies_the_root_that_a_provider_has_given_it_to_a_wallet_that_was_given_another() {
-    let mut monitor = Bench::monitoring();
-    let (block, mut index) = (monitor.block("a1").id(), Index::default());
-    index.insert(Piece::of_table(&BlockTable::new(block, Vec::new()).unwrap(), block.hash));
-    let root = index.root(block.height, block).unwrap();
-    let true_peaks =
-        vec![(root, Name::Peaks(root), index.object(&Name::Peaks(root)).unwrap().unwrap())];
-    monitor.give(Input::Command(Command::Opened(true_peaks.clone())));
-    monitor.change(0..2, |script| script.annex = Some(Annex::new(None, Some(root), false)));
-    monitor.wait(2);
-    monitor.call_monitor(MonitorMessage::GetStatements(set(&[0, 1])));
-    let Some(Message::Monitor(MonitorMessage::Statements(mut all, peaks))) = monitor.sent.pop()
-    else {
-        panic!("the monitor gave no statements");
-    };
-    Arc::make_mut(&mut all[1]).claim.time_ms += 1;
-
-    let mut bench = Bench::arriving(0..0, hang);
-    bench.doubt(&[0, 1]);
-    bench.wait(48);
-    let asked = Message::Monitor(MonitorMessage::GetStatements(set(&[0, 1])));
-    let &(peer, _) = bench.sent_to_monitors.iter().rfind(|(_, it)| *it == asked).unwrap();
-    let message = Message::Monitor(MonitorMessage::Statements(all, peaks));
-    bench.give(Input::Received { peer, message });
-    let annexes = bench.machine.frontier().annexes;
-    assert_eq!([&annexes[0].supplied[..], &annexes[1].supplied], [&[root][..], &[]]);
-    assert_eq!(bench.machine.frontier().supplied_objects, true_peaks);
+fn a_root_is_the_monitors_only_if_two_report_it_and_none_another_for_its_block() {
+    let blocks = Bench::arriving(0..0, hang);
+    let root =
+        |block, hash| Some(Root { first: 1, block: blocks.block(block).id(), hash: [hash; 32] });
+    let (own, rival, older) = (root("a6", 1), root("a6", 2), root("a5", 3));
+    for (roots, agreed) in [
+        (&[own][..], None),
+        (&[own, None], None),
+        (&[own, older], None),
+        (&[own, own], own),
+        (&[older, own, own], own),
+        (&[own, own, rival], None),
+    ] {
+        let mut bench = Bench::arriving(0..0, hang);
+        bench.doubt(&[0]);
+        for (monitor, &root) in (0..).zip(roots) {
+            bench
+                .give_report(monitor..monitor + 1, OutageReport { root, ..bench.bare_report(&[]) });
+        }
+        assert_eq!(bench.machine.frontier().monitors_root, agreed, "{roots:?}");
+        bench.give(Input::Woke);
+        assert_eq!(bench.machine.frontier().monitors_root, None);
+    }
 }
 
 #[test]
 fn a_monitor_reports_unproved_roots_only_once_its_own_line_has_worked_for_as_long() {
     let mut bench = Bench::monitoring();
-    let findings = Findings { faults: faults(&[2]), ..Findings::default() };
+    let faults = IndexFaults { unproved: set(&[2]), lacking: set(&[3]) };
+    let findings = Findings { faults, ..Findings::default() };
     bench.give(Input::Command(Command::Findings(findings)));
     let reported_after = |bench: &mut Bench, seconds| {
         bench.reported_after(seconds);
         let Some(Message::Monitor(MonitorMessage::Report(signed))) = bench.sent.last() else {
             panic!("the monitor gave no report");
         };
-        signed.report.indexes == findings.faults
+        signed.report.unproved == faults.unproved
     };
     assert_eq!([20, 10].map(|it| reported_after(&mut bench, it)), [false, true]);
     (0..4).for_each(|_| bench.fail_one_turn(CloseReason::Local));

@@ -24,7 +24,7 @@ pub struct Signed {
 }
 
 /// Each worker's [height](super::Worker::stuck_at).
-type Stuck = [watch::Receiver<Option<u32>>; 2];
+pub type Stuck = [watch::Receiver<Option<u32>>; 2];
 
 pub fn attach(
     setup: &mut Setup,

@@ -16,6 +16,8 @@ pub enum Trouble {
     Pruned(u32),
     #[error("the full node does not give block {0}: {1}")]
     Unreadable(u32, String),
+    #[error("no provider gives block {0}")]
+    Withheld(u32),
     #[error("cannot use the index's files: {0}")]
     Disk(#[from] io::Error),
 }

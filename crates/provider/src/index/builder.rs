@@ -119,7 +119,7 @@ impl<B: Blocks> Builder<B> {
             Err(Trouble::Pruned(_)) => Some((block, UNREADABLE_TRIES)),
             // The disk is at fault whichever block it is.
             Err(Trouble::Disk(_)) => Some((block, again(self.failures))),
-            Err(Trouble::Unreadable(..)) => {
+            Err(Trouble::Unreadable(..) | Trouble::Withheld(_)) => {
                 Some((block, again(self.failures.filter(|(failed, _)| *failed == block))))
             }
         };

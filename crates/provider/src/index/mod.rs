@@ -11,6 +11,8 @@
 //! | [`Merger`] | Makes the large merges |
 //! | [`others`] | Reads the blocks that most providers have and the full node lacks |
 //! | [`annex`] | Gives the machine the root to sign |
+//!
+//! A [`monitor`] runs the first three.
 
 mod annex;
 mod blocks;
@@ -18,6 +20,7 @@ mod builder;
 mod files;
 #[cfg(test)]
 mod measure;
+mod monitor;
 mod offline;
 mod others;
 mod pieces;
@@ -38,6 +41,7 @@ use self::builder::{Builder, Goal, Merger, Room, Worker};
 use crate::BaseNode;
 use crate::limits::{FOLLOWED_BLOCKS, INDEX_REST, RETRY_PAUSE};
 pub use annex::Signed;
+pub use monitor::attach_monitors_index;
 pub use offline::{IndexError, OfflineIndex};
 pub use pieces::Pieces;
 
@@ -58,6 +62,18 @@ pub fn attach(
     base: BaseNode,
     tips: watch::Receiver<Option<BlockId>>,
 ) -> Running {
+    let (pieces, stuck) = build(setup, base.clone(), tips);
+    let foreign = others::attach(setup, pieces.clone(), base.clone());
+    let signed = annex::attach(setup, pieces.clone(), base, foreign, stuck);
+    Running { pieces, signed }
+}
+
+/// Keeps an index up with `tips`.
+fn build(
+    setup: &mut Setup,
+    base: impl Blocks + Clone + Send + 'static,
+    tips: watch::Receiver<Option<BlockId>>,
+) -> (Arc<Pieces>, annex::Stuck) {
     let (handle, pieces) = (setup.handle(), Arc::new(Pieces::new(setup.disk())));
     let ((goals, goal), node, floor) =
         (watch::channel(None), handle.clone(), handle.network().index_floor());
@@ -67,16 +83,13 @@ pub fn attach(
 
     let [(builder_stuck, reading), (merger_stuck, merging)] =
         [(); 2].map(|()| watch::channel(None));
-    let builder = Builder::new(pieces.clone(), base.clone(), Room::default());
+    let builder = Builder::new(pieces.clone(), base, Room::default());
     setup.spawn(drive(builder, pieces.clone(), goal.clone(), builder_stuck));
     let node = handle.clone();
     let merger = Merger::new(pieces.clone(), Room::default(), move || node.is_stopping());
     setup.spawn(drive(merger, pieces.clone(), goal, merger_stuck));
     setup.spawn(check_pin(handle, pieces.clone()));
-
-    let foreign = others::attach(setup, pieces.clone(), base.clone());
-    let signed = annex::attach(setup, pieces.clone(), base, foreign, [reading, merging]);
-    Running { pieces, signed }
+    (pieces, [reading, merging])
 }
 
 /// Says each thing once, however often it recurs.
@@ -95,7 +108,7 @@ impl Complaints {
 /// Loads the index, and then reads each new tip before it hands the tip on.
 async fn follow(
     pieces: Arc<Pieces>,
-    base: BaseNode,
+    base: impl Blocks + Clone + Send + 'static,
     mut tips: watch::Receiver<Option<BlockId>>,
     hand_on: impl Fn(BlockId),
 ) {
@@ -172,7 +185,7 @@ async fn check_pin(handle: Handle, pieces: Arc<Pieces>) {
     if own != pinned {
         tracing::error!(
             height = pinned.block.height,
-            "the release pins another index than this provider's blocks give; tell the maintainer to revoke it"
+            "the release pins another index than the blocks give; tell the maintainer to revoke it"
         );
     }
 }

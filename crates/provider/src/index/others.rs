@@ -132,7 +132,7 @@ fn is_due(children: &[Piece], theirs: &Majority) -> bool {
 }
 
 /// Asks one signer after another, and still hears those that are slow.
-async fn fetch(handle: &Handle, block: BlockId, signers: &[ProviderId]) -> Option<Piece> {
+pub async fn fetch(handle: &Handle, block: BlockId, signers: &[ProviderId]) -> Option<Piece> {
     let (mut signers, mut calls) = (signers.iter(), JoinSet::new());
     loop {
         if let Some(&signer) = signers.next() {

@@ -22,7 +22,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub const LOAD: Load = Load::new(20, 200);
-const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+pub const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 /// Only a hang takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -154,9 +154,14 @@ impl Bench {
     }
 
     pub fn relay_from(&self, config: Config, hooks: Hooks) -> Node {
+        self.listening(|| Node::start(Config { listen: Some(ANY_PORT), ..config }, hooks).unwrap())
+    }
+
+    /// Lets others reach the node that `start` gives.
+    pub fn listening(&self, start: impl FnOnce() -> Node) -> Node {
         // Locked first, since a provider may call back before `start` has returned.
         let mut ports = self.ports.0.lock().unwrap();
-        let node = Node::start(Config { listen: Some(ANY_PORT), ..config }, hooks).unwrap();
+        let node = start();
         let address = node.listen_address().unwrap();
         ports.insert(address, address);
         node

@@ -4,12 +4,14 @@ use std::time::{Duration, Instant};
 
 use kestrel_basechain::Order;
 use kestrel_node::{Config, Hooks, Node};
-use kestrel_protocol::{Callee, Command, Input, Machine, Now, Service, Tap};
+use kestrel_protocol::{Annex, Callee, Command, Input, Machine, Now, Service, Tap};
+use kestrel_provider::start_monitor;
 use kestrel_scenario::Lie;
 use kestrel_store::MemoryDisk;
+use kestrel_traffic::Load;
 use serde_json::{Value, json};
 
-use crate::bench::{Bench, LOAD, call, key, listed, rpc};
+use crate::bench::{ANY_PORT, Bench, LOAD, call, eventually, key, listed, rpc};
 use crate::tables::{await_relay, one_place};
 use crate::trader::{COIN, Trader, liar_with};
 
@@ -62,33 +64,68 @@ fn two_liars_hide_nothing_from_a_wallet_that_reaches_the_honest_provider_only_th
     assert_eq!(first_total(&restored("copy")), Some((COIN / 100).into()));
 }
 
+/// Two monitors with no full node, which the bench's roster lists from now on.
+fn monitors(bench: &mut Bench) -> [Node; 2] {
+    [10, 11].map(|number| {
+        let config = Config { listen: Some(ANY_PORT), ..bench.config(&format!("m{number}")) };
+        let monitor =
+            bench.listening(|| start_monitor(config, key(number), None, bench.hooks()).unwrap());
+        let addresses = vec![monitor.listen_address().unwrap().into()];
+        let listed = kestrel_network::Monitor { addresses, ..listed(number) };
+        bench.network.roster.monitors.push(listed);
+        monitor
+    })
+}
+
 #[test]
 fn monitors_convict_a_false_root_and_end_a_restores_wait_for_one_that_nobody_opens() {
     let mut bench = Bench::new(4);
     let _honest = [0, 1].map(|number| bench.provider(number));
     let _liars = [(2, &[Lie::Truncate][..]), (3, &[Lie::FalseAnnex, Lie::IgnoreWallets])]
         .map(|(number, lies)| liar_with(&bench, number, lies, bench.config(&format!("p{number}"))));
-    let began = Instant::now();
-    let monitors = [10, 11].map(|number| {
-        let config =
-            Config { monitor_key: Some(key(number)), ..bench.config(&format!("m{number}")) };
-        let monitor = bench.relay_from(config, bench.hooks());
-        let addresses = vec![monitor.listen_address().unwrap().into()];
-        bench
-            .network
-            .roster
-            .monitors
-            .push(kestrel_network::Monitor { addresses, ..listed(number) });
-        monitor
-    });
+    let (began, monitors) = (Instant::now(), monitors(&mut bench));
     let trader = Trader::start(&bench, "trader", &MemoryDisk::new());
     trader.ok("/restore", words());
     let balance = trader.expect(|balance| balance.coin.total.is_some());
-    assert!(began.elapsed() >= Duration::from_secs(45), "{:?}", began.elapsed());
     assert!(balance.coin.unheard_providers >= 1);
     for monitor in &monitors {
-        let (_, seen) = call(monitor, "/v1/monitor", &[]);
-        let faults = [0, 1, 2, 3].map(|number| seen["providers"][number]["index"].as_str());
-        assert_eq!(faults, [None, None, Some("unproved"), Some("unproved")]);
+        let seen = || call(monitor, "/v1/monitor", &[]).1;
+        let faults = || [0, 1, 2, 3].map(|number| seen()["providers"][number]["index"].clone());
+        eventually(|| faults()[3].as_str().map(drop).ok_or("the monitor has no verdict".into()));
+        assert!(began.elapsed() >= Duration::from_secs(45), "{:?}", began.elapsed());
+        assert_eq!(json!(faults()), json!([null, null, "unproved", "unproved"]));
+        assert_eq!(seen()["indexed"], seen()["target"]);
     }
+}
+
+/// A provider that signs no root, as one does whose full node gives it no block to index.
+struct Rootless;
+
+impl Tap for Rootless {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Command(Command::Annex { annex, .. }) = &mut input {
+            *annex = Annex::new(annex.fee_rate, None, false);
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn the_monitors_own_index_ends_a_restores_wait_for_a_provider_that_signs_no_root() {
+    let mut bench = Bench::new(3);
+    let _honest = [0, 1].map(|number| bench.provider(number));
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
+    let payee = Trader::start(&bench, "payee", &MemoryDisk::new());
+    payee.ok("/restore", words());
+    pay(&payer, &payee, COIN / 100);
+    // The wallet itself would read so many blocks only after ten minutes.
+    bench.mine(Order::extend(450, Load::EMPTY));
+    let hooks = Hooks { tap: Box::new(Rootless), ..bench.hooks() };
+    let rootless = bench.provider_with(2, bench.config("p2"), rpc(&bench.base), hooks);
+    bench.expect_current(&rootless);
+    let _monitors = monitors(&mut bench);
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok("/restore", words());
+    let coin = copy.expect(|balance| balance.coin.total.is_some_and(|it| it != 0.into())).coin;
+    assert_eq!((coin.total, coin.unheard_providers), (Some((COIN / 100).into()), 1));
 }

@@ -2,6 +2,7 @@
 
 mod pruned;
 mod saved;
+mod verified;
 mod vouched;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use bitcoin::Work;
 use kestrel_chain::{BlockId, Chain};
 
 pub use self::saved::{Completeness, Findings, OldChain, OlderFindings, Position, Unsaved};
+use self::verified::Verified;
 use crate::coverage::{Coverage, Gap};
 use crate::limits::{FINAL_DEPTH, QUIET_SAVE_BLOCKS};
 use crate::searched::{Searched, SearchedChange, Side};
@@ -66,6 +68,7 @@ pub struct Search {
     saved_links: Searched,
     /// The heights of the whole blocks that have been read for all that the wallet watches.
     pub(crate) read_whole: BTreeSet<u32>,
+    pub(crate) verified: Verified,
     /// The providers that are searched over blocks which they lacked, each with the first of those.
     /// The figures don't go back with them, so a false claim to have those blocks undoes nothing.
     revisiting: BTreeMap<ProviderKey, u32>,
@@ -360,11 +363,13 @@ impl Search {
     pub fn forget_above(&mut self, height: u32) {
         self.read_whole.split_off(&height.saturating_add(1));
         self.links.forget_above(Side::Later, height);
+        self.verified.forget_above(height);
     }
 
     /// The same for the blocks before the genesis.
     pub fn forget_older_above(&mut self, height: u32) {
         self.links.forget_above(Side::Older, height);
+        self.verified.has_older = false;
     }
 
     /// Has a provider that joins the roster search the blocks above `last` too.

@@ -83,7 +83,7 @@ impl Search {
         // One whose call has failed may still have them.
         let may_have = |key: &ProviderKey| {
             let has_more = match witnesses.get(key) {
-                Some(Say::All) => true,
+                Some(Say::All | Say::Above(_)) => true,
                 Some(&Say::NewUpTo(last)) => self.cursor(key) < last,
                 Some(Say::New) | None => false,
             };

@@ -152,8 +152,13 @@ impl Search {
     }
 
     pub(crate) fn allowed_by(&self, provider: &ProviderKey, say: Say) -> u32 {
-        let say = if say == Say::All && self.is_revisiting(provider) { Say::New } else { say };
+        let say = if say.reaches_back() && self.is_revisiting(provider) { Say::New } else { say };
         whole::allowed(say, self.cursor(provider), self.whole(), &self.read_whole)
+    }
+
+    /// The figures have been given up to this height before.
+    pub(crate) fn once_whole(&self) -> u32 {
+        self.once_whole
     }
 
     pub(super) fn set_whole(&mut self, height: u32) {

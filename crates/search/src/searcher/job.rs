@@ -20,6 +20,8 @@ pub(super) struct Job {
     /// No block of this side below this height holds anything for the wallet.
     pub lowest: u32,
     pub signers: Vec<ProviderKey>,
+    /// It is searched as the [monitors' root](super::monitored), and its signers only open it.
+    pub is_for_monitors: bool,
 }
 
 /// How a wallet would rather search.
@@ -142,6 +144,10 @@ impl Job {
         outcome
     }
 
+    pub fn is_done(&self, outcome: &Outcome) -> bool {
+        outcome.next > *self.heights.end() && !outcome.is_outdated
+    }
+
     fn search(
         &self,
         link: Link,
@@ -162,6 +168,9 @@ impl Job {
     /// Moves the signers from before height `next` past a link. False if one of them has gone back.
     fn pass(&self, link: Link, next: u32, turn: &mut Turn) -> bool {
         let last = link.range.last();
+        if self.is_for_monitors {
+            return turn.wallet.progress_mut().verified.extend(next, last);
+        }
         if self.signers.iter().any(|key| turn.cursor(key) + 1 < next) {
             return false;
         }

@@ -10,7 +10,7 @@ use super::Searcher;
 use super::cover::{Fold, peaks};
 use super::job::Job;
 use super::turn::Turn;
-use crate::limits::{GRACE_BLOCKS_PER_SECOND, PROOF_TIME, SEARCH_GRACE, SHORT_GAP_BLOCKS};
+use crate::limits::{GRACE_BLOCKS_PER_SECOND, PROOF_TIME, SEARCH_GRACE};
 use crate::searched::Side;
 use crate::{Provider, ProviderKey, Witnesses};
 
@@ -42,8 +42,10 @@ impl Searcher {
             heights: first..=last,
             lowest: floor + 1,
             signers,
+            is_for_monitors: false,
         });
         let waits = self.run_jobs(jobs, turn, |_, _| {});
+        self.verify_later(floor + 1, turn);
         self.anticipate_fork(turn);
         for provider in turn.providers() {
             let is_done = turn.cursor(&provider.key) >= turn.goal()
@@ -59,16 +61,24 @@ impl Searcher {
         let mut witnesses = Witnesses::new();
         for provider in turn.providers() {
             let signer = self.signers.entry(provider.key).or_default();
+            let had_defaulted = signer.later.has_defaulted;
             witnesses.extend(
                 signer.say(provider, turn, &mut self.alarms).map(|say| (provider.key, say)),
             );
+            self.has_moved |= signer.later.has_defaulted != had_defaulted;
         }
         self.conclude(&witnesses, turn);
+        for provider in turn.providers() {
+            let allowed = turn.allowed_by(&provider.key, &witnesses);
+            let holding = &mut self.signers.entry(provider.key).or_default().holding;
+            let may_begin = turn.is_ready || holding.get().is_some();
+            holding.note(may_begin && turn.is_wanted && allowed < turn.tip(), turn);
+        }
         if turn.is_ready {
-            self.close_short_gaps(&witnesses, turn);
+            self.read_gaps(&witnesses, turn);
             self.fold(floor, turn);
         }
-        self.doubt(&witnesses, turn);
+        self.doubt(turn);
     }
 
     /// Fetches the tables of the blocks that will replace the ledger's, while the ledger is on its way there.
@@ -101,8 +111,13 @@ impl Searcher {
         if progress.lacked(&key).is_some_and(has_lacked) {
             progress.regained(key);
         }
-        progress.pruned(key, first.min(tip));
         let cursor = progress.cursor(&key);
+        // One that is building its index goes on with what it has, once the monitors' root has covered the rest.
+        let verified =
+            progress.verified.beyond(cursor).filter(|_| self.signers[&key].later.has_defaulted);
+        let own = provider.roots.first().map(|root| root.first);
+        let own = own.filter(|&own| verified.is_some_and(|last| own <= last + 1));
+        progress.pruned(key, first.max(own.unwrap_or(0)).min(tip));
         if let Some(read) = (cursor + 1..).take_while(|it| progress.read_whole.contains(it)).last()
         {
             turn.wallet.passed(key, read);
@@ -141,7 +156,7 @@ impl Searcher {
         }
         let awaited = keys(turn, |it| {
             let (track, say) = (&self.signers[&it.key].later, witnesses.get(&it.key));
-            // The wallet has read the blocks for which it would be awaited.
+            // The wallet has what it would be awaited for, from whole blocks or the monitors' root.
             let is_passed_over = turn.cursor(&it.key) < turn.progress().whole()
                 && say.is_some_and(|&say| turn.progress().allowed_by(&it.key, say) >= turn.goal());
             let is_spent = track.has_failed() || it.is_exhausted(turn.wallet);
@@ -172,35 +187,6 @@ impl Searcher {
         }
     }
 
-    fn close_short_gaps(&mut self, witnesses: &Witnesses, turn: &mut Turn) {
-        let allowed = |key| witnesses.get(key).map(|&say| turn.progress().allowed_by(key, say));
-        let (tip, mut first) = (turn.tip(), u32::MAX);
-        for provider in turn.providers() {
-            let is_excused = self.signers[&provider.key].later.is_excused(provider);
-            let reach = allowed(&provider.key).filter(|_| turn.is_wanted && !is_excused);
-            let reach = reach.filter(|&reach| {
-                (1..=SHORT_GAP_BLOCKS).contains(&tip.saturating_sub(reach))
-                    && !turn.progress().lacks_next(&provider.key)
-            });
-            let signer = self.signers.entry(provider.key).or_default();
-            let Some((since, reach)) = signer.holding.note(reach.is_some(), turn).zip(reach) else {
-                continue;
-            };
-            let ahead = witnesses.keys().filter(|key| turn.cursor(key) > reach).count();
-            let patience = self.short_gap.patience(
-                provider,
-                &(reach + 1..=tip),
-                2 * ahead >= witnesses.len(),
-                turn,
-            );
-            self.alarms.push(since + patience);
-            if turn.now >= since + patience {
-                first = first.min(reach + 1);
-            }
-        }
-        self.has_moved |= self.short_gap.read(first..=tip, &mut self.fetcher, turn);
-    }
-
     /// Keeps the searched links about as few as the peaks of the root that most providers have signed.
     fn fold(&mut self, floor: u32, turn: &mut Turn) {
         let mut signers = BTreeMap::<_, usize>::new();
@@ -229,22 +215,19 @@ impl Searcher {
     }
 
     /// Names the providers that are heard, and have held the figures back for some time.
-    fn doubt(&mut self, witnesses: &Witnesses, turn: &Turn) {
+    fn doubt(&mut self, turn: &Turn) {
         let lead = turn.providers().map(|it| turn.cursor(&it.key)).max().unwrap_or(0);
         let has_older = turn.wallet.older().is_some_and(|(_, found)| !found.searched.is_empty());
-        self.doubted.clear();
-        for provider @ Provider { key, .. } in turn.providers().filter(|it| it.heard_at.is_some()) {
+        let before = std::mem::take(&mut self.doubted);
+        for Provider { key, .. } in turn.providers().filter(|it| it.heard_at.is_some()) {
             let signer = self.signers.entry(*key).or_default();
             let trails = turn.cursor(key) < lead || signer.later.has_failed();
-            let later = signer.behind_since(provider, turn);
-            let allowed = witnesses.get(key).map(|&say| turn.progress().allowed_by(key, say));
-            let later = later.filter(|_| trails && allowed.is_some_and(|it| it < turn.tip()));
+            let later = signer.holding.get().filter(|_| trails);
             let is_awaited = turn.is_ready && turn.progress().awaited_for_older.contains(key);
             let older =
                 signer.older.wait.filter(|wait| is_awaited && (wait.has_failed || has_older));
             // The whole fleet sees a fault begin at a new block, and monitors have nothing to say of it yet.
-            let is_short =
-                allowed.is_some_and(|it| turn.tip() <= it.saturating_add(SHORT_GAP_BLOCKS));
+            let is_short = signer.later.is_near;
             let is_new = |since| is_short && since > turn.situation.online_since + PROOF_TIME;
             let later = later.map(|since| if is_new(since) { since + PROOF_TIME } else { since });
             let since = later.into_iter().chain(older.map(|wait| wait.since)).min();
@@ -252,5 +235,6 @@ impl Searcher {
             self.alarms.extend(due);
             self.doubted.extend(due.filter(|&due| due <= turn.now).map(|_| *key));
         }
+        self.has_moved |= self.doubted.iter().any(|key| !before.contains(key));
     }
 }

@@ -11,15 +11,16 @@ mod fetcher;
 mod headers;
 mod job;
 mod later;
+mod monitored;
 mod objects;
 mod older;
 mod patience;
 mod pinned;
 mod pool;
 mod reading;
-mod short_gap;
 mod signer;
 mod turn;
+mod whole_blocks;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,10 +32,10 @@ pub use self::calls::Calls;
 use self::fetcher::Fetcher;
 use self::job::{Job, Outcome, Preferences};
 use self::reading::Hindrance;
-use self::short_gap::ShortGap;
 use self::signer::{Signer, Since};
 use self::turn::Turn;
-use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PATIENCE, SEARCH_BACKOFF};
+use self::whole_blocks::QuickBlocks;
+use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, SEARCH_BACKOFF};
 use crate::query::{Answer, Request};
 use crate::searched::Side;
 use crate::{Ledger, Provider, ProviderKey, Situation, Subject};
@@ -47,7 +48,7 @@ pub struct Searcher {
     fetcher: Fetcher,
     signers: BTreeMap<ProviderKey, Signer>,
     preferences: Preferences,
-    short_gap: ShortGap,
+    quick_blocks: QuickBlocks,
     /// A pinned root under which a hit has proved false.
     false_pin: Option<Root>,
     /// A restore has been searching the blocks before the genesis.
@@ -98,7 +99,7 @@ impl Searcher {
         self.fetcher.calls.deadline()
     }
 
-    /// The providers whose roots are overdue. Only monitors can end a long wait for those.
+    /// The providers whose roots are overdue. The node asks the monitors about those.
     pub fn doubted(&self) -> &[ProviderKey] {
         &self.doubted
     }
@@ -190,7 +191,7 @@ impl Searcher {
             pinned::note_stand_ins(&job, turn);
             let outcome = job.run(&mut self.fetcher, &mut self.preferences, turn);
             self.has_moved |= outcome.is_outdated;
-            if outcome.next > *job.heights.end() && !outcome.is_outdated {
+            if job.is_done(&outcome) {
                 on_done(&job, turn);
             }
             for key in &job.signers {
@@ -246,16 +247,7 @@ impl Searcher {
                 }
                 Some(wait)
             }
-            // Monitors can't judge a table that no other root offers. Once they have called its root
-            // lacking, that table counts only if it opens in time.
-            Hindrance::Unopened(wait, range) if provider.is_lacking => {
-                let mut whole =
-                    turn.providers().filter(|it| !it.is_lacking).flat_map(|it| &it.roots);
-                let due = wait.since.max(turn.situation.online_since) + LAGGARD_PATIENCE;
-                self.alarms.push(due);
-                (turn.now < due || whole.any(|root| root.offers(range))).then_some(wait)
-            }
-            Hindrance::Wait(wait) | Hindrance::Unopened(wait, _) => Some(wait),
+            Hindrance::Wait(wait) | Hindrance::Unopened(wait) => Some(wait),
         }
         .filter(|_| has_next)
     }

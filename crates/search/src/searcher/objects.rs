@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_index::{Name, Root};
-use kestrel_messages::Wanted;
+use kestrel_messages::{Route, Wanted};
 
 use super::{Wait, doubled};
 use crate::limits::{MAX_WANTED_NAMES, SEARCH_BACKOFF};
@@ -20,6 +20,7 @@ pub(super) struct Objects {
 
 struct Missing {
     since: Duration,
+    route: Route,
     failures: u32,
     /// None while a call is open.
     due: Option<Duration>,
@@ -32,10 +33,22 @@ impl Objects {
 
     /// An object that lies under `root`. If it is missing, it will be asked for.
     pub fn get(&mut self, name: Name, root: Root, now: Duration) -> Result<Bytes, Wait> {
+        self.get_by(Route::Signer, name, root, now)
+    }
+
+    pub fn get_by(
+        &mut self,
+        route: Route,
+        name: Name,
+        root: Root,
+        now: Duration,
+    ) -> Result<Bytes, Wait> {
         self.needed.entry(name).or_default().push(root);
         self.held.get(&name).cloned().ok_or_else(|| {
-            let new = Missing { since: now, failures: 0, due: Some(now) };
-            let Missing { since, failures, .. } = *self.missing.entry(name).or_insert(new);
+            let new = Missing { since: now, route, failures: 0, due: Some(now) };
+            let missing = self.missing.entry(name).or_insert(new);
+            missing.route = missing.route.max(route);
+            let Missing { since, failures, .. } = *missing;
             Wait { since, height: *name.heights().start(), has_failed: failures > 0 }
         })
     }
@@ -83,14 +96,14 @@ impl Objects {
                 // The way to one root's signer may be barred, so each gets its turn.
                 let roots = &self.needed[name];
                 let root = roots[missing.failures as usize % roots.len()];
-                by_root.entry(root).or_default().push(*name);
+                by_root.entry((root, missing.route)).or_default().push(*name);
             }
         }
         let mut requests = Vec::new();
-        for (root, mut names) in by_root {
+        for ((root, route), mut names) in by_root {
             names.sort_by_key(|name| *name.heights().start());
-            requests
-                .extend(names.chunks(MAX_WANTED_NAMES).map(|it| Wanted::new(root, it.to_vec())));
+            let wanted = |names: &[Name]| Wanted { route, ..Wanted::new(root, names.to_vec()) };
+            requests.extend(names.chunks(MAX_WANTED_NAMES).map(wanted));
         }
         (requests, self.missing.values().filter_map(|missing| missing.due).min())
     }

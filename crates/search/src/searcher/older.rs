@@ -42,12 +42,14 @@ impl Searcher {
             heights: first..=blocks.end - 1,
             lowest: first,
             signers,
+            is_for_monitors: false,
         });
         let waits = self.run_jobs(jobs, turn, |job, turn| {
             let mut found = findings(turn);
             found.searched.extend(&job.signers);
             note(found, turn);
         });
+        self.verify_older(blocks.start..=blocks.end - 1, turn);
         let (mut awaited, mut prompt) = (Vec::new(), 0);
         for provider in turn.providers() {
             if let Some(is_prompt) =
@@ -88,7 +90,12 @@ impl Searcher {
         }
         let has_time = signer.older.has_time(has_more && !found.is_whole, turn, alarms);
         let is_prompt = has_time && !signer.older.has_failed();
+        signer.older.has_defaulted = has_more
+            && (signer.older.has_defaulted
+                || !has_time && !found.is_whole
+                || signer.older.has_failed());
         let is_awaited = match provider.presence {
+            _ if signer.older.has_defaulted && turn.progress().verified.has_older => false,
             _ if signer.older.is_excused(provider) => is_prompt && wait.is_some(),
             Presence::Present => true,
             // Coin that seems unspent waits even for a stuck provider, or a liar could hide its spend.

@@ -41,6 +41,10 @@ impl Patience {
         Some(now + PATIENCE_TICK)
     }
 
+    pub fn total(&self) -> Duration {
+        self.total
+    }
+
     /// Whether the provider has been silent for this long, or has drawn its answers out.
     pub fn has_run_out(&self, silence: Duration) -> bool {
         self.silence >= silence || self.total >= ANSWERING_PATIENCE

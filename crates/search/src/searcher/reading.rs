@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_index::{
-    BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Range, Request, Root, Sketch, Table,
+    BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Request, Root, Sketch, Table,
 };
 use kestrel_messages::Indexed;
 
@@ -38,7 +38,7 @@ pub(super) struct Reading {
 pub(super) enum Hindrance {
     Wait(Wait),
     /// None of its signers has opened it in time.
-    Unopened(Wait, Range),
+    Unopened(Wait),
     /// Nobody has given the proofs or the block for a hit at this height.
     Unproved(Wait, u32),
     /// A block has fewer transactions than the table counts.
@@ -189,7 +189,7 @@ impl<'a> Reader<'a> {
         };
         let wait = self.fetcher.run(task, &able, || Query::Opening(request.clone()), turn);
         match is_unopened {
-            true => Err(Hindrance::Unopened(wait, range)),
+            true => Err(Hindrance::Unopened(wait)),
             false => Err(wait.into()),
         }
     }

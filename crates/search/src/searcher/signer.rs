@@ -6,6 +6,7 @@ use kestrel_poll::Presence;
 
 use super::patience::Patience;
 use super::turn::Turn;
+use super::whole_blocks::LongGap;
 use super::{Wait, doubled};
 use crate::limits::{
     CONVICTION_BLOCKS, DEAD_PROVIDER_GRACE, IDLE_SEARCH, LAGGARD_PATIENCE, ROOT_ALLOWANCE,
@@ -18,6 +19,10 @@ use crate::{Provider, Say};
 pub(super) struct Since(Option<Duration>);
 
 impl Since {
+    pub fn get(self) -> Option<Duration> {
+        self.0
+    }
+
     pub fn note(&mut self, is_so: bool, turn: &Turn) -> Option<Duration> {
         let earlier = self.0.filter(|&since| since >= turn.situation.online_since);
         self.0 = is_so.then(|| earlier.unwrap_or(turn.now));
@@ -33,7 +38,9 @@ pub(super) struct Track {
     /// It has had no root for the next block.
     rootless: Since,
     /// Its own roots trail by so few blocks that the wallet can read those itself.
-    is_near: bool,
+    pub is_near: bool,
+    /// It has had no root for its next blocks, or that has not opened. The monitors' root may then stand in.
+    pub has_defaulted: bool,
     /// It runs while the figures wait for a provider that is stuck.
     pub patience: Patience,
 }
@@ -50,6 +57,9 @@ pub(super) struct Signer {
     behind: Since,
     /// It has kept that block from being whole.
     pub holding: Since,
+    /// The same, over a short gap.
+    pub short_gap: Since,
+    pub long_gap: LongGap,
     /// It runs while signing waits for the provider.
     pace: Patience,
     /// One of its tables is false, so its roots are ignored up to this height.
@@ -78,9 +88,9 @@ impl Track {
         rootless.map(|since| since + grace)
     }
 
-    /// Whether monitors have ended the wait for what the provider lacks now.
+    /// Whether monitors have ended the wait for the provider's roots.
     pub fn is_excused(&self, provider: &Provider) -> bool {
-        !self.is_near && (provider.is_unproved || provider.is_lacking && self.rootless.0.is_some())
+        !self.is_near && provider.is_unproved
     }
 
     pub fn has_failed(&self) -> bool {
@@ -137,10 +147,7 @@ impl Signer {
         now: Duration,
         alarms: &mut Vec<Duration>,
     ) -> u32 {
-        let root = provider
-            .roots
-            .first()
-            .filter(|_| provider.is_pruned || provider.is_lacking || provider.is_unproved);
+        let root = provider.roots.first().filter(|_| provider.is_pruned || provider.is_unproved);
         let (first, until, _) = self.lacks_below;
         alarms.push(until);
         root.map_or(0, |root| root.first).max(if now < until { first } else { 0 })
@@ -176,6 +183,8 @@ impl Signer {
         let own = searched.max(signed.map_or(0, |root| root.block.height.min(cursor)));
         self.own_height = Some(searched);
         self.later.is_near = turn.tip().saturating_sub(own) <= SHORT_GAP_BLOCKS;
+        let has_failed = self.later.has_failed() || self.long_gap.held() >= SILENT_PATIENCE;
+        self.later.has_defaulted = !self.later.is_near && (self.later.has_defaulted || has_failed);
         let is_excused = self.later.is_excused(provider);
         // A restore may begin long after a provider has got stuck, so that one's time runs from when it is needed.
         let has_blocks = last.is_some_and(|last| progress.whole() < last)
@@ -184,6 +193,7 @@ impl Signer {
             && !(is_void || provider.is_replaying || is_excused || progress.lacks_next(key));
         let has_time = self.later.has_time(has_blocks, turn, alarms);
         let grace = self.behind_since(provider, turn).map(|since| since + SEARCH_GRACE);
+        let verified = progress.verified.beyond(cursor).filter(|_| self.later.has_defaulted);
         match provider.presence {
             _ if is_void => None,
             // It gets a moment in which its root may open after all.
@@ -191,8 +201,10 @@ impl Signer {
                 alarms.extend(grace);
                 grace.is_none_or(|end| turn.now < end).then_some(Say::New)
             }
-            Presence::Present => Some(Say::All),
-            Presence::Expected => Some(Say::New),
+            Presence::Present => Some(verified.map_or(Say::All, Say::Above)),
+            Presence::Expected => {
+                Some(verified.filter(|&it| it > progress.whole()).map_or(Say::New, Say::Above))
+            }
             Presence::Stuck if !provider.roots.is_empty() && !is_excused => last.map(Say::NewUpTo),
             Presence::Stuck | Presence::Lapsed => last.filter(|_| has_time).map(Say::NewUpTo),
         }

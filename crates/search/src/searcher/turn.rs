@@ -7,7 +7,7 @@ use kestrel_chain::Header;
 use kestrel_index::Fingerprint;
 
 use crate::proofs::Proofs;
-use crate::{Ledger, Provider, ProviderKey, Search, Situation, Subject};
+use crate::{Ledger, Provider, ProviderKey, Search, Situation, Subject, Witnesses};
 
 pub(super) struct Turn<'a> {
     pub wallet: &'a mut dyn Subject,
@@ -51,6 +51,11 @@ impl<'a> Turn<'a> {
 
     pub fn cursor(&self, provider: &ProviderKey) -> u32 {
         self.progress().cursor_once_placed(provider, self.ledger.genesis_height())
+    }
+
+    /// The highest block that a provider lets be whole.
+    pub fn allowed_by(&self, provider: &ProviderKey, witnesses: &Witnesses) -> u32 {
+        witnesses.get(provider).map_or(u32::MAX, |&say| self.progress().allowed_by(provider, say))
     }
 
     pub fn providers(&self) -> impl Iterator<Item = &'a Provider> + Clone + use<'a> {

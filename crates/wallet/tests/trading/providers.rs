@@ -19,6 +19,8 @@ use crate::world::{Entries, Shown, World};
 pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// How long the table of providers waits for one that is unheard or stuck, and monitors for a root.
 const SILENCE: Duration = Duration::from_secs(45);
+/// Between two questions to the monitors.
+const INQUIRY_PAUSE: Duration = Duration::from_secs(12);
 /// The roots of each provider that a node keeps.
 const KEPT_ROOTS: usize = 8;
 
@@ -50,12 +52,6 @@ impl World {
 type Behaviour = Box<dyn FnMut(&World, &Query) -> Option<Answer>>;
 type Signing = Box<dyn FnMut(&World) -> Option<Root>>;
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Fault {
-    Lacking,
-    Unproved,
-}
-
 pub struct Provider {
     pub behaviour: Behaviour,
     /// The root of its next statement.
@@ -75,9 +71,9 @@ pub struct Provider {
     pub stuck_at: Option<u32>,
     /// Monitors say that it has long been stuck there.
     pub is_reported: bool,
-    /// What monitors have found wrong with its roots, and since when.
-    pub fault: Option<(Fault, Duration)>,
-    /// What it shows them, if that differs. They hand its root to a wallet that has had the node ask.
+    /// Since when monitors have found its root false or unopened.
+    pub unproved_since: Option<Duration>,
+    /// What it shows them, if that differs.
     pub for_monitors: Option<Box<Provider>>,
     /// The wallet has had the node ask them.
     pub is_doubted: bool,
@@ -99,7 +95,7 @@ impl Provider {
             seems_dead: false,
             stuck_at: None,
             is_reported: false,
-            fault: None,
+            unproved_since: None,
             for_monitors: None,
             is_doubted: false,
         }
@@ -216,28 +212,15 @@ impl Provider {
     }
 
     /// What monitors check of a provider that keeps up with the chain.
-    fn judged(&mut self, world: &World) -> Option<Fault> {
+    fn is_unproved(&mut self, world: &World) -> bool {
         if let Some(shown) = &mut self.for_monitors {
             shown.roots = Vec::from_iter((shown.signs)(world));
-            return shown.judged(world);
+            return shown.is_unproved(world);
         }
-        let Some(&root) = self.roots.first() else { return Some(Fault::Lacking) };
+        let Some(&root) = self.roots.first() else { return false };
         let opens = world.root(1) == Some(root)
             || self.answer(world, &Query::Objects(Wanted::peaks(root))).is_some();
-        if !opens || world.index.root(root.first, root.block).is_some_and(|it| it != root) {
-            return Some(Fault::Unproved);
-        }
-        let lacks_old = root.first > world.network.first_coin_height && !self.is_pruned;
-        (lacks_old || root.block != world.base.tip().id()).then_some(Fault::Lacking)
-    }
-
-    fn known_roots(&self) -> Vec<Root> {
-        let supplied = self.for_monitors.iter().filter(|_| self.is_doubted);
-        self.roots.iter().chain(supplied.flat_map(|it| &it.roots)).copied().collect()
-    }
-
-    fn is_reported_as(&self, fault: Fault, now: Duration) -> bool {
-        self.is_doubted && self.fault.is_some_and(|it| it.0 == fault && now >= it.1 + SILENCE)
+        !opens || world.index.root(root.first, root.block).is_some_and(|it| it != root)
     }
 }
 
@@ -249,8 +232,12 @@ pub struct Line {
     pub swarm: Option<Provider>,
     /// What the wallet has asked of the swarm.
     pub relayed: Vec<Wanted>,
-    /// They say so if the wallet doubts a provider whose root has been unproved for 45 s.
+    /// If the wallet doubts a provider, they give their own root, and say whether its has been unproved for 45 s.
     pub has_monitors: bool,
+    /// What they report as their own root, in place of the true one.
+    pub false_monitors_root: Option<Root>,
+    /// The root in their last reports, and when the node asked for those.
+    reported_root: Option<(Duration, Option<Root>)>,
     /// Of the node's release.
     pub pin: Option<Root>,
     /// It is added to each provider's key, which makes another roster.
@@ -305,7 +292,7 @@ impl Line {
             self.poll(world, shown, wallet);
             watch(wallet);
             let answer = self.answers.keys().next().map(|(due, _)| *due);
-            let heard = self.providers.iter().flat_map(|it| [it.heard_at, it.fault.map(|it| it.1)]);
+            let heard = self.providers.iter().flat_map(|it| [it.heard_at, it.unproved_since]);
             let since = heard.chain(self.down_since.iter().copied()).flatten();
             let lapses = since.map(|since| since + SILENCE).filter(|at| *at > self.now);
             let next = answer.into_iter().chain(self.searcher.deadline()).chain(lapses).min();
@@ -325,9 +312,9 @@ impl Line {
                 provider.roots.insert(0, root);
                 provider.roots.truncate(KEPT_ROOTS);
             }
-            let fault = self.has_monitors.then(|| provider.judged(world));
-            let since = provider.fault.map_or(self.now, |it| it.1);
-            provider.fault = fault.flatten().map(|fault| (fault, since));
+            let is_unproved = self.has_monitors && provider.is_unproved(world);
+            provider.unproved_since =
+                provider.unproved_since.or(Some(self.now)).filter(|_| is_unproved);
         }
     }
 
@@ -357,17 +344,18 @@ impl Line {
             seems_dead: it.seems_dead,
             stuck_at: it.stuck_at,
             is_replaying: false,
-            roots: it.known_roots(),
+            roots: it.roots.clone(),
             fee_rate: it.fee_rate,
             is_pruned: it.is_pruned,
-            is_unproved: it.is_reported_as(Fault::Unproved, now),
-            is_lacking: it.is_reported_as(Fault::Lacking, now),
+            is_unproved: it.is_doubted
+                && it.unproved_since.is_some_and(|since| now >= since + SILENCE),
             is_convicted: false,
         };
         Situation {
             now,
             attended_at: now,
             pin: self.pin,
+            monitors_root: self.reported_root.and_then(|(_, root)| root),
             online_since: self.online_since,
             is_metered: self.is_metered,
             target: world.shown().block().height,
@@ -395,6 +383,10 @@ impl Line {
         for [number, ..] in self.searcher.doubted() {
             self.providers[usize::from(number - self.first_key) - 1].is_doubted = true;
         }
+        let is_due = self.reported_root.is_none_or(|(at, _)| self.now >= at + INQUIRY_PAUSE);
+        if self.has_monitors && is_due && !self.searcher.doubted().is_empty() {
+            self.reported_root = Some((self.now, self.false_monitors_root.or(world.root(1))));
+        }
     }
 
     fn relay(&mut self, world: &World, wanted: &Wanted) -> (Duration, Option<Answer>) {
@@ -412,6 +404,7 @@ impl Line {
             // Each has the true index behind it, of which it holds only what its own roots lead to.
             let is_held = |name: &Name| match name {
                 Name::Peaks(root) => provider.roots.contains(root),
+                Name::Block(_) => true,
                 _ => provider.roots.iter().any(|root| Name::Peaks(*root).leads_to(name)),
             };
             let names = Vec::from_iter(wanted.names.iter().copied().filter(is_held));

@@ -188,6 +188,7 @@ fn restore(
         let providers = (0..14).map(provider).collect();
         let situation = Situation {
             pin: None,
+            monitors_root: None,
             now,
             attended_at: now,
             online_since: Duration::ZERO,

@@ -22,23 +22,19 @@ impl Outlook<'_> {
         online_since: Duration,
         is_metered: bool,
     ) -> searcher::Situation {
-        let provider = |((&key, report), annexed): ((_, &ProviderReport), &Annexed)| {
-            let roots = annexed.roots.iter().map(|held| held.root);
-            Provider {
-                key,
-                is_blamed: report.standing == Standing::Blamed,
-                presence: report.presence,
-                heard_at: report.heard_at,
-                seems_dead: report.seems_dead,
-                stuck_at: report.stuck_at,
-                is_replaying: report.replaying,
-                roots: roots.chain(annexed.supplied.iter().copied()).collect(),
-                fee_rate: annexed.fee_rate,
-                is_pruned: annexed.is_pruned,
-                is_unproved: annexed.is_unproved,
-                is_lacking: annexed.is_lacking,
-                is_convicted: annexed.is_convicted,
-            }
+        let provider = |((&key, report), annexed): ((_, &ProviderReport), &Annexed)| Provider {
+            key,
+            is_blamed: report.standing == Standing::Blamed,
+            presence: report.presence,
+            heard_at: report.heard_at,
+            seems_dead: report.seems_dead,
+            stuck_at: report.stuck_at,
+            is_replaying: report.replaying,
+            roots: annexed.roots.iter().map(|held| held.root).collect(),
+            fee_rate: annexed.fee_rate,
+            is_pruned: annexed.is_pruned,
+            is_unproved: annexed.is_unproved,
+            is_convicted: annexed.is_convicted,
         };
         let providers = self.roster.iter().zip(reports).zip(&self.frontier.annexes);
         searcher::Situation {
@@ -49,6 +45,7 @@ impl Outlook<'_> {
             target: self.frontier.target.height(),
             providers: providers.map(provider).collect(),
             pin: None,
+            monitors_root: self.frontier.monitors_root,
         }
     }
 
@@ -81,7 +78,6 @@ impl Outlook<'_> {
             providers: self.roster.iter().zip(annexes).map(signer).collect(),
             sources: sources.iter().filter_map(source).collect(),
             is_first_upstream: self.frontier.is_first_upstream,
-            supplied_objects: self.frontier.supplied_objects.clone(),
             expects_relay: self.frontier.expects_relay,
             turns: self.frontier.turns,
         }

@@ -265,17 +265,23 @@ impl Process {
 }
 
 /// A provider makes the table of each new tip, and gives its machine the annex. Where no node has a
-/// wallet in use, nobody opens the root, so the model spares itself the index.
+/// wallet in use, nobody opens the root, so the model spares itself the index. A monitor indexes the tip too,
+/// from a full node that the model leaves out.
 fn annex_tip(block: BlockId, host: &mut Hardware, context: &mut Context) {
     let world = context.world;
-    let Some(mined) = host.full_node.as_ref().and(world.commons.catalogue.get(block)) else {
-        return;
-    };
+    let is_monitor = matches!(host.who, Host::Monitor(_));
+    let mined =
+        (is_monitor || host.full_node.is_some()).then(|| world.commons.catalogue.get(block));
+    let Some(mined) = mined.flatten() else { return };
     let root = match &world.wallets {
         Some(wallets) => wallets.answers.root(block, world),
         None => Some(Root { first: world.coin.genesis_height, block, hash: [0; 32] }),
     };
-    let annex = Annex::new(None, root, false);
+    let command = match root {
+        _ if !is_monitor => Command::Annex { block, annex: Annex::new(None, root, false) },
+        Some(root) => Command::Indexed(root),
+        None => return,
+    };
     let at = context.now + table_cost(mined.raw.len()) * host.slowdown;
-    host.sockets.later(at, Work::Input(Input::Command(Command::Annex { block, annex })), context);
+    host.sockets.later(at, Work::Input(Input::Command(command)), context);
 }

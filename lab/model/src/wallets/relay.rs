@@ -111,7 +111,6 @@ impl RelayService {
         let command = |action| match action {
             Action::Ask(request) => call(&request, RELAYING_CALL, outlook.roster),
             Action::Found(found) => Some(Command::Findings(findings(&found, outlook.roster))),
-            Action::Opened(objects) => Some(Command::Opened(objects)),
             Action::Reply { call, answer } => {
                 let (peer, call) = self.callers.remove(&call).expect("a call gets one reply");
                 let Some(peer) = peer else {

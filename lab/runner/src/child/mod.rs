@@ -21,7 +21,7 @@ use kestrel_market::Listing;
 use kestrel_network::{Network, SigningKey};
 use kestrel_node::{Config, Handle, Hooks, Market, Node};
 use kestrel_protocol::HistoryPolicy;
-use kestrel_provider::{Login, Rpc};
+use kestrel_provider::{BaseNode, Login, Rpc};
 use kestrel_scenario::{Lie, Router, ServerLoad};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -154,15 +154,21 @@ pub fn run() -> Result<()> {
         ..defaults
     };
     let meter = controls.meter.clone();
+    let rpc = |full_node| {
+        let Credentials { user, password } = Credentials::default();
+        Rpc::new(&format!("http://{full_node}"), Login::Password { user, password })
+    };
+    let monitors_base = launch.monitors_blocks.map(rpc).transpose()?.map(BaseNode::new);
     let node = match launch.provider.zip(signer) {
         Some((provider, (_, key))) => {
             let full_node = controls.switchboard.as_ref().map_or(provider.full_node, |s| s.address);
-            let Credentials { user, password } = Credentials::default();
-            let rpc = Rpc::new(&format!("http://{full_node}"), Login::Password { user, password })?;
-            kestrel_provider::start(config, key, rpc, hooks)?
+            kestrel_provider::start(config, key, rpc(full_node)?, hooks)?
         }
         None => Node::start_with(config, hooks, |setup| {
             setup.observe(hooks::BundleCounter(meter));
+            if monitors_base.is_some() {
+                kestrel_provider::attach_monitors_index(setup, monitors_base);
+            }
             Ok(())
         })?,
     };

@@ -84,7 +84,11 @@ fn a_liar_that_draws_out_each_answer_holds_no_restore() {
         answer(world, query).filter(|_| calls.is_multiple_of(4))
     });
     let mut line = beside_two_honest(Provider { delay: 19 * SECOND, ..liar });
-    assert!(wait_for_total(&mut line, &world, &mut trader) > 40);
+    line.has_monitors = false;
+    pass(&mut line, &world, &mut trader, ALL, 40);
+    assert!(!is_current(&world, &mut trader));
+    line.has_monitors = true;
+    assert!(40 + wait_for_total(&mut line, &world, &mut trader) < BOUND_SECONDS);
 }
 
 /// The whole blocks and the unheard providers of a restore that has ended after a minute, beside a silent
@@ -174,8 +178,10 @@ fn no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search() {
         away.skip(&world);
         for mut trader in [away.restored_unsynced(&world, 0), away] {
             let mut line = beside_two_honest(liar());
+            line.has_monitors = false;
             listen(&mut line, &world, &mut trader, 44);
             assert!(case == 2 || is_coin_right(&mut trader, &world).is_none(), "{case}");
+            line.has_monitors = true;
             listen(&mut line, &world, &mut trader, 10);
             trader.save();
             trader.restart(&world);
@@ -329,9 +335,8 @@ fn a_liar_whose_root_begins_oddly_holds_no_restore_by_tables_that_nobody_else_ha
 }
 
 #[test]
-#[should_panic(expected = "open bug pruned-liar-holds-long-search")]
 fn a_liar_that_claims_to_be_pruned_holds_no_restore_by_tables_that_nobody_else_has() {
-    assert!(outlasts_an_odd_root(true), "open bug pruned-liar-holds-long-search");
+    assert!(outlasts_an_odd_root(true));
 }
 
 /// The liar's root is true and opens to relays and monitors, and it answers no wallet.

@@ -4,6 +4,7 @@ mod forks;
 mod hidden;
 mod laggards;
 mod liars;
+mod long_gaps;
 mod monitored;
 mod older;
 mod oversized;
@@ -18,6 +19,7 @@ mod unhelpful;
 
 use std::time::Duration;
 
+use kestrel_index::Name;
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Archive, Ledger};
 
@@ -81,6 +83,19 @@ fn silent_liar() -> Provider {
 /// It signs the true root, and answers only some questions.
 fn answering(pick: fn(&Query) -> bool) -> Provider {
     Provider::new(move |world, query| pick(query).then(|| world.answer(query))?)
+}
+
+fn giving_no_blocks() -> Provider {
+    Provider::altering(|answer| {
+        if let Answer::Objects(objects) = answer {
+            objects.retain(|it| !matches!(it.0, Name::Block(_)));
+        }
+    })
+}
+
+/// Its tables are true up to this height, and empty above.
+fn hiding_above(height: u32) -> Provider {
+    Provider::lying(move |at, entries| entries.retain(|_| at <= height))
 }
 
 fn is_opening(query: &Query) -> bool {

@@ -1,35 +1,28 @@
-//! What goes wrong although the monitors tell the truth.
+//! The monitors' own root ends long waits, and lets nothing be hidden while they tell the truth.
 
-use kestrel_wallet::Archive;
-use kestrel_wallet::query::Query;
-
-use super::{ALL, failing, is_current, listen, missed, pass, silent_liar};
+use super::{ALL, SECOND, failing, hiding_above, is_current, listen, missed, pass, silent_liar};
 use crate::providers::{Line, Provider};
 use crate::reach::is_coin_right;
+use crate::trader::Trader;
+use crate::world::World;
 
 #[test]
-#[should_panic(expected = "open bug rebuilding-provider-lets-liars-hide")]
 fn one_liar_hides_nothing_while_the_honest_providers_build_their_indexes() {
     let (world, mut trader) = missed(false, 100);
     let builder = || Provider::indexing(world.height() - 20);
     let mut line = Line::to([Provider::hiding(), builder(), builder()]).monitored();
     listen(&mut line, &world, &mut trader, 120);
     let is_right = is_coin_right(&mut trader, &world);
-    assert_ne!(is_right, Some(false), "open bug rebuilding-provider-lets-liars-hide");
+    assert_ne!(is_right, Some(false));
 }
 
-/// Whether an absence of 100 blocks has its total within an hour.
+/// Whether an absence of 100 blocks has its total within a minute, and with no block read whole.
 fn outlasts(liar: Provider, for_monitors: Provider) -> bool {
     let (world, mut trader) = missed(false, 100);
     let liar = Provider { for_monitors: Some(for_monitors.into()), ..liar };
     let mut line = Line::to([Provider::honest(), Provider::honest(), liar]).monitored();
-    // Every true object is to be had, as the peaks that monitors hand over are.
-    line.swarm = Some(Provider::new(|world, query| match query {
-        Query::Objects(_) => world.answer(query),
-        _ => None,
-    }));
-    pass(&mut line, &world, &mut trader, ALL, 3_600);
-    is_current(&world, &mut trader)
+    pass(&mut line, &world, &mut trader, ALL, 60);
+    is_current(&world, &mut trader) && line.whole_blocks() == 0
 }
 
 #[test]
@@ -38,22 +31,16 @@ fn a_liar_that_gives_monitors_the_true_root_holds_no_total() {
 }
 
 #[test]
-#[should_panic(expected = "open bug liar-shows-monitors-another-index")]
 fn a_liar_that_gives_monitors_no_root_and_wallets_a_false_one_holds_no_total() {
-    assert!(outlasts(silent_liar(), failing()), "open bug liar-shows-monitors-another-index");
+    assert!(outlasts(silent_liar(), failing()));
 }
 
 #[test]
-#[should_panic(expected = "open bug liar-shows-monitors-another-index")]
 fn a_liar_that_tells_only_monitors_that_it_is_pruned_holds_no_total() {
-    assert!(
-        outlasts(failing(), Provider::pruned(90)),
-        "open bug liar-shows-monitors-another-index"
-    );
+    assert!(outlasts(failing(), Provider::pruned(90)));
 }
 
 #[test]
-#[should_panic(expected = "open bug rebuilding-provider-lets-liars-hide")]
 fn a_metered_nap_is_read_whole_beside_an_honest_provider_that_has_begun_to_build_its_index() {
     let (world, mut trader) = missed(false, 10);
     let builder = Provider::indexing(world.height() - 1);
@@ -61,5 +48,63 @@ fn a_metered_nap_is_read_whole_beside_an_honest_provider_that_has_begun_to_build
     line.is_metered = true;
     listen(&mut line, &world, &mut trader, 120);
     let is_right = is_coin_right(&mut trader, &world);
-    assert_eq!(is_right, Some(true), "open bug rebuilding-provider-lets-liars-hide");
+    assert_eq!(is_right, Some(true));
+}
+
+/// Two liars and two monitors agree on an index that hides a deposit of so many blocks ago.
+fn among_lying_monitors(blocks: u32, honest: Provider) -> (World, Trader, Line) {
+    let (world, trader) = missed(false, blocks);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]).monitored();
+    line.false_monitors_root = (Provider::hiding().signs)(&world);
+    (world, trader, line)
+}
+
+#[test]
+fn lying_monitors_hide_nothing_in_a_short_gap_or_from_a_slow_provider_whose_root_opens() {
+    let slow = Provider { delay: 10 * SECOND, ..Provider::honest() };
+    for (blocks, honest) in [(10, Provider::honest().signing(|_| None)), (100, slow)] {
+        let (world, mut trader, mut line) = among_lying_monitors(blocks, honest);
+        line.is_metered = true;
+        pass(&mut line, &world, &mut trader, ALL, 120);
+        assert!(is_current(&world, &mut trader), "{blocks}");
+    }
+}
+
+#[test]
+fn what_lying_monitors_hide_is_called_unsure_and_is_found_once_the_honest_provider_has_a_root() {
+    let (world, mut trader, mut line) = among_lying_monitors(100, failing());
+    listen(&mut line, &world, &mut trader, 20);
+    assert_eq!(is_coin_right(&mut trader, &world), Some(false));
+    assert_eq!(trader.balance(&world).coin.unheard_providers, 1);
+    line.providers[2] = Provider::honest();
+    listen(&mut line, &world, &mut trader, 2);
+    assert_eq!(is_coin_right(&mut trader, &world), Some(true));
+}
+
+#[test]
+fn a_night_beside_a_provider_with_no_root_waits_seconds_and_reads_no_block() {
+    let (world, mut trader) = missed(false, 500);
+    let mut line = Line::to([Provider::honest(), Provider::hiding(), failing()]).monitored();
+    pass(&mut line, &world, &mut trader, ALL, 7);
+    assert_eq!((is_current(&world, &mut trader), line.whole_blocks()), (true, 0));
+}
+
+#[test]
+fn the_monitors_root_says_nothing_of_later_blocks_or_of_a_rival_chain() {
+    for depth in [0, 1, 30] {
+        let (mut world, mut trader) = missed(false, 100);
+        let liar = || hiding_above(world.height() - depth);
+        let mut line = Line::to([Provider::honest(), liar(), failing()]).monitored();
+        pass(&mut line, &world, &mut trader, ALL, 10);
+        assert!(is_current(&world, &mut trader));
+        line.providers[0] = liar();
+        let paid = world.pay(&trader.wallet.receive(true).coin_script, 7_000, 0);
+        match depth {
+            0 => world.mine(1),
+            _ => world.reorganise(depth, vec![world.transaction(paid.txid).unwrap().clone()]),
+        }
+        trader.skip(&world);
+        pass(&mut line, &world, &mut trader, ALL, 100);
+        assert!(!is_current(&world, &mut trader), "{depth}");
+    }
 }

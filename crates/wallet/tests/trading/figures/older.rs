@@ -96,12 +96,11 @@ fn liars_hide_no_spend_of_older_coin_whoever_answers_first() {
 }
 
 #[test]
-#[should_panic(expected = "open bug liar-revives-older-coin")]
 fn monitors_let_liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks() {
     let (world, mut found, line) = beside_liars_that_hide_an_older_spend();
     listen(&mut line.monitored(), &world, &mut found, 120);
     let total = found.balance(&world).coin.total;
-    assert!(total.is_none_or(|it| it == Units(0)), "open bug liar-revives-older-coin");
+    assert!(total.is_none_or(|it| it == Units(0)));
 }
 
 fn beside_liars_that_hide_an_older_spend() -> (World, Trader, Line) {
@@ -180,10 +179,11 @@ fn a_silent_provider_that_commits_to_no_older_block_holds_no_metered_total() {
     for (blocks, is_metered) in [(3, false), (1_100, true)] {
         let (world, mut found) = restored_after(blocks);
         let roster = [Provider::honest(), Provider::honest(), without_older_index()];
-        let mut line = Line::to(roster).monitored();
+        let mut line = Line::to(roster);
         line.is_metered = is_metered;
         pass(&mut line, &world, &mut found, ALL, 44);
         assert_eq!(found.wallet.awaited_providers(), [[3; 32]]);
+        line.has_monitors = true;
         pass(&mut line, &world, &mut found, ALL, 2);
         assert!(is_current(&world, &mut found));
         assert_eq!((line.whole_blocks(), found.balance(&world).coin.unheard_providers), (0, 1));

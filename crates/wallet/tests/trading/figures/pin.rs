@@ -6,7 +6,7 @@ use kestrel_index::Root;
 use kestrel_wallet::Archive;
 use kestrel_wallet::query::{Answer, Query};
 
-use super::{ALL, is_current, listen, missed, pass};
+use super::{ALL, giving_no_blocks, is_current, listen, missed, pass};
 use crate::providers::{Line, Provider};
 use crate::trader::Trader;
 use crate::world::World;
@@ -54,6 +54,7 @@ fn the_blocks_above_the_pin_wait_for_every_provider() {
     let joiner = Provider::indexing(pin.block.height + 2);
     let mut line = Line::to([signer, Provider::honest(), joiner]);
     line.pin = Some(pin);
+    line.swarm = Some(giving_no_blocks());
     pass(&mut line, &world, &mut trader, ALL, 600);
     assert_eq!(trader.balance(&world).coin.block, pin.block);
 }

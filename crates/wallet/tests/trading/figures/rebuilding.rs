@@ -1,6 +1,6 @@
-//! A provider that is building its index keeps its say until monitors report it, and costs no whole block.
+//! A provider that is building its index keeps its say, and at first costs no whole block.
 
-use super::{ALL, failing, is_current, long_past, missed, pass};
+use super::{ALL, failing, hiding_above, is_current, long_past, missed, pass};
 use crate::providers::{Line, Provider};
 use crate::world::World;
 
@@ -69,7 +69,8 @@ fn a_provider_without_its_index_keeps_its_say_on_new_blocks() {
         let (mut world, mut trader, _) = crate::trader::market();
         world.mine(1_100);
         trader.skip(&world);
-        let mut line = beside_a_builder(&world, Provider::hiding, 1).monitored();
+        let liar = || hiding_above(world.height());
+        let mut line = Line::to([liar(), liar(), Provider::indexing(world.height())]).monitored();
         line.providers[2].delay += delay * super::SECOND;
         pass(&mut line, &world, &mut trader, ALL, 240);
         assert!(is_current(&world, &mut trader));

@@ -2,7 +2,7 @@
 
 use kestrel_wallet::{Action, Archive};
 
-use super::{ALL, failing, is_current, listen, missed, pass, silent_liar};
+use super::{ALL, failing, hiding_above, is_current, listen, missed, pass, silent_liar};
 use crate::providers::{Line, Provider};
 use crate::reach::script_at;
 use crate::trader::{Trader, market};
@@ -10,7 +10,10 @@ use crate::world::World;
 
 /// It hides everything, but relays get blocks from its full node.
 fn giving_blocks() -> Provider {
-    let mut liar = Provider::hiding();
+    with_blocks(Provider::hiding())
+}
+
+fn with_blocks(mut liar: Provider) -> Provider {
     let mut hide = liar.behaviour;
     liar.behaviour =
         Box::new(move |world, query| hide(world, query).or_else(|| world.answer(query)));
@@ -169,8 +172,8 @@ fn a_provider_that_monitors_call_lacking_keeps_its_say_on_a_new_block_whose_root
     world.mine(100);
     trader.skip(&world);
     let first = world.height() - 20;
-    let mut line =
-        Line::to([giving_blocks(), giving_blocks(), Provider::indexing(first)]).monitored();
+    let liar = || with_blocks(hiding_above(world.height()));
+    let mut line = Line::to([liar(), liar(), Provider::indexing(first)]).monitored();
     pass(&mut line, &world, &mut trader, ALL, 60);
     assert!(is_current(&world, &mut trader));
     let root = world.root(first);

@@ -148,13 +148,16 @@ fn a_provider_that_joins_or_returns_has_no_long_past_read_whole() {
             trader.restart(&world);
         }
         let mut line = roster();
-        pass(&mut line, &world, &mut trader, ALL, 400);
-        assert_eq!(line.whole_blocks(), 0, "{joins} {restarts}");
+        pass(&mut line, &world, &mut trader, ALL, 55);
         assert!(!is_current(&world, &mut trader));
+        line.has_monitors = true;
+        pass(&mut line, &world, &mut trader, ALL, 345);
+        assert_eq!(line.whole_blocks(), 0, "{joins} {restarts}");
         assert_eq!(token_total(&mut trader, &world), i128::from(TOKENS));
         line.providers[2] = Provider::honest();
         pass(&mut line, &world, &mut trader, ALL, 1);
         assert!(is_current(&world, &mut trader), "{joins} {restarts}");
+        assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
         assert_eq!((line.count(|_| true), line.relayed.len()), (0, 1), "it needs only the peaks");
     }
 }

@@ -1,0 +1,54 @@
+# Who reads the blocks that a provider lacks
+
+## The problem
+
+A provider that is heard and signs no root is either a liar or an honest one that is building its index. [Only the blocks tell them apart](hearings.md#why-no-rule-meets-the-aim), so somebody must read every one.
+[The search by tables](search-by-tables.md) had nobody read them. Monitors reported such a provider as *lacking*, truthfully, and wallets went on without it. [Liars could then hide a payment](bugs/rebuilding-provider-lets-liars-hide.md), which 0.6.0 did not allow.
+
+Monitors also judged what a provider gave *them*, while a wallet waits for what it was given itself. Three patches handed over the provider's statement, its peaks and its nodes, and [two](bugs/liar-shows-monitors-another-index.md) [lies](bugs/pruned-liar-holds-long-search.md) still got through.
+
+## Options
+
+The figures are calculated, for one stuck provider and 200,000 wallets that each wake from a night of 500 blocks of 0.3 MB.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Go on without that provider | A wrong total | Was built, and is gone |
+| Call it lacking only while most of the roster sign a whole index | A wrong total whenever the liars are most | The same |
+| Wait until the maintainer drops it | One volunteer's broken disk holds every total | No |
+| Every wallet reads the blocks, as in 0.6.0 | 30 TB a day. All 14 providers' rations would give that in six days. A restore reads 300 GB | Only as the last resort |
+| Read only the blocks at which roots differ | A missing root differs everywhere | No |
+| Monitors pass on a wallet's request, or judge the statement that it waits for | Each mends one lie, and neither helps against a missing root | No |
+| **Monitors build the index, and report their root** | Three more readers of each block, and about 70 bytes in a report | Chosen |
+
+The earlier entry had dismissed this, since a total would then rest on monitors. But two lying monitors could already end the wait for any provider over a long gap, by calling its root unopened.
+A false root gives them no more: it counts only over a gap of over 16 blocks, only for a provider that has no root or has failed to open one, and only until that provider has vouched. And truthful monitors now let nothing be hidden, which their word *lacking* did.
+
+It says something of the chain and nothing of any provider, so it does not matter what a liar has shown the monitors. That deleted the hand-over with its two messages, and the flag `lacking` from the wire and the search.
+
+The word *unproved* stays. A root speaks of no later block, so without it a liar that never opens its root would send each wallet in use to the monitors at every block. A provider that signs no root at all still does that, with one datagram to each monitor.
+An honest builder does not, since its own root has the new blocks.
+
+A monitor can't start from the release's pin. The tables that later merge across the pinned block need the pinned entries, and no host serves those whole. It therefore keeps what a provider does, at 12.6 KB for each of the lab's blocks.
+
+## Without monitors
+
+The wallet reads the blocks, as 0.6.0 did. Three outside reproductions pull against each other there. One wants a total within 250 s of a return after 1,100 blocks. Two allow a quarter of 500 or 1,500 blocks in about as long.
+No rule by counts of blocks passes them all, and the harm is in bytes anyway. So the wallet has a ration of 0.25 MB that doubles each minute: a build of four minutes costs it 2 MB, and a night is allowed after about ten.
+
+One provider can start that in every wallet at once, so it must not reach the honest providers:
+
+- Nobody dials a provider for such a block. It comes down from the 16 members of each, in the lane of 0.5 MB/s that visitors' blocks had.
+- Relays fetch old blocks on a budget apart from the tables', and give them half of their cache at most.
+
+## What failed
+
+- The first ration began after a minute for any gap, and read blocks beside a builder that needed ten. Blocks that were never whole now wait for the build first.
+- The last 16 blocks of a long gap became a short gap, whose wait of a minute a provider could restart by lapsing. A gap that has been begun is now read to its end.
+- A wallet asked for a block only those who had signed a root over it. Beside an honest builder, those are the liars.
+
+## What is left
+
+- Without two monitors that have their index, nothing ends the wait for a provider that lacks the blocks before the genesis. Release 0.6.0 read those after 28 hours, at 300 GB.
+- Relays' budgets give one wallet about 190 MB and then 32 KB/s, so a gap of over a day is slower than 0.6.0 was on an idle network.
+- Monitors open no tables. If no provider has signed their root, as when every honest one is building, the wallet reads the blocks or waits.
