@@ -201,6 +201,7 @@ impl Consent {
         advice: impl Fn(&P) -> &Advice,
     ) -> anyhow::Result<Option<P>> {
         let is_guarded = priced == Priced::Yes && self.guards_price();
+        let is_unattended = priced == Priced::Yes && self.yes && self.fee_rate.is_none();
         match preview {
             Ok(preview) if is_guarded && advice(&preview).far_price => {
                 eprint!("{}", describe(&preview));
@@ -214,6 +215,12 @@ impl Consent {
                 bail!(
                     "nothing was signed, because the node has yet to get the recent swaps, with which \
                      it checks the price; order again, or add --allow-far-price"
+                );
+            }
+            Ok(preview) if is_unattended && advice(&preview).underpays => {
+                eprint!("{}", describe(&preview));
+                bail!(
+                    "nothing was signed, because the fee is too low to be mined; give --fee-rate"
                 );
             }
             // Whatever stopped the preview may have passed when the order arrives, with its price unchecked.

@@ -2,7 +2,7 @@
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{
-    Activity, Deposit, LimitOrder, LiveQuote, Payee, Refused, RefusedPart, State, Units,
+    Activity, Deposit, LimitOrder, LiveQuote, Payee, Refused, RefusedPart, State, Stuck, Units,
 };
 use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Asset, Side, utc};
@@ -66,7 +66,13 @@ fn order_state(item: &Activity, order: &LimitOrder) -> String {
     };
     let pause = item.paused.as_ref().map(|why| format!(", but paused because {why}"));
     let refusal = item.refusal.as_ref().map(|_| CANCELLATION_REFUSED.into());
-    format!("{state}, {traded}{}", refusal.or(pause).unwrap_or_default())
+    let stuck = item.stuck.map(|it| format!(", but {}", stuck(it)));
+    format!("{state}, {traded}{}", stuck.or(refusal).or(pause).unwrap_or_default())
+}
+
+fn stuck(Stuck { blocks, remedy, item, fee_rate }: Stuck) -> String {
+    let rate = fee_rate.map_or(String::new(), |rate| format!(" --fee-rate {rate}"));
+    format!("stuck for {blocks} blocks; run `kestrel {} {item}{rate}`", remedy.verb())
 }
 
 fn end(ends: Option<u64>, held_by: Option<usize>) -> Option<String> {
@@ -98,6 +104,7 @@ pub fn state(item: &Activity) -> String {
         },
         _ if item.payee_paid_by.is_some() => "replaced, payee paid".into(),
         (State::Conflicted, ..) if let Some(why) = &item.paused => format!("conflicted: {why}"),
+        (state, ..) if let Some(it) = item.stuck => format!("{state}, but {}", stuck(it)),
         (state, ..) if let Some(why) = &item.paused => format!("{state}, but {why}"),
         (state, ..) if let Some(refusal) = &item.refusal => match refusal.of {
             RefusedPart::Order => format!("{state}, but refused by providers"),

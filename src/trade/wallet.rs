@@ -356,5 +356,7 @@ fn describe(info: &Info) -> String {
         )
     };
     let offers = info.offers_without_reserve.iter().map(|id| ("old offer", Some(remake(id))));
-    format!("wallet\n{}", text::table(lines.into_iter().chain(gaps).chain(offers)))
+    let stuck = |id| ("stuck", Some(format!("item {id}; `kestrel history {id}` says what to do")));
+    let items = offers.chain(info.stuck.iter().map(stuck));
+    format!("wallet\n{}", text::table(lines.into_iter().chain(gaps).chain(items)))
 }

@@ -5,6 +5,7 @@
 mod base;
 mod check;
 mod crowd;
+mod fee_spikes;
 mod issue;
 mod limit_orders;
 mod makers;

@@ -10,7 +10,7 @@ use crate::programs::eventually;
 use crate::trading::{Node, launch};
 
 /// A new wallet with one confirmed coin.
-fn trader<'a>(folder: &'a Path, base: &'a Base, name: &'static str) -> Node<'a> {
+pub fn trader<'a>(folder: &'a Path, base: &'a Base, name: &'static str) -> Node<'a> {
     let node = Node::start(folder, base, name, "node");
     node.at_tip("status");
     node.run("wallet create --no-passphrase").unwrap();
@@ -26,13 +26,13 @@ pub fn mempool(base: &Base) -> Vec<Value> {
 
 /// Places an order, and waits for the full node to take it.
 #[track_caller]
-fn pooled(base: &Base, node: &Node<'_>, line: &str) -> Value {
+pub fn pooled(base: &Base, node: &Node<'_>, line: &str) -> Value {
     let item = node.run(&format!("{line} --yes")).unwrap();
     eventually(|| mempool(base).contains(&item["txid"]).then_some(()).ok_or(format!("{item}")));
     item
 }
 
-fn address(base: &Base) -> String {
+pub fn address(base: &Base) -> String {
     base.call("getnewaddress", json!([]))
 }
 

@@ -92,6 +92,21 @@ export function roughChain(test) {
     assert.equal((await node.newest()).fee, String(total));
   });
 
+  test("says when blocks pass a payment over, and mends it from the banner", async (chain, open) => {
+    const node = await chain.trader();
+    const tab = await open(node);
+    const to = (await chain.elsewhere()).token_address;
+    const { id, txid } = await node.place("/v1/wallet/send", { to, amount: "40" });
+    await chain.holds(txid);
+    await chain.mineOnly([]);
+    await chain.mineOnly([]);
+    await tab.press(`Mend item #${id}`);
+    await tab.titled(`Raise the fee of Send #${id}`);
+    await tab.press("Confirm and sign");
+    await tab.titled("Fee raised");
+    assert.deepEqual((await node.call("/v1/wallet")).stuck, []);
+  });
+
   test("accounts for a mixed list of several transactions, through a fork", async (chain, open) => {
     const [node, payee] = [await chain.trader(2_000), await chain.trader()];
     const coinOf = async (/** @type {import("./world.js").LiteNode} */ it) =>

@@ -133,6 +133,9 @@ impl Clearance {
         if let Some(listed) = &listed {
             market()?.0.advise(wallet, listed, preview);
         }
+        if preview.fee.0 > 0 {
+            wallet.weigh_fee_rate(preview.fee_rate, &mut preview.advice);
+        }
         // The coin in a payment of tokens only carries them.
         if preview.advice.unit_price.is_some() || preview.tokens.0 == 0 {
             fee_warning(preview.coin, preview.fee)

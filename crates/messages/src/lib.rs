@@ -4,6 +4,7 @@ mod ancestors;
 mod archive;
 mod bounded;
 mod ending;
+pub mod fees;
 mod indexed;
 pub mod limits;
 mod objects;

@@ -12,7 +12,7 @@ import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
 import { ownQuotes, resumeReminder } from "./views/own-quotes.js";
 import { price } from "./views/price.js";
-import { oldOfferReminder, orderReminder } from "./views/reminders.js";
+import { oldOfferReminder, orderReminder, stuckReminder } from "./views/reminders.js";
 import { forgetSeed, seedReminder } from "./views/seed.js";
 import { ticket } from "./views/ticket.js";
 import { walletView } from "./views/wallet.js";
@@ -70,7 +70,16 @@ function draw() {
   // would shift that place as it came or went, and all that was typed would be lost.
   patch(app, [
     top,
-    h("main", attributes, reminder, resumeReminder(), orderReminder(), oldOfferReminder(), content),
+    h(
+      "main",
+      attributes,
+      reminder,
+      resumeReminder(),
+      orderReminder(),
+      stuckReminder(),
+      oldOfferReminder(),
+      content,
+    ),
   ]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;

@@ -74,6 +74,7 @@ interface WalletInfo {
   words_backed_up: boolean;
   has_extension: boolean;
   offers_without_reserve: number[];
+  stuck: number[];
   restored: boolean;
   other_copy: string | null;
   takes_bare_keys: boolean;
@@ -218,6 +219,12 @@ interface Activity {
     fee_rate_needed: number | null;
   } | null;
   paused: string | null;
+  stuck: {
+    blocks: number;
+    remedy: "bump" | "cancel";
+    item: number;
+    fee_rate: number | null;
+  } | null;
   quote: number | null;
   purpose: "split" | "merge" | "migration" | "bump" | null;
   raises: number | null;

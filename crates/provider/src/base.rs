@@ -8,13 +8,13 @@ use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockHash, BlockId, Header, read_unmined};
 use kestrel_messages::Mempool;
-use kestrel_messages::limits::FALLBACK_FEE_KVB;
+use kestrel_messages::fees::{FeeSigns, RECENT_BLOCKS};
 use kestrel_messages::outspend::{MempoolEntry, Outspend, OutspendQuery, Outspends, shortfall};
 use kestrel_network::Network;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::limits::MAX_WEIGHED_ANCESTORS;
+use crate::limits::{FULL_BLOCK_WEIGHT, MAX_WEIGHED_ANCESTORS};
 use crate::{Rpc, RpcError};
 
 #[derive(Clone, Debug)]
@@ -249,19 +249,36 @@ impl BaseNode {
 
     /// Base units for 1,000 virtual bytes, to be mined within `blocks`. A full node that has seen
     /// few blocks has no estimate.
-    ///
-    /// Releases before 23 may estimate less than their own mempool takes, so the rate is raised to that.
     pub fn estimate_fee(&self, blocks: u32) -> Result<Option<u64>, RpcError> {
         #[derive(Deserialize)]
         struct Estimate {
             feerate: Option<f64>,
         }
         let Estimate { feerate } = self.rpc.call("estimatesmartfee", json!([blocks]))?;
-        let estimate = feerate.map(base_units);
-        // An `rpcwhitelist` that was written for an earlier Kestrel may forbid this call.
-        let floor =
-            self.fee_floor().ok().filter(|floor| *floor > estimate.unwrap_or(FALLBACK_FEE_KVB));
-        Ok(floor.or(estimate))
+        // An `rpcwhitelist` that was written for an earlier Kestrel may forbid the other calls.
+        let signs = FeeSigns {
+            estimate: feerate.map(base_units),
+            floor: self.fee_floor().ok(),
+            paid_in_full_blocks: self.paid_in_full_blocks().ok().flatten(),
+        };
+        Ok(signs.rate())
+    }
+
+    /// The rate that three quarters of a recent full block paid. The lowest quarter may have come in
+    /// with the children that paid for it.
+    fn paid_in_full_blocks(&self) -> Result<Option<u64>, RpcError> {
+        #[derive(Deserialize)]
+        struct Stats {
+            total_weight: u64,
+            /// The 10th, 25th, 50th, 75th and 90th, by weight.
+            feerate_percentiles: [u64; 5],
+        }
+        let tip = self.chain_info()?.blocks;
+        let heights = (0..RECENT_BLOCKS).filter_map(|depth| tip.checked_sub(depth));
+        let calls = heights.map(|height| json!([height, ["total_weight", "feerate_percentiles"]]));
+        let blocks = self.rpc.batch::<Stats>("getblockstats", calls)?.into_iter().flatten();
+        let full = blocks.filter(|block| block.total_weight >= FULL_BLOCK_WEIGHT);
+        Ok(full.map(|block| block.feerate_percentiles[1]).max())
     }
 
     /// The least rate that the mempool takes now, in base units for 1,000 virtual bytes.

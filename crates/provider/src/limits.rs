@@ -46,9 +46,15 @@ pub const ANCESTORS_BUDGET: Duration = Duration::from_secs(2);
 pub const CACHED_BLOCKS: usize = 16;
 /// Blocks that are read for one query for objects.
 pub const NAMED_BLOCKS: usize = 16;
+/// How long a submission waits for an ancestor that the full node has taken and does not hold yet, and
+/// how often it is tried meanwhile. A call lasts 20 s.
+pub const ANCESTOR_WAIT: Duration = Duration::from_secs(15);
+pub const ANCESTOR_POLL: Duration = Duration::from_millis(500);
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
+/// A block with this weight had no room for all that were waiting. Some miners stop short of 4,000,000.
+pub const FULL_BLOCK_WEIGHT: u64 = 3_600_000;
 
 /// Calls that are worked on at once in one lane, and in all lanes for openings and for objects. Each may wait for the disk.
 pub const PARALLEL_LOOKUPS: usize = 2;

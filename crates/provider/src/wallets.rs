@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use bitcoin::Txid;
 use bytes::Bytes;
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_index::{Fingerprint, Name};
@@ -12,18 +13,21 @@ use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_messages::query::{self, Answer, Query, header_heights};
 use kestrel_messages::ration::Kind;
 use kestrel_messages::{
-    Ancestors, Ending, Indexed, Refusal, RelayedTags, Submission, Wanted, highest_tips,
+    Ancestors, Cause, Ending, Indexed, Mempool, Refusal, RelayedTags, Submission, Wanted,
+    highest_tips,
 };
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
 use kestrel_protocol::{Origin, Reason, Service};
+use tokio::time::sleep;
 
 use crate::cache::Cache;
 use crate::endings::Endings;
 use crate::index::{Pieces, is_on};
 use crate::limits::{
-    ANCESTORS_BUDGET, CACHED_BLOCKS, NAMED_BLOCKS, PARALLEL_BLOCK_READS, PARALLEL_BOOK_CHECKS,
-    PARALLEL_LOOKUPS, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
+    ANCESTOR_POLL, ANCESTOR_WAIT, ANCESTORS_BUDGET, CACHED_BLOCKS, NAMED_BLOCKS,
+    PARALLEL_BLOCK_READS, PARALLEL_BOOK_CHECKS, PARALLEL_LOOKUPS, PARALLEL_SUBMISSIONS,
+    WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
 use crate::ration::Ration;
 use crate::{BaseNode, RpcError};
@@ -101,16 +105,19 @@ enum Relayed {
     Taken,
     Mined,
     Refused(Refusal),
+    /// The full node has taken an ancestor, and does not hold it yet. With `privatebroadcast`, Bitcoin
+    /// Core holds a transaction only once a peer has sent it back.
+    Early,
 }
 
 impl Desk {
     /// Gives the full node those of a submission's transactions that would replace only what it names.
-    fn relay(&self, submission: Submission) -> Option<Relayed> {
+    fn relay(&self, submission: &Submission) -> Option<Relayed> {
         let relayed = || self.relayed.lock().expect("no holder panics");
         let transactions = submission.decode()?;
         let versions = relayed().versions_of(&transactions);
         let mut refusals = submission.replaces.check(&transactions, &versions, &self.base)?;
-        let all = submission.transactions.into_iter().zip(&transactions).zip(&refusals);
+        let all = submission.transactions.iter().cloned().zip(&transactions).zip(&refusals);
         let (raw, sent): (Vec<_>, Vec<_>) =
             all.filter_map(|(both, refusal)| refusal.is_none().then_some(both)).unzip();
         let mut verdicts = self.base.send_transactions(&raw).ok()?;
@@ -123,10 +130,17 @@ impl Desk {
             Ok(_) => Some(Relayed::Taken),
             Err(error) if error.is_already_mined() => Some(Relayed::Mined),
             Err(RpcError::Refused { message, .. }) => {
-                Some(Relayed::Refused(Refusal::of(&message, sent.last()?.vsize() as u64)))
+                let refusal = Refusal::of(&message, sent.last()?.vsize() as u64);
+                let is_early = refusal.cause == Cause::Other
+                    && self.lacks_any(verdicts.into_iter().flatten().collect())?;
+                Some(if is_early { Relayed::Early } else { Relayed::Refused(refusal) })
             }
             Err(_) => None,
         }
+    }
+
+    fn lacks_any(&self, taken: Vec<Txid>) -> Option<bool> {
+        Some(!taken.is_empty() && taken.len() > self.base.held(taken)?.len())
     }
 
     /// The block at this height. No ledger has those below the genesis, and no fork can replace them.
@@ -255,7 +269,16 @@ impl Caller {
     /// None if the full node gave no verdict, so that the wallet tries again.
     async fn submit(&self, submission: Submission) -> Option<Answer> {
         let last = submission.transactions.last()?.clone();
-        match self.in_turn(&self.desk.submitting, move |desk| desk.relay(submission)).await? {
+        let (submission, began) = (Arc::new(submission), Instant::now());
+        let relayed = loop {
+            let submission = submission.clone();
+            match self.in_turn(&self.desk.submitting, move |desk| desk.relay(&submission)).await? {
+                Relayed::Early if began.elapsed() < ANCESTOR_WAIT => sleep(ANCESTOR_POLL).await,
+                relayed => break relayed,
+            }
+        };
+        match relayed {
+            Relayed::Early => None,
             Relayed::Taken => {
                 self.desk.market.note_taken(&last).await;
                 Some(Answer::Accepted)
@@ -301,7 +324,7 @@ impl Caller {
         self.cached(&self.desk.blocks, hash, read).await
     }
 
-    async fn unmined(&self, txid: bitcoin::Txid) -> Option<Answer> {
+    async fn unmined(&self, txid: Txid) -> Option<Answer> {
         let read = move |desk: &Desk| {
             let shown = |tx: bitcoin::Transaction| match tx.compute_txid() == txid {
                 true => bitcoin::consensus::serialize(&tx),

@@ -6,6 +6,7 @@ use base64::Engine;
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{BlockHash, Transaction, Txid};
 use kestrel_chain::BlockId;
+use kestrel_scenario::Bids;
 use kestrel_traffic::Payment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -138,6 +139,11 @@ impl Client {
     /// Starts, stops or changes the mining that the node does by itself.
     pub fn set_mining(&self, mining: &Mining) -> Result<(), ClientError> {
         self.call("lab_setmining", json!([mining]))
+    }
+
+    /// Sets what other traffic bids for room in its blocks and its mempool.
+    pub fn set_bids(&self, bids: Bids) -> Result<(), ClientError> {
+        self.call("lab_setbids", json!([bids]))
     }
 
     /// Makes the node hear of all that `peer` has. It works one way.

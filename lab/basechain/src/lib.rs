@@ -6,6 +6,7 @@
 //! The rules are Bitcoin's, with taproot, except that the subsidy is flat, signature operations are
 //! not counted, and the first block's coinbase is spendable at once.
 
+mod bidding;
 mod client;
 mod limits;
 mod mempool;
@@ -19,6 +20,7 @@ mod tree;
 mod utxos;
 
 pub use client::{Client, ClientError, Credentials};
+pub use kestrel_scenario::Bids;
 pub use mining::{MineError, Order};
 pub use network::network;
 pub use node::{Accepted, FaucetFailure, FullNode, TipChange};

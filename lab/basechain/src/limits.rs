@@ -11,8 +11,9 @@ pub const COINBASE_SCRIPT_BYTES: std::ops::RangeInclusive<usize> = 2..=100;
 
 /// The least that a pending transaction pays, and that a replacement adds.
 pub const RELAY_FEE: FeeRate = FeeRate::BROADCAST_MIN;
-/// What `estimatesmartfee` answers. Every block has room for all that pay the relay fee.
-pub const ESTIMATED_FEE: FeeRate = FeeRate::from_sat_per_kwu(500);
+/// What `estimatesmartfee` answers for 1,000 virtual bytes, until other traffic has bid more for so many blocks.
+pub const ESTIMATED_FEE_KVB: u64 = 2_000;
+pub const ESTIMATE_LAG_BLOCKS: u32 = 6;
 /// The heaviest pending transaction.
 pub const MAX_PENDING_WEIGHT: Weight = Weight::from_wu(400_000);
 /// Transactions in a mempool.

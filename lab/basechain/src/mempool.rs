@@ -55,7 +55,14 @@ impl Mempool {
     }
 
     /// Adds a transaction in place of any that it conflicts with. One already here is no error.
-    pub fn add(&mut self, tx: Transaction, tip: &Chain, utxos: &Utxos) -> Result<Txid, Reject> {
+    /// It must pay `floor` for each virtual byte by itself.
+    pub fn add(
+        &mut self,
+        tx: Transaction,
+        floor: u64,
+        tip: &Chain,
+        utxos: &Utxos,
+    ) -> Result<Txid, Reject> {
         let txid = tx.compute_txid();
         if self.pending.contains_key(&txid) {
             return Ok(txid);
@@ -70,6 +77,7 @@ impl Mempool {
         require(!tx.output.iter().any(is_dust), Reject::Dust)?;
         let (fee, spent) = check_spend(&tx, tip, |outpoint| self.output(outpoint, tip, utxos))?;
         require(fee >= relay_fee(&tx), Reject::FeeTooLow)?;
+        require(fee.to_sat() >= floor * tx.vsize() as u64, Reject::BelowFloor)?;
         let replaced = self.replaced_by(&tx, fee)?;
         require(self.pending.len() - replaced.len() < MAX_MEMPOOL_TXS, Reject::MempoolFull)?;
         check_scripts(&tx, &spent)?;
@@ -90,6 +98,41 @@ impl Mempool {
                 self.insert(tx.compute_txid(), tx, fee);
             }
         }
+    }
+
+    /// Those that a miner leaves out if others pay `rate` for a virtual byte. It takes a transaction
+    /// together with the ancestors that it has yet to take, if they pay that between them.
+    pub fn outbid_at(&self, rate: u64) -> BTreeSet<Txid> {
+        let mut left = BTreeSet::from_iter(self.txids().filter(|_| rate > 0));
+        loop {
+            let before = left.len();
+            for txid in left.clone() {
+                let package = self.ancestors_among(txid, &left);
+                let pending = || package.iter().map(|txid| &self.pending[txid]);
+                let fee: u64 = pending().map(|it| it.fee.to_sat()).sum();
+                if fee >= rate * pending().map(|it| it.tx.vsize() as u64).sum::<u64>() {
+                    package.iter().for_each(|txid| _ = left.remove(txid));
+                }
+            }
+            if left.len() == before {
+                return left;
+            }
+        }
+    }
+
+    /// Drops what pays under `floor`, unless a descendant makes up for it.
+    pub fn trim(&mut self, floor: u64) {
+        self.outbid_at(floor).iter().for_each(|txid| self.remove(txid));
+    }
+
+    fn ancestors_among(&self, txid: Txid, among: &BTreeSet<Txid>) -> BTreeSet<Txid> {
+        let (mut found, mut next) = (BTreeSet::new(), vec![txid]);
+        while let Some(txid) = next.pop() {
+            if among.contains(&txid) && found.insert(txid) {
+                next.extend(self.pending[&txid].tx.input.iter().map(|it| it.previous_output.txid));
+            }
+        }
+        found
     }
 
     /// The conflicts of `tx` and their descendants, if it outbids them. As in Bitcoin Core from

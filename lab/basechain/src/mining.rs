@@ -130,7 +130,9 @@ impl FullNode {
     fn minable_on(&mut self, parent: BlockHash, cancel: bool) -> Vec<Transaction> {
         let tip = self.tip().hash();
         let mut txs = self.outside_above(self.tree.fork_height(&parent));
-        txs.extend(self.mempool.in_order().cloned());
+        let outbid = self.mempool.outbid_at(self.bidding.now().rate);
+        let pays = |tx: &&Transaction| outbid.is_empty() || !outbid.contains(&tx.compute_txid());
+        txs.extend(self.mempool.in_order().filter(pays).cloned());
         if txs.is_empty() || self.tree.switch_to(parent).is_err() {
             return Vec::new();
         }

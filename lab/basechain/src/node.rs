@@ -6,10 +6,13 @@ use bitcoin::consensus::deserialize;
 use bitcoin::{BlockHash, OutPoint, Transaction, Txid};
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain, Header, HeaderError, MAX_FUTURE_S};
+use kestrel_messages::fees::{FeeSigns, RECENT_BLOCKS};
 use kestrel_messages::outspend::{MempoolEntry, Outspend, OutspendQuery, Outspends, shortfall};
+use kestrel_scenario::Bids;
 use kestrel_traffic::{Block, Faucet, FaucetError, History, Payment, Tx, World};
 use serde::{Deserialize, Serialize};
 
+use crate::bidding::Bidding;
 use crate::limits::PARALLEL_FROM;
 use crate::mempool::Mempool;
 use crate::rules::{self, Reject, require};
@@ -48,6 +51,7 @@ pub struct FullNode {
     pub(crate) world: World,
     pub(crate) tree: Tree,
     pub(crate) mempool: Mempool,
+    pub(crate) bidding: Bidding,
     /// Differs for each block of each node, so that no two blocks come out the same.
     pub(crate) salt: u64,
     /// The faucet at first, and after each payment. A reorganisation can make any of them the live one.
@@ -89,6 +93,7 @@ impl FullNode {
             world,
             tree,
             mempool: Mempool::default(),
+            bidding: Bidding::default(),
             salt,
             faucets: vec![faucet],
             tips: vec![start],
@@ -202,7 +207,24 @@ impl FullNode {
 
     /// Adds a transaction to the mempool.
     pub fn send_transaction(&mut self, tx: Transaction) -> Result<Txid, Reject> {
-        self.mempool.add(tx, self.tree.tip(), &self.tree.utxos)
+        self.mempool.add(tx, self.bidding.now().floor, self.tree.tip(), &self.tree.utxos)
+    }
+
+    /// Has other traffic bid this from now on.
+    pub fn set_bids(&mut self, bids: Bids) {
+        self.bidding.set(self.tip().height() + 1, bids);
+        self.mempool.trim(bids.floor);
+    }
+
+    /// What it says of fees, for hosts that have no RPC.
+    pub fn fee_signs(&self) -> FeeSigns {
+        let tip = self.tip().height();
+        let rates = (0..RECENT_BLOCKS).map(|depth| self.bidding.at(tip.saturating_sub(depth)).rate);
+        FeeSigns {
+            estimate: Some(self.bidding.estimate_kvb(tip)),
+            floor: Some(self.bidding.now().floor * 1000),
+            paid_in_full_blocks: rates.filter(|rate| *rate > 0).max(),
+        }
     }
 
     /// Empties the mempool, as a restart can.

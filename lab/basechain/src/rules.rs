@@ -48,6 +48,8 @@ pub enum Reject {
     Dust,
     #[error("min relay fee not met")]
     FeeTooLow,
+    #[error("mempool min fee not met")]
+    BelowFloor,
     #[error("insufficient fee")]
     ReplacementFeeTooLow,
     #[error("insufficient fee, less fees than conflicting txs; {:.8} < {:.8}", .paid.to_btc(), .evicted.to_btc())]

@@ -65,7 +65,7 @@ impl Script {
             ChainEvent::MineInvalid { blocks } => {
                 Some(Order { parent: Some(tip.hash), invalid: true, ..Order::extend(blocks, mean) })
             }
-            ChainEvent::StartMiners { .. } | ChainEvent::StopMiners {} => None,
+            ChainEvent::StartMiners { .. } | ChainEvent::StopMiners {} | ChainEvent::Bid(_) => None,
         }
     }
 

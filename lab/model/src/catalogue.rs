@@ -38,6 +38,8 @@ pub struct Mined {
     pub invalid_from: Option<BlockId>,
     /// `None` for the history before the run.
     pub published: Option<Nanos>,
+    /// The fee rate that an honest provider names with it.
+    pub fee_rate: Option<u64>,
     /// For liars, who meet only published blocks.
     pub replayed: Option<Arc<Replayed>>,
     /// The ledger at this block, for the market of hosts that have no store of their own.

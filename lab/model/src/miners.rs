@@ -74,6 +74,7 @@ impl Miners {
                 self.draw_next_block(now);
             }
             ChainEvent::StopMiners {} => (self.race, self.next_block) = (None, NEVER),
+            ChainEvent::Bid(bids) => self.full_node.set_bids(bids),
             _ => {}
         }
         let before = self.full_node.tip().id();

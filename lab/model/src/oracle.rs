@@ -56,6 +56,7 @@ pub struct Raw {
     pub is_whole: bool,
     pub forged: bool,
     pub published: Option<Nanos>,
+    pub fee_rate: Option<u64>,
 }
 
 pub struct Oracle {
@@ -102,7 +103,7 @@ impl Oracle {
 
     /// Enters the block that the worker stands at.
     pub fn enter(&mut self, block: Raw) -> Result<()> {
-        let Raw { chain, bundle, bytes, is_whole, forged, published } = block;
+        let Raw { chain, bundle, bytes, is_whole, forged, published, fee_rate } = block;
         let parent = chain.parent().and_then(|parent| self.catalogue.get(parent.id()));
         let (view, wire) = (self.worker.store().view(), bundle.wire());
         // Nobody asks for an interim run of the distant past.
@@ -131,6 +132,7 @@ impl Oracle {
             bundle,
             wire,
             published,
+            fee_rate,
         })
     }
 }

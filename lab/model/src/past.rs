@@ -64,7 +64,15 @@ impl Past {
             let bytes = full_node.raw_block(&chain.hash()).context("it has lost a block")?;
             // One that is read from its wire form keeps a single copy of that.
             let bundle = Bundle::verify(chain.header(), history.mark, bundle?.wire())?;
-            Ok(Raw { chain, bundle, bytes, is_whole, forged: false, published: None })
+            Ok(Raw {
+                chain,
+                bundle,
+                bytes,
+                is_whole,
+                forged: false,
+                published: None,
+                fee_rate: None,
+            })
         };
         let blocks = bundles.into_par_iter().enumerate().skip(genesis.block.height as usize);
         let blocks: Vec<Raw> = blocks.map(raw).collect::<Result<_>>()?;

@@ -246,6 +246,8 @@ pub fn search(
     world: &World,
     may_pay: impl Fn(BlockId) -> bool,
 ) -> Option<()> {
+    let tip = world.commons.catalogue.get(ledger.block());
+    wallet.estimated(SEARCHED_WITH, tip.and_then(|tip| tip.fee_rate));
     loop {
         let height = wallet.progress().cursor(&SEARCHED_WITH) + 1;
         let is_next = ledger.is_synced() && wallet.is_at(ledger);

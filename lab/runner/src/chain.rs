@@ -287,6 +287,10 @@ impl Director {
                     invalid,
                 },
                 ChainEvent::StopMiners {} => Mining::STOPPED,
+                ChainEvent::Bid(bids) => {
+                    client.set_bids(bids)?;
+                    continue;
+                }
                 _ => return Ok(()),
             };
             client.set_mining(&mining)?;

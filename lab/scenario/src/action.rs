@@ -75,6 +75,27 @@ pub enum ChainEvent {
         invalid_share: f64,
     },
     StopMiners {},
+    /// Changes what other traffic pays in fees.
+    Bid(Bids),
+}
+
+/// What other traffic bids, in base units for a virtual byte. By default there is room for all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Bids {
+    /// Blocks take nothing that pays less.
+    pub rate: u64,
+    /// Mempools are full, and drop and refuse what pays less.
+    pub floor: u64,
+}
+
+impl Bids {
+    pub fn check(self) -> Result<(), &'static str> {
+        match self.floor <= self.rate && self.rate <= 10_000 {
+            true => Ok(()),
+            false => Err("`floor` must be at most `rate`, and that at most 10,000"),
+        }
+    }
 }
 
 fn one() -> u32 {

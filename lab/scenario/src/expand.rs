@@ -179,6 +179,13 @@ fn check(step: &Planned, world: &World, has_homes: bool) -> Result<(), Mistake> 
                 ChainEvent::StartMiners { invalid_share, .. } => {
                     require(invalid_share < 1.0, "`invalid_share` must be below 1")
                 }
+                ChainEvent::Bid(bids) => {
+                    require(
+                        world.full_nodes == crate::FullNodes::Shared,
+                        "`bid` needs shared full nodes",
+                    )?;
+                    bids.check().or_else(|why| require(false, why))
+                }
                 ChainEvent::Switch {} | ChainEvent::StopMiners {} => Ok(()),
             }
         }
@@ -307,6 +314,9 @@ fn opposite(action: &Action) -> Option<Action> {
     let (host, event) = match action {
         Action::Chain(ChainEvent::StartMiners { .. }) => {
             return Some(Action::Chain(ChainEvent::StopMiners {}));
+        }
+        Action::Chain(ChainEvent::Bid(_)) => {
+            return Some(Action::Chain(ChainEvent::Bid(Default::default())));
         }
         Action::Chain(_) => return None,
         Action::Host(host, event) => (*host, event),

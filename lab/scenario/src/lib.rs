@@ -25,8 +25,8 @@ mod waits;
 mod wallet;
 
 pub use action::{
-    Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent, RpcCall, RpcFailure,
-    RpcFault,
+    Action, Bids, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent, RpcCall,
+    RpcFailure, RpcFault,
 };
 pub use check::{Checker, FLEET_WALLET, Truth};
 pub use file::ScenarioError;

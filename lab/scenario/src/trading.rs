@@ -28,6 +28,8 @@ pub enum Move {
     Reprice,
     /// Buys a little as a new user would: it reads a preview with no limit for 3 s, and agrees to that.
     Shop,
+    /// Waits for its unmined swaps to end, and mends each at most once, when its node calls it stuck.
+    Tend,
 }
 
 /// One way for a trader to break its word.

@@ -9,6 +9,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::Tending;
+
 /// Further coins of each kind for a trader in the market, who has several orders open at once.
 pub const SPARE_COINS: usize = 3;
 
@@ -41,6 +43,8 @@ pub enum Intent {
     Reprice,
     /// Preview this purchase, wait for [`READING`], and then order what [`agree`] gives.
     Shop(Order),
+    /// Keep reading the open items, and do as [`Tending::next`] says.
+    Tend(Tending),
 }
 
 /// The draws of one step.
@@ -76,6 +80,7 @@ impl Mover {
                 Intent::Quote(Quote::new(Side::Sell, tokens.into(), price.into()))
             }
             Move::Reprice => Intent::Reprice,
+            Move::Tend => Intent::Tend(Tending::default()),
             Move::Shop => {
                 let tokens = self.0.random_range(lot.tokens / 50..=lot.tokens / 25).into();
                 Intent::Shop(Order { tokens, dry_run: true, ..Order::default() })

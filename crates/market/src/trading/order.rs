@@ -315,6 +315,9 @@ impl Entry {
                 return Poll::Pending;
             };
             traded.fee_warning().into_iter().for_each(|text| traded.advice.warn(text));
+            if traded.max_fee > Some(Units(0)) {
+                turn.wallet.weigh_fee_rate(traded.fee_rate, &mut traded.advice);
+            }
             let tokens = traded.tokens.0 + traded.rest.map_or(0, |rest| rest.tokens.0);
             let trade = (self.ticket.side, Tokens(tokens as u64));
             heard.prices.weigh(&best_rows(turn), trade, &mut traded.advice);

@@ -10,7 +10,7 @@ import { button, note } from "../widgets.js";
 import { inspect } from "./item.js";
 import { titleOf } from "./states.js";
 
-const remaking = new Task();
+const [remaking, mending] = [new Task(), new Task()];
 
 export function orderReminder() {
   const { locked, held } = feeds.wallet.value ?? {};
@@ -23,6 +23,28 @@ export function orderReminder() {
       button("View or cancel", () => inspect(order), { class: "small" }),
     ]);
   return orders.length > 0 && h("div.stack", {}, orders.map(reminder));
+}
+
+export function stuckReminder() {
+  const ids = feeds.wallet.value?.stuck ?? [];
+  const reminder = (/** @type {number} */ id) =>
+    note([
+      `Item #${id} is stuck: miners pass it over for its fee. `,
+      button(`Mend item #${id}`, () => mending.run(() => mend(id)), {
+        class: "small",
+        disabled: !canTrade(),
+      }),
+    ]);
+  return ids.length > 0 && h("div.stack", {}, ids.map(reminder), mending.problem());
+}
+
+/** @param {number} id */
+async function mend(id) {
+  /** @type {Activity} */
+  const { stuck } = await get(`/v1/wallet/history/${id}`);
+  if (!stuck) return;
+  const subject = itemFeed(await get(`/v1/wallet/history/${stuck.item}`));
+  await review(amendment(stuck.remedy, subject, stuck.fee_rate ?? undefined));
 }
 
 /** It waits for an unlock, since remaking takes two signatures. */

@@ -165,6 +165,11 @@ export function movedLegs(item) {
  */
 export function describeState(item) {
   const { state, offer, refusal, paused, expires, txid, live, order } = item;
+  if (item.stuck) {
+    const remedy = item.stuck.remedy === "bump" ? "Raise the fee of" : "Cancel";
+    const meaning = `The last ${item.stuck.blocks} blocks have left it out. ${remedy} item #${item.stuck.item}, or wait for fees to fall.`;
+    return { tone: "warn", label: "Stuck", meaning };
+  }
   if (order) return describeOrder(item, order);
   if (item.ran_out) return RAN_OUT;
   if (item.payee_paid_by) return PAID_INSTEAD;

@@ -109,6 +109,7 @@ fn check_calls(findings: &mut Findings, base: &BaseNode) {
         "getblock",
         "getblockhash",
         "getblockheader",
+        "getblockstats",
         "getchaintips",
         "getmempoolentry",
         "getrawmempool",
@@ -119,7 +120,9 @@ fn check_calls(findings: &mut Findings, base: &BaseNode) {
         "waitforblockheight",
     ] {
         if let Err(error @ RpcError::Forbidden) = base.rpc().call::<Value>(method, json!([])) {
-            findings.add("rpc", Grade::Failed, format!("{method}: {error}"));
+            // Without this one, only the fee rate is worse.
+            let grade = if method == "getblockstats" { Grade::Warning } else { Grade::Failed };
+            findings.add("rpc", grade, format!("{method}: {error}"));
         }
     }
 }

@@ -8,7 +8,7 @@ use kestrel_node::{Handle, Setup, blocking};
 use kestrel_protocol::Annex;
 use kestrel_protocol::limits::HEARTBEAT;
 use tokio::sync::watch;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::Pieces;
 use super::others::Foreign;
@@ -35,15 +35,15 @@ pub fn attach(
 ) -> watch::Receiver<Signed> {
     let ((fee_rates, fee_rate), (news, signed)) =
         (watch::channel(None), watch::channel(Signed::default()));
-    setup.spawn(estimate_fees(base, fee_rates));
+    setup.spawn(estimate_fees(setup.handle(), base, fee_rates));
     setup.spawn(announce(setup.handle(), pieces, foreign, stuck, fee_rate, news));
     signed
 }
 
 /// It has a task of its own, so that no root waits for a full node that is slow to estimate.
-async fn estimate_fees(base: BaseNode, rates: watch::Sender<Option<u64>>) {
+async fn estimate_fees(handle: Handle, base: BaseNode, rates: watch::Sender<Option<u64>>) {
     loop {
-        let base = base.clone();
+        let (base, tip) = (base.clone(), handle.view().target);
         let rate = match blocking(move || base.estimate_fee(FEE_TARGET_BLOCKS)).await {
             Err(error) if error.is_transient() => {
                 sleep(RETRY_PAUSE).await;
@@ -52,7 +52,7 @@ async fn estimate_fees(base: BaseNode, rates: watch::Sender<Option<u64>>) {
             rate => rate.ok().flatten(),
         };
         rates.send_if_modified(|last| std::mem::replace(last, rate) != rate);
-        sleep(FEE_LIFETIME).await;
+        let _ = timeout(FEE_LIFETIME, handle.wait_for(|view| view.target != tip)).await;
     }
 }
 

@@ -119,6 +119,9 @@ pub struct Activity {
     pub rejected: Option<String>,
     /// What they refuse, which may be only an attempt to speed the item up or to stop it.
     pub refusal: Option<Box<Refused>>,
+    /// Set if miners have passed it over for its fee. An event tells when that begins.
+    #[serde(default)]
+    pub stuck: Option<Stuck>,
     /// If it is `conflicted`, a mined transaction of this wallet's that has replaced it and pays its payees
     /// the same. No tag tells whether that is this order with a higher fee or another, so don't pay again
     /// unless two payments were meant.
@@ -189,6 +192,33 @@ pub struct LiveQuote {
     /// The next change of the ladder changes or ends it.
     #[serde(default)]
     pub in_ladder: bool,
+}
+
+/// One order mends it: the `remedy`, for that `item`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Stuck {
+    /// The blocks that have left it out.
+    pub blocks: u32,
+    pub remedy: Remedy,
+    /// This item, a part of this limit order, or an earlier item whose change it spends.
+    pub item: u64,
+    /// The rate to name, if providers ask for more than the wallet pays by default. They may lie.
+    pub fee_rate: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Remedy {
+    Bump,
+    /// Mempools have dropped a live swap. Both sides signed its fee, and no child can bring it back.
+    Cancel,
+}
+
+impl Remedy {
+    /// Its command, and the end of its route.
+    pub fn verb(self) -> &'static str {
+        if self == Self::Bump { "bump" } else { "cancel" }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -143,6 +143,9 @@ pub struct Info {
     /// The items of the open offers from before 0.5.0, which hold no fee for their cancellation. Offer to remake them.
     #[serde(default)]
     pub offers_without_reserve: Vec<u64>,
+    /// The items that are `stuck`. Each says how to mend it.
+    #[serde(default)]
+    pub stuck: Vec<u64>,
     /// The rate that orders pay unless they name one, in base units for a virtual byte.
     pub fee_rate: f64,
     /// Watch-only descriptors: coin, coin change, tokens, token change and offers.

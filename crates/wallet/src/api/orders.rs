@@ -173,6 +173,10 @@ pub struct Advice {
     /// wrongly false. A program should then repeat the preview, which waits for them.
     #[serde(default)]
     pub provisional: bool,
+    /// Whether every provider asks a higher fee rate than the order pays, in a spike beyond what the wallet
+    /// pays by default. A warning names the rate.
+    #[serde(default)]
+    pub underpays: bool,
     /// Show all of these. The most urgent is first.
     pub warnings: Vec<String>,
     /// The same as one text.
@@ -187,6 +191,7 @@ impl Advice {
             unit_price: trade.map(|(tokens, coin)| (coin.0 as f64 / tokens.0 as f64).abs()),
             far_price: false,
             provisional: false,
+            underpays: false,
             warning: (!warnings.is_empty()).then(|| warnings.join(" ")),
             warnings,
         }

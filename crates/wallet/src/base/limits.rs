@@ -24,6 +24,8 @@ pub(crate) const KDF_MEMORY_MIB: RangeInclusive<u32> = 8..=1024;
 pub(crate) const KDF_PASSES: u32 = 3;
 /// Fee rates that a trader may name, in base units for 1,000 virtual bytes.
 pub(crate) const FEE_RATE_KVB: RangeInclusive<u64> = 1_000..=2_000_000;
+/// A transaction is stuck once this many blocks have left it out. The first may have been under way already.
+pub(crate) const STUCK_BLOCKS: u32 = 2;
 /// `sendrawtransaction` refuses a transaction whose own fee rate is above this, by default.
 pub(crate) const MAX_RELAYED_FEE_KVB: u64 = 10_000_000;
 /// That leaves this much for the proof in a recovery.

@@ -40,6 +40,8 @@ pub(crate) struct Fee {
     /// Base units for 1,000 virtual bytes, for the transaction and its unconfirmed ancestors.
     pub rate: u64,
     pub replaced: Option<Replaced>,
+    /// What other parties' unconfirmed ancestors lack for that rate.
+    pub foreign: u64,
     /// The [coin of the order's key](crate::plans::key_coin), which is chosen whether or not it is needed.
     pub key_coin: Option<OutPoint>,
 }
@@ -55,7 +57,7 @@ pub(crate) struct Replaced {
 
 impl Fee {
     pub fn at(rate: u64) -> Self {
-        Self { rate, replaced: None, key_coin: None }
+        Self { rate, replaced: None, foreign: 0, key_coin: None }
     }
 
     pub fn of(&self, vbytes: u64) -> u64 {
@@ -67,7 +69,7 @@ impl Fee {
         let at = |rate: u64| (rate * vbytes).div_ceil(1000);
         let step = *FEE_RATE_KVB.start();
         let asked = self.replaced.map(|old| (old.fee + at(step)).max(at(old.rate + step)));
-        (at(self.rate) + owed).max(asked.unwrap_or(0))
+        (at(self.rate) + owed + self.foreign).max(asked.unwrap_or(0))
     }
 }
 

@@ -85,6 +85,8 @@ pub(crate) struct Known {
     /// Rises whenever a transaction is learnt or joins the chain, and so tells whose word came last.
     pub stamp: u64,
     pub made: Option<Made>,
+    /// The wallet's height when it signed or learnt of it.
+    pub signed_at: u32,
     /// None if only a filter found it, and so no replay has shown its effect.
     pub moved: Option<Moved>,
     /// The keys that `moved` took into account.
@@ -201,6 +203,11 @@ pub(crate) struct Graph {
 }
 
 impl Graph {
+    /// Gives a height to the transactions from this place in their order on.
+    pub fn date(&mut self, from: usize, height: u32) {
+        (from..self.txs.len()).for_each(|order| self.txs[order].signed_at = height);
+    }
+
     pub fn insert(&mut self, tx: Transaction, made: Option<Made>) {
         let txid = tx.compute_txid();
         if let Some(known) = self.txs.get_mut(&txid) {
@@ -222,6 +229,7 @@ impl Graph {
             order,
             stamp: self.last_stamp,
             made,
+            signed_at: 0,
             moved,
             moved_with,
             block,

@@ -64,9 +64,18 @@ impl Facts<'_> {
 
     /// The median estimate, within bounds that limit what liars can cost.
     pub fn fee_estimate(&self) -> u64 {
+        self.median_fee_rate().min(MAX_ESTIMATE_KVB)
+    }
+
+    /// What most providers ask, if that is more than the wallet pays unless its owner names it.
+    pub fn rate_beyond_cap(&self) -> Option<u64> {
+        Some(self.median_fee_rate()).filter(|rate| *rate > MAX_ESTIMATE_KVB)
+    }
+
+    fn median_fee_rate(&self) -> u64 {
         let mut rates: Vec<u64> = self.fee_rates.values().copied().collect();
         rates.sort_unstable();
         let median = rates.get(rates.len() / 2).copied().unwrap_or(FALLBACK_FEE_KVB);
-        median.clamp(*FEE_RATE_KVB.start(), MAX_ESTIMATE_KVB)
+        median.clamp(*FEE_RATE_KVB.start(), *FEE_RATE_KVB.end())
     }
 }

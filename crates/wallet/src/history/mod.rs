@@ -10,6 +10,7 @@ mod quotes;
 mod sending;
 mod spares;
 mod status;
+mod stuck;
 mod versions;
 mod view;
 

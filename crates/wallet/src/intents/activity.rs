@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Kind, Purpose, State};
+use crate::api::{Kind, Purpose, Remedy, State};
 use crate::base::{Error, Result, Terms, step};
 use crate::facts::{Graph, Known};
 use crate::intents::{EventLog, Offer, Presigned, Quoted};
@@ -104,6 +104,9 @@ pub(crate) struct Activities {
     /// The items that were announced before the wallet could tell whose their inputs are. None until the
     /// file has been read, since that is not saved.
     pub unread: Option<BTreeSet<u64>>,
+    /// The stuck items, each with the height since which it has waited and what to do to which item. None
+    /// until the file has been read.
+    pub stuck: Option<BTreeMap<u64, (u32, Remedy, u64)>>,
     pub events: EventLog,
 }
 

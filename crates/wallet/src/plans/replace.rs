@@ -1,14 +1,13 @@
 //! Speeding up, and what a replacement must pay. A new version spends what the old one did, so that
 //! at most one of them is ever mined. Where there can be no new version, a child pays for its parent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
-use kestrel_messages::Cause;
 
 use crate::api::Kind;
-use crate::base::{Error, FEE_RATE_KVB, Fee, Net, Replaced, Result, coin, input};
+use crate::base::{Error, FEE_RATE_KVB, Fee, Net, Replaced, Result, coin, input, spends};
 use crate::facts::{Known, Made, ancestry, progeny, whole_fee};
 use crate::intents::{Item, Role};
 use crate::plans::{Draft, Plan, Planner, Purse};
@@ -17,22 +16,6 @@ const NEW_TEXT: &str = "Raising this fee gives the offer a new text. Any text th
     will stop working; the book lists the new one.";
 
 impl Purse<'_> {
-    /// The transaction whose fee a bump raises. It refuses an item that has none.
-    pub fn version_to_bump(&self, id: u64) -> Result<(Txid, Role, &Known, &Made)> {
-        let activity = self.activities.get(id)?;
-        let (state, txid) = self.assess(activity);
-        let open = activity.txs.iter().find(|(its, _)| {
-            Some(*its) == txid && self.graph.open.contains(its) && !self.view().is_withdrawn(*its)
-        });
-        let own = open.and_then(|&(txid, role)| {
-            let known = Some(&self.graph.txs[&txid]).filter(|known| known.is_complete())?;
-            Some((txid, role, known, known.made.as_ref()?))
-        });
-        own.ok_or_else(|| {
-            Error::WrongState(format!("item {id} is {state}, with no fee of yours to raise"))
-        })
-    }
-
     /// The fees of an item and of the children that pay for it, which have no output but their change.
     pub fn fees_with_children(&self, id: u64) -> Option<i128> {
         let (_, txid) = self.assess(self.activities.get(id).ok()?);
@@ -130,16 +113,10 @@ impl Purse<'_> {
 }
 
 impl Planner<'_> {
-    /// Full nodes weigh each transaction alone before they take it, so no descendant can pay for this one.
-    fn is_priced_out(&self, txid: Txid) -> bool {
-        self.verdicts.cause(txid) == Some(Cause::Policy)
-    }
-
     /// The item at which a bump must begin. That is an earlier part of its list if providers refuse that.
     fn item_to_bump(&self, id: u64) -> Result<u64> {
-        let above = ancestry(self.graph, [self.version_to_bump(id)?.0]).into_iter();
-        let mut refused = above.filter(|&txid| self.is_priced_out(txid));
-        let first = refused.find_map(|txid| self.graph.txs[&txid].activity).unwrap_or(id);
+        let refused = self.first_priced_out(self.version_to_bump(id)?.0);
+        let first = refused.and_then(|txid| self.graph.txs[&txid].activity).unwrap_or(id);
         match first == id || self.batches.of(id).is_some_and(|(_, all)| all.contains(&first)) {
             true => Ok(first),
             false => Err(Error::WrongState(format!(
@@ -241,6 +218,25 @@ impl Planner<'_> {
         Ok(draft)
     }
 
+    /// The size of other parties' transactions that these rest on, and that the ledger does not show as mined.
+    fn foreign_vbytes(&self, txids: &[Txid]) -> u64 {
+        let known = txids.iter().map(|txid| &self.graph.txs[txid]);
+        let parents = known.clone().flat_map(|it| &it.foreign).map(|it| (it.txid, &it.tx));
+        let mut parents = BTreeMap::from_iter(parents);
+        let (mut next, mut vbytes) = (Vec::from_iter(known.flat_map(Known::spends)), 0);
+        while let Some(OutPoint { txid, .. }) = next.pop() {
+            let Some(tx) = parents.remove(&txid) else { continue };
+            let mut outputs = (0..tx.output.len() as u32).map(|vout| OutPoint::new(txid, vout));
+            if !self.graph.txs.contains_key(&txid)
+                && outputs.all(|it| self.ledger.entry(&it).is_none())
+            {
+                vbytes += tx.vsize() as u64;
+                next.extend(spends(tx));
+            }
+        }
+        vbytes
+    }
+
     /// A payment to this wallet from the base coin that `txid` or a descendant leaves it. Miners
     /// weigh a transaction together with its ancestors, so its fee counts for all of them.
     fn plan_child(&self, id: u64, txid: Txid, why: &str) -> Result<Plan> {
@@ -274,10 +270,14 @@ impl Planner<'_> {
                  providers accept to pay for it with; wait, or cancel it"
             ))
         })?;
-        let rate =
-            self.rate_above(self.graph.rate_of(&ancestry(self.graph, [outpoint.txid])), self.rate)?;
+        let above = ancestry(self.graph, [outpoint.txid]);
+        let paid = self.graph.rate_of(&above);
+        let rate = self.rate_above(paid, self.rate)?;
+        // The other side's parents don't show their fees. They have waited as long, so they pay about as much.
+        let foreign = Fee::at(rate.saturating_sub(paid)).of(self.foreign_vbytes(&above));
         let draft = Draft { inputs: vec![(input(outpoint), prevout.clone())], ..Draft::default() };
-        let funded = self.fund_padded(draft, self.funds().coin, Fee::at(rate))?;
+        let funded =
+            self.fund_padded(draft, self.funds().coin, Fee { foreign, ..Fee::at(rate) })?;
         let warnings = vec![format!(
             "Item {id} can't be replaced, because {why}. A new payment to yourself spends its \
              change, and pays the higher fee for it."

@@ -201,7 +201,9 @@ impl Wallet {
             Record::Transaction { tx, made } => {
                 let (tx, made) = self.endings.recognise(&tx).unwrap_or((tx, made));
                 let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());
+                let known = self.graph.txs.len();
                 fits.then(|| self.graph.insert(tx, made))?;
+                self.graph.date(known, self.search.tip().map_or(0, |tip| tip.height));
             }
             Record::Moved { txid, moved } if self.provenance.repeats_suspect(txid, &moved) => {}
             Record::Replayed { txid } => self.provenance.note_amounts(txid),
@@ -434,6 +436,7 @@ impl Wallet {
             fee_rate: report.fee_estimate() as f64 / 1000.0,
             descriptors: self.keys.descriptors(self.network.coin_type),
             offers_without_reserve: self.offers_without_reserve(),
+            stuck: self.activities.stuck.iter().flatten().map(|(id, _)| *id).collect(),
             old_descriptors: self.keys.accounts.is_none(),
             descriptor_range: [0, self.network.ring_keys - 1],
         }

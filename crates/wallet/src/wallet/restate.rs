@@ -57,7 +57,16 @@ impl Wallet {
         self.review_quotes();
         self.restate_stale();
         self.restate_orders();
+        self.announce_stuck();
         self.save_verdicts();
+    }
+
+    fn announce_stuck(&mut self) {
+        let stuck = self.reader().stuck_items();
+        let before = self.activities.stuck.as_ref();
+        let new = stuck.keys().copied().filter(|id| before.is_some_and(|it| !it.contains_key(id)));
+        Vec::from_iter(new).into_iter().for_each(|id| self.announce_again(id));
+        self.activities.stuck = Some(stuck);
     }
 
     /// Announces again the items whose kind and legs have become known, unless a new state does that.

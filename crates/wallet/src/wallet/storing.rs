@@ -94,11 +94,14 @@ impl Wallet {
         for records in
             [Ok(records.collect())].into_iter().chain(rest.iter().map(|write| decode_write(write)))
         {
+            let known = wallet.graph.txs.len();
             for record in records? {
                 wallet
                     .apply(record)
                     .ok_or_else(|| Error::BadFile("its records disagree".into()))?;
             }
+            // A write has the wallet's position last.
+            wallet.graph.date(known, wallet.search.tip().map_or(0, |tip| tip.height));
         }
         wallet.recount_all();
         wallet.graph.bury();

@@ -1,7 +1,7 @@
 //! Fees against the full node's rules.
 
 use bitcoin::ScriptBuf;
-use kestrel_wallet::api::{Holding, State, Units};
+use kestrel_wallet::api::{Holding, Remedy, State, Units};
 use kestrel_wallet::{Action, Error, Order};
 
 use crate::cheat::{Cheat, build, output, prevout};
@@ -167,4 +167,54 @@ fn a_cancellation_pays_for_only_one_version_of_a_later_item() {
         agree(&mut payer, &mut world, Action::Cancel(first)).0.fee
     };
     assert_eq!(cost(&[20.0, 40.0, 60.0, 80.0]), cost(&[80.0]));
+}
+
+fn skip_block(world: &mut World, trader: &mut Trader) {
+    world.mine_only(Vec::new());
+    trader.sync(world);
+}
+
+fn stuck(trader: &Trader, id: u64) -> Option<(u32, Remedy, u64)> {
+    trader.wallet.activity(id).unwrap().stuck.map(|it| (it.blocks, it.remedy, it.item))
+}
+
+#[test]
+fn an_item_is_stuck_from_its_second_missed_block_until_a_bump_and_one_event_says_so() {
+    let (mut world, mut payer, _) = market();
+    (0..7).for_each(|_| skip_block(&mut world, &mut payer));
+    let id = payer.place(&mut world, send(&stranger(1).0, 1_000)).id;
+    let events = payer.wallet.last_event();
+    for blocks in 1..5 {
+        skip_block(&mut world, &mut payer);
+        let expected = (blocks >= 2).then_some((blocks, Remedy::Bump, id));
+        assert_eq!(stuck(&payer, id), expected);
+        payer.restart(&world);
+        assert_eq!(stuck(&payer, id).is_some(), expected.is_some(), "after a restart");
+        payer.sync(&mut world);
+        assert_eq!(stuck(&payer, id), expected);
+        assert_eq!(payer.wallet.last_event(), events + u64::from(blocks >= 2));
+    }
+    assert_eq!(payer.wallet.info().stuck, [id]);
+    payer.place(&mut world, Action::Bump(id));
+    skip_block(&mut world, &mut payer);
+    assert_eq!(stuck(&payer, id), None);
+    skip_block(&mut world, &mut payer);
+    assert!(stuck(&payer, id).is_some());
+    world.mine(1);
+    payer.sync(&mut world);
+    assert_eq!(stuck(&payer, id), None);
+
+    world.reorganise(1, Vec::new());
+    payer.sync(&mut world);
+    assert_eq!((payer.state(id), stuck(&payer, id)), (State::Reorged, None));
+}
+
+#[test]
+fn an_item_that_rests_on_a_dropped_one_names_that_as_the_one_to_bump() {
+    let (mut world, mut payer, _) = market();
+    let first = payer.place(&mut world, send(&stranger(1).0, 1_000)).id;
+    let second = payer.place(&mut world, send(&stranger(2).0, 1_000)).id;
+    world.base.set_bids(kestrel_basechain::Bids { rate: 20, floor: 10 });
+    (0..2).for_each(|_| skip_block(&mut world, &mut payer));
+    assert_eq!([first, second].map(|id| stuck(&payer, id)), [Some((2, Remedy::Bump, first)); 2]);
 }

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bitcoin::consensus::encode::{deserialize, deserialize_partial, serialize_hex};
-use bitcoin::{BlockHash, OutPoint, Transaction, Txid, VarInt};
+use bitcoin::{Amount, BlockHash, OutPoint, Transaction, Txid, VarInt, Weight};
 use serde_json::{Value, json};
 
 use super::http::{Params, RpcError};
 use super::state::Shared;
-use crate::limits::{ESTIMATED_FEE, RELAY_FEE};
+use crate::limits::RELAY_FEE;
 use crate::tree::{Entry, Status};
 use crate::{Accepted, FullNode, Reject};
 
@@ -89,7 +89,7 @@ fn read(node: &FullNode, method: &str, params: &Params) -> Reply {
             let entry = node.mempool_entry(&params.required(0)?);
             let entry = entry
                 .ok_or_else(|| RpcError::new(RpcError::NOT_FOUND, "Transaction not in mempool"))?;
-            let fee = bitcoin::Amount::from_sat(entry.fee).to_btc();
+            let fee = Amount::from_sat(entry.fee).to_btc();
             json!({"vsize": entry.vbytes, "fees": {"base": fee}, "depends": entry.parents})
         }
         "gettxout" => {
@@ -102,9 +102,21 @@ fn read(node: &FullNode, method: &str, params: &Params) -> Reply {
                 "coinbase": utxo.coinbase,
             })))
         }
+        "getmempoolinfo" => {
+            let floor = Amount::from_sat(node.bidding.now().floor.max(1) * 1000);
+            json!({"size": node.mempool.txids().count(), "mempoolminfee": floor.to_btc()})
+        }
+        "getblockstats" => {
+            let entry = node.tree.at(params.required(0)?);
+            block_stats(
+                node,
+                entry.ok_or(RpcError::parameter("Target block height after current tip"))?,
+            )
+        }
         "estimatesmartfee" => match params.required::<i64>(0)? {
             blocks @ 1..=1008 => {
-                json!({"feerate": coins_per_kvb(ESTIMATED_FEE), "blocks": blocks.max(2)})
+                let rate = Amount::from_sat(node.bidding.estimate_kvb(tip.height()));
+                json!({"feerate": rate.to_btc(), "blocks": blocks.max(2)})
             }
             _ => {
                 return Err(RpcError::parameter("Invalid conf_target, must be between 1 and 1008"));
@@ -164,6 +176,13 @@ fn block(shared: &Shared, hash: BlockHash, verbosity: u8) -> Reply {
         }
         _ => Err(RpcError::parameter("The simulated chain serves verbosity 0 and 1")),
     }
+}
+
+/// It is as if other traffic had filled each block for which it bid, and no other block had any.
+fn block_stats(node: &FullNode, entry: &Entry) -> Value {
+    let rate = node.bidding.at(entry.chain.height()).rate;
+    let weight = if rate > 0 { Weight::MAX_BLOCK } else { Weight::ZERO };
+    json!({"total_weight": weight, "feerate_percentiles": vec![rate; 5]})
 }
 
 fn chain_tips(node: &FullNode) -> Value {

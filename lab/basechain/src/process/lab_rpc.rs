@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_scenario::Bids;
 use kestrel_traffic::{Block, Payment};
 use serde_json::{Value, json};
 
@@ -59,6 +60,12 @@ pub(super) fn call(
                 state.announce(Item::Tx(txid));
                 Ok(json!(txid))
             })
+        }
+        "setbids" => {
+            let bids: Bids = params.required(0)?;
+            bids.check().map_err(RpcError::parameter)?;
+            shared.change(|state| state.node.set_bids(bids));
+            Ok(Value::Null)
         }
         "forget" => {
             shared.change(|state| state.node.forget_pending());

@@ -317,7 +317,16 @@ impl<'a> Director<'a> {
             let (chain, bundle) =
                 (block.chain.clone(), Bundle::from_block(&raw, self.world.commons.mark)?);
             let (is_whole, published) = (true, Some(now));
-            self.oracle.replay(Raw { chain, bundle, bytes: raw, is_whole, forged, published })?;
+            let fee_rate = self.miners.full_node.fee_signs().rate();
+            self.oracle.replay(Raw {
+                chain,
+                bundle,
+                bytes: raw,
+                is_whole,
+                forged,
+                published,
+                fee_rate,
+            })?;
             let outside = block.txs.iter().skip(1).filter(|tx| tx.origin() == Origin::Outside);
             let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
             self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));

@@ -9,10 +9,10 @@ use kestrel_market::api::{Book, RowKind};
 use kestrel_market::{Clearance, find_own};
 use kestrel_scenario::{Cheat, Delivery, Move, Placed, Receipt, Seen};
 use kestrel_traders::{
-    Intent, Lot, Mover, READING, agree, all_receipts, cancel_receipts, is_filled, item_receipt,
-    reprice, terms,
+    Chore, Intent, Lot, Mover, READING, agree, all_receipts, cancel_receipts, is_filled,
+    item_receipt, reprice, terms,
 };
-use kestrel_wallet::api::{Activity, Kind, Outcome, Placement, State};
+use kestrel_wallet::api::{Activity, Kind, Outcome, Placement, Remedy, State, Stuck};
 use kestrel_wallet::{Action, Error, Order, Quoting, Side};
 
 use super::{Client, Desk, Ended};
@@ -24,6 +24,7 @@ use crate::world::{MS, SECOND};
 /// The pause after a save has failed, and between looks at a book that is still arriving.
 const RETRY: Nanos = 2 * SECOND;
 const POLL: Nanos = 50 * MS;
+const TENDING_POLL: Nanos = 250 * MS;
 /// The rows of each side among which a trader picks.
 const PAGE: usize = 1_000;
 /// A trader that spends twice does so this often, which leaves others time to build on its swaps.
@@ -72,6 +73,7 @@ enum Stage {
     Clearing(u64),
     /// None if it was refused, or there was nothing to do.
     Answered(Option<Vec<Activity>>),
+    Tended(Delivery),
 }
 
 impl Bot {
@@ -130,7 +132,7 @@ impl Client for Bot {
         if self.cheat == Some(Cheat::DoubleSpend) && self.next_double_spend <= context.now {
             for item in desk.wallet.history(None, usize::MAX, true).items {
                 if matches!(item.kind, Kind::Buy | Kind::Sell) && item.state == State::Pending {
-                    let _ = place_as_previewed(&mut desk, Action::Cancel(item.id), None);
+                    let _ = place_as_previewed(&mut desk, Action::Cancel(item.id).into());
                 }
             }
         }
@@ -207,6 +209,7 @@ impl Call {
             Intent::Shop(order) => {
                 return Stage::Trading(desk.trading.order(Side::Buy, order, None));
             }
+            Intent::Tend(_) => return self.tend(desk, context),
             Intent::Reprice => {
                 let open = desk.wallet.history(None, usize::MAX, true).items;
                 let Some((id, change)) = reprice(&open) else { return Stage::Answered(None) };
@@ -223,7 +226,8 @@ impl Call {
                 let open = || desk.wallet.history(None, usize::MAX, true).items;
                 self.target = self.target.or_else(|| self.mover.to_cancel(open()));
                 let Some(id) = self.target else { return Stage::Answered(None) };
-                let placed = place_as_previewed(desk, Action::Cancel(id), Some(key));
+                let placed =
+                    place_as_previewed(desk, Order { key: Some(key), ..Action::Cancel(id).into() });
                 return answered(placed.map(Placement::from), context);
             }
         };
@@ -231,6 +235,22 @@ impl Call {
         desk.trading
             .clear(self.step as u64, Clearance::new(order, allows_crossing, Default::default()));
         Stage::Clearing(self.step as u64)
+    }
+
+    fn tend(&mut self, desk: &mut Desk, context: &Context) -> Stage {
+        let Intent::Tend(tending) = &mut self.intent else { unreachable!("it has chosen to tend") };
+        let waited = Duration::from_nanos(context.now - *self.began.get_or_insert(context.now));
+        match tending.next(&desk.wallet.history(None, usize::MAX, true).items, waited) {
+            Chore::Over(delivery) => return Stage::Tended(delivery),
+            Chore::Wait => {}
+            Chore::Mend(Stuck { item, remedy, fee_rate, .. }) => {
+                let action =
+                    if remedy == Remedy::Bump { Action::Bump(item) } else { Action::Cancel(item) };
+                let placed = place_as_previewed(desk, Order { fee_rate, ..action.into() });
+                trace("  ", &placed, context);
+            }
+        }
+        Stage::Due(context.now + TENDING_POLL)
     }
 
     fn pick(&mut self, side: Side, kind: RowKind, desk: &mut Desk, context: &Context) -> Stage {
@@ -249,8 +269,12 @@ impl Call {
 
     /// Records a reply that has come, and returns whether the move is over.
     fn conclude(&mut self, node: u32, context: &mut Context) -> bool {
-        let Stage::Answered(reply) = &mut self.stage else { return false };
         let mut note = |seen| context.note(Note::Seen(seen));
+        if let Stage::Tended(delivery) = self.stage {
+            note(Seen::Delivered { step: self.step, delivery });
+            return true;
+        }
+        let Stage::Answered(reply) = &mut self.stage else { return false };
         let (terms, is_quote) = match &self.intent {
             Intent::List { tokens, price } => (terms(Side::Sell, *tokens, *price), false),
             Intent::Quote(quote) => (terms(quote.side, quote.tokens, quote.price), true),
@@ -261,7 +285,7 @@ impl Call {
                 note(Seen::Delivered { step: self.step, delivery: Delivery::Never });
                 return true;
             }
-            Intent::Reprice => return true,
+            Intent::Reprice | Intent::Tend(_) => return true,
             Intent::Pick(..) | Intent::Cancel => {
                 let receipts = reply.iter().flatten().flat_map(cancel_receipts).collect();
                 note(Seen::Acknowledged { node, receipts });
@@ -312,12 +336,9 @@ fn answered(placed: Result<Placement, Error>, context: &Context) -> Stage {
 }
 
 /// Agrees to whatever the order's preview says, such as which other items fall with it.
-fn place_as_previewed(
-    desk: &mut Desk,
-    action: Action,
-    key: Option<String>,
-) -> Result<Outcome, Error> {
-    let (time, mut order) = (desk.now.unix.as_secs(), Order { dry_run: true, ..action.into() });
+fn place_as_previewed(desk: &mut Desk, mut order: Order) -> Result<Outcome, Error> {
+    let (time, key) = (desk.now.unix.as_secs(), order.key.take());
+    order.dry_run = true;
     if let Outcome::Preview(preview) = desk.wallet.place(desk.ledger, time, &order)? {
         order.agreed = preview.agreed;
     }

@@ -8,6 +8,7 @@ pub mod purchases;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::Result;
 use bitcoin::hashes::Hash as _;
@@ -15,20 +16,21 @@ use kestrel_market::api::{Order, Side, Traded};
 use kestrel_node::api::ErrorBody;
 use kestrel_scenario::{Delivery, Hash, Holdings, Millis, Move, Placed, Seen};
 use kestrel_traders::{
-    Intent, Lot, Mover, READING, agree, cancel_receipts, delivery, is_filled, item_receipt,
-    reprice, terms,
+    Chore, Intent, Lot, Mover, READING, Tending, agree, cancel_receipts, delivery, is_filled,
+    item_receipt, reprice, terms,
 };
-use kestrel_wallet::api::{Activity, History, Options, Sell, State};
+use kestrel_wallet::api::{Activity, History, Options, Preview, Sell, State, Stuck};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::chain::BaseChain;
 use crate::desk::{Answer, Desk};
 use crate::traders::{LOT_PRICE_SATS, LOT_TOKENS};
 
 const LOT: Lot = Lot { tokens: LOT_TOKENS, price: LOT_PRICE_SATS };
+const TENDING_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Market {
@@ -118,6 +120,7 @@ impl Turn<'_> {
             Intent::Cancel => self.cancel().await?,
             Intent::Reprice => self.reprice().await?,
             Intent::Shop(order) => return self.shop(order).await,
+            Intent::Tend(tending) => self.tend(tending).await?,
         }
         Ok(None)
     }
@@ -150,6 +153,39 @@ impl Turn<'_> {
                 Ok(self.fail())
             }
         }
+    }
+
+    async fn tend(&self, mut tending: Tending) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let open = self.desk.get::<History>("/v1/wallet/history?open=true").await?.items;
+            match tending.next(&open, began.elapsed()) {
+                Chore::Wait => sleep(TENDING_POLL).await,
+                Chore::Mend(stuck) => {
+                    let outcome =
+                        self.mend(stuck).await?.map_or_else(|it| it.code, |_| "placed".into());
+                    self.count(&format!("{}: {outcome}", stuck.remedy.verb()));
+                }
+                Chore::Over(delivery) => {
+                    self.desk.stage.observe(Seen::Delivered { step: self.step, delivery });
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    async fn mend(&self, stuck: Stuck) -> Result<Result<Activity, ErrorBody>> {
+        let path = format!("/v1/wallet/history/{}/{}", stuck.item, stuck.remedy.verb());
+        let dry_run = Options { fee_rate: stuck.fee_rate, dry_run: true, ..Options::default() };
+        let body = serde_json::to_string(&dry_run)?;
+        let Preview { fee_rate, agreed, key, .. } =
+            match self.desk.persist("POST", &path, None, &body).await?.reply {
+                Ok(preview) => preview,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+        let order = Options { fee_rate: Some(fee_rate), dry_run: false, agreed };
+        let (key, body) = (key.map(String::from), serde_json::to_string(&order)?);
+        Ok(self.desk.persist("POST", &path, key.as_deref(), &body).await?.reply)
     }
 
     fn fail(&self) -> Option<Sent> {

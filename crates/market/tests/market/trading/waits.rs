@@ -87,7 +87,8 @@ fn a_preview_that_leaves_the_honest_provider_behind_is_provisional_and_its_repea
 
 #[test]
 fn a_provider_that_names_swaps_and_withholds_their_proofs_does_not_use_up_the_grace() {
-    let mut floor = with_far_price(&[Habit::Garbling, Habit::Honest, Habit::Silent]);
+    let providers = [&[Habit::Garbling, Habit::Honest][..], &[Habit::Denying; 3]].concat();
+    let mut floor = with_far_price(&providers);
     floor.nodes[TAKER].delay = Duration::from_millis(100);
     assert!(weigh(&mut floor).0);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::api::{Activity, Advice, Agreed, Preview, Units};
-use crate::base::{Asset, Error, Ledger, Result, items, spends};
+use crate::base::{Asset, Error, Ledger, MAX_ESTIMATE_KVB, Result, items, spends};
 use crate::facts::{ancestry, txid_of};
 use crate::intents::{Action, Item, Order};
 use crate::plans::Series;
@@ -144,5 +144,20 @@ impl Agreed {
             true => Ok(()),
             false => Err(Error::Changed(format!("this would also stop {}", items(&more)))),
         }
+    }
+}
+
+impl Wallet {
+    /// Tells the preview of an order that pays `fee_rate` if the wallet's cap has left that too low.
+    pub fn weigh_fee_rate(&self, fee_rate: f64, advice: &mut Advice) {
+        let is_above = |rate: &u64| *rate as f64 / 1000.0 > fee_rate;
+        let Some(asked) = self.facts().rate_beyond_cap().filter(is_above) else { return };
+        advice.underpays = self.fee_rates.values().all(is_above);
+        advice.warn(format!(
+            "Fee warning: most providers ask {} units a virtual byte, and this order pays {fee_rate}, so it \
+             may not be mined. The node pays over {} only if you name the rate.",
+            asked as f64 / 1000.0,
+            MAX_ESTIMATE_KVB / 1000,
+        ));
     }
 }

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 
 use crate::api::{
-    self, Deposit, History, Kind, Listed, Purpose, Refused, RefusedPart, State, Units,
+    self, Deposit, History, Kind, Listed, Purpose, Refused, RefusedPart, State, Stuck, Units,
 };
 use crate::base::{Result, is_recovery};
 use crate::intents::{Activity, Labelled, Offer, Role, is_on_offer};
@@ -208,6 +208,7 @@ impl Report<'_> {
                 .filter(|txid| is_current && self.graph.open.contains(txid))
                 .and_then(|txid| Some(self.verdicts.refusal(txid)?.reason.clone())),
             refusal,
+            stuck: self.stuck(id),
             payee_paid_by: self.paid_instead(activity).filter(|_| state == State::Conflicted),
             fee_if_mined: None,
             paused: None,
@@ -219,6 +220,15 @@ impl Report<'_> {
             order: None,
             part_of: self.limit_orders.order_of(id),
         })
+    }
+
+    /// A limit order is stuck if one of its parts is.
+    fn stuck(&self, id: u64) -> Option<Stuck> {
+        let stuck = self.activities.stuck.as_ref().filter(|stuck| !stuck.is_empty())?;
+        let mut items = [id].into_iter().chain(self.parts(id).map(|(part, _)| part));
+        let &(since, remedy, item) = items.find_map(|id| stuck.get(&id))?;
+        let fee_rate = self.rate_beyond_cap().map(|rate| rate as f64 / 1000.0);
+        Some(Stuck { blocks: self.watched_height().saturating_sub(since), remedy, item, fee_rate })
     }
 
     /// The outputs that pay receiving keys. In a stranger's payment no output is change, so any key counts.
