@@ -1,5 +1,6 @@
 //! The `kestrel` binary. Each command has a file of its own, and `cli` holds what they share.
 
+mod access;
 mod autostart;
 mod background;
 mod cli;
@@ -65,11 +66,17 @@ enum Command {
     Clock(clock::Command),
     /// Print the link to the node's web page
     Page,
+    /// Issue and revoke API tokens that can only read, receive or trade
+    #[command(subcommand)]
+    Access(access::Command),
     /// Make, back up, restore and unlock the wallet
     #[command(subcommand)]
     Wallet(trade::wallet::Command),
     /// Show addresses to be paid at
     Receive(trade::receive::Args),
+    /// Give many customers lasting addresses, list their deposits, and sweep those
+    #[command(subcommand)]
+    Deposits(trade::deposits::Command),
     /// Make a payment link and its QR code, or read a link
     Link(trade::link::Args),
     /// Label addresses and items, and export or import the labels
@@ -161,8 +168,10 @@ fn main() -> ExitCode {
         Command::Clock(command) => clock::run(command, &context),
         Command::Providers => providers::run(&context),
         Command::Page => page::run(&context),
+        Command::Access(command) => access::run(command, &context),
         Command::Wallet(command) => trade::wallet::run(command, &context),
         Command::Receive(args) => trade::receive::run(args, &context),
+        Command::Deposits(command) => trade::deposits::run(command, &context),
         Command::Link(args) => trade::link::run(args, &context),
         Command::Label(command) => trade::label::run(command, &context),
         Command::Balance(args) => trade::balance::run(args, &context),

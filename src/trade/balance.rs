@@ -95,8 +95,13 @@ fn describe(balance: &Balance) -> String {
     let migration = (*outside_ring > 0).then(|| {
         format!("{outside_ring} outputs are on addresses outside the wallet's range; `kestrel wallet migrate` moves them.\n")
     });
+    let deposits = balance.deposits.map_or_else(String::new, |held| {
+        let coin = held.coin.map_or("unknown base coin".into(), |it| it.named(Asset::COIN));
+        let tokens = held.tokens.named(Asset::TOKEN);
+        format!("Deposit addresses also hold {tokens} and {coin}; `kestrel deposits sweep` moves that in.\n")
+    });
     format!(
-        "{} at {}{uncertified}\n{token_parts}{coin_total}{waiting}{unheard}\n{coin_parts}{}{}",
+        "{} at {}{uncertified}\n{token_parts}{coin_total}{waiting}{unheard}\n{coin_parts}{deposits}{}{}",
         tokens.total.named(Asset::TOKEN),
         text::block(*block),
         migration.unwrap_or_default(),

@@ -4,6 +4,7 @@ pub mod balance;
 mod book;
 pub mod buy;
 mod cancel_all;
+pub mod deposits;
 pub mod history;
 pub mod label;
 mod ladder;

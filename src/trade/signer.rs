@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, ensure};
 use kestrel_wallet::api::{AddressKind, Created, Units};
 use kestrel_wallet::limits::DEFAULT_KDF_MEMORY_MIB;
+use kestrel_wallet::limits::MAX_DEPOSIT_ADDRESSES;
 use kestrel_wallet::{
     Asset, Network, Origin, Paid, Review, Seed, Signer, Vault, Wallet, backup, utc,
 };
@@ -44,6 +45,9 @@ enum Command {
         /// Show the two addresses at this index, to compare with the node's
         #[arg(long, conflicts_with = "address")]
         index: Option<u32>,
+        /// The index is one of `kestrel deposits address`
+        #[arg(long, requires = "index", conflicts_with = "address")]
+        deposit: bool,
         #[command(flatten)]
         keys: Keys,
     },
@@ -103,23 +107,30 @@ pub fn run(Args { command, network }: Args, context: &Context) -> anyhow::Result
                 format!("That is your {} address at index {index}.", kind.name())
             })
         }
-        Command::Address { index, keys, .. } => {
-            show_addresses(&keys.open(&network)?, index.unwrap_or_default(), &network, context)
-        }
+        Command::Address { index, deposit, keys, .. } => show_addresses(
+            &keys.open(&network)?,
+            (index.unwrap_or_default(), deposit),
+            &network,
+            context,
+        ),
         Command::Sign { files, keys, yes } => sign(&files, keys, yes, &network, context),
     }
 }
 
 fn show_addresses(
     signer: &Signer,
-    index: u32,
+    (index, is_deposit): (u32, bool),
     network: &Network,
     context: &Context,
 ) -> anyhow::Result<()> {
     let at = |kind| signer.address(network, kind, index);
-    let (token, coin) = at(AddressKind::Token)
-        .zip(at(AddressKind::Coin))
-        .with_context(|| format!("the index must be below {}", network.ring_keys))?;
+    let (addresses, count) = match is_deposit {
+        true => (signer.deposit_addresses(network, index), MAX_DEPOSIT_ADDRESSES),
+        false => {
+            (at(AddressKind::Token).zip(at(AddressKind::Coin)).map(Into::into), network.ring_keys)
+        }
+    };
+    let [token, coin] = addresses.with_context(|| format!("the index must be below {count}"))?;
     context.show(&json!({ "token_address": token, "coin_address": coin }), |_| {
         format!("KST        {token}\nbase coin  {coin}")
     })

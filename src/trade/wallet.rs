@@ -304,7 +304,7 @@ fn own_passphrase(client: &Client) -> anyhow::Result<Zeroizing<String>> {
 }
 
 impl Waiting {
-    fn search(&self, client: &Client, mut info: Info) -> anyhow::Result<Info> {
+    pub(super) fn search(&self, client: &Client, mut info: Info) -> anyhow::Result<Info> {
         let bar = progress_bar(0, BLOCKS_BAR);
         while let Some(from) = info.rescanning_from.filter(|_| !self.no_wait) {
             let StatusReply { condition, target, .. } = client.get("/v1/status", &[])?;
@@ -344,6 +344,11 @@ fn describe(info: &Info) -> String {
             info.other_copy
                 .as_ref()
                 .map(|sign| format!("{sign}; see `kestrel wallet only-copy --help`")),
+        ),
+        (
+            "deposits",
+            (info.deposit_addresses > 0)
+                .then(|| format!("addresses for {} customers", info.deposit_addresses)),
         ),
         ("followed", info.block.map(text::block)),
         ("searched", Some(format!("up to block {}{searching}", info.scanned))),

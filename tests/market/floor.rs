@@ -391,6 +391,11 @@ impl Trader<'_> {
         request.send_json(body).unwrap().body_mut().read_json().unwrap()
     }
 
+    /// Issues a scoped token.
+    pub fn token(&self, line: &str) -> String {
+        self.text(&format!("access {line}")).unwrap().trim().into()
+    }
+
     /// Its tokens and coin, once it has reached the tip.
     pub fn holdings(&self) -> (i128, i128) {
         let tip = self.bench.tip();

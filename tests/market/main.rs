@@ -2,6 +2,7 @@
 #![cfg(feature = "lab")]
 
 mod absence;
+mod access;
 #[allow(dead_code)]
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;
@@ -18,6 +19,7 @@ mod prices;
 #[path = "../programs/mod.rs"]
 mod programs;
 mod providers;
+mod python;
 mod seeds;
 mod shops;
 mod slips;

@@ -226,7 +226,7 @@ interface Activity {
     fee_rate: number | null;
   } | null;
   quote: number | null;
-  purpose: "split" | "merge" | "migration" | "bump" | null;
+  purpose: "split" | "merge" | "migration" | "bump" | "sweep" | null;
   raises: number | null;
   raised_by: number[];
   order: LimitOrder | null;

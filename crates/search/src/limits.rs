@@ -74,6 +74,10 @@ pub(crate) const UNTRIED_DELAY: Duration = Duration::from_secs(2);
 /// What the search may fetch for one provider's roots: the bytes at once, and then for each second. Providers
 /// with the same root share the cost.
 pub(crate) const ROOT_ALLOWANCE: (u32, u32) = (24_000_000, 8_000);
+/// A wallet with more deposit keys takes recent blocks' own tables from relays, and asks providers for no opening.
+pub(crate) const WIDE_WALLET_KEYS: usize = 5_000;
+/// Honest tables cost it about as much more, so its allowance is that many times as large.
+pub(crate) const WIDE_WALLET_ALLOWANCES: usize = 10;
 /// Proofs that are held before the ledger has their blocks, and the outputs in those whose spends are
 /// looked up early.
 pub(crate) const MAX_UNVERIFIED_BYTES: usize = 4 << 20;

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bitcoin::{Script, Txid};
 use kestrel_chain::{BlockId, Header};
 use kestrel_index::Fingerprint;
 use kestrel_messages::Indexed;
 
+use crate::limits::WIDE_WALLET_KEYS;
 use crate::proofs::Proofs;
 use crate::{Ledger, OlderFindings, ProviderKey, Search, Witnesses};
 
@@ -31,6 +33,15 @@ pub trait Subject {
 
     /// What a payment to each of its keys has, in order and each once.
     fn watched_scripts(&self) -> Vec<Fingerprint>;
+    /// The same for a desk's deposit keys. They are too many to copy for each table, only ever grow, and are
+    /// not looked for before the genesis.
+    fn watched_deposits(&self) -> Arc<[Fingerprint]>;
+
+    /// Whether it watches so many keys that a sketch would match too many of them.
+    fn is_wide(&self) -> bool {
+        self.watched_deposits().len() > WIDE_WALLET_KEYS
+    }
+
     /// What the spends have that it looks for, each with the height from which it does. Until the wallet
     /// `is_placed` on the ledger's chain, the transactions that it has replayed only look unconfirmed.
     fn watched_spends(&self, is_placed: bool) -> Vec<(u32, Fingerprint)>;
@@ -77,6 +88,7 @@ pub trait Subject {
         let mut sought = Vec::new();
         loop {
             let mut watched = self.watched_scripts();
+            watched.extend(self.watched_deposits().iter());
             watched.extend(self.watched_spends(true).into_iter().map(|(_, spend)| spend));
             watched.sort_unstable();
             if watched.iter().all(|it| sought.binary_search(it).is_ok()) {

@@ -20,7 +20,7 @@ pub use kestrel_search::{Ledger, Subject};
 
 pub use self::base::{
     Asset, Destination, Error, Network, Posting, PreviewKey, RunId, Side, Terms, count_steps,
-    limits, typed, utc,
+    key_of_fill, limits, typed, utc,
 };
 pub use self::facts::Releases;
 pub use self::history::{Quote, Relisting, Stalled, Unplaced};
@@ -28,10 +28,10 @@ pub use self::intents::{
     Action, Bond, Mandate, Offer, Order, Quota, QuoteSession, Quoting, Retraction, Voucher,
     is_valid_ending,
 };
-pub use self::keys::{DerivedKeys, Paid, Review, Seed, Signer, Vault, read_psbts};
+pub use self::keys::{DepositKeys, DerivedKeys, Paid, Review, Seed, Signer, Vault, read_psbts};
 pub use self::plans::Share;
 pub use self::storage::{backup, compaction};
 pub use self::wallet::{
-    Cost, Fate, FeeLimit, Intent, Issuer, Origin, Parcel, Proposal, Reserved, RestCost, Returned,
-    Selection, TakersInputs, Ties, Wallet, searcher,
+    Cost, Desk, Fate, FeeLimit, Intent, Issuer, Origin, Parcel, Proposal, Reserved, RestCost,
+    Returned, Selection, TakersInputs, Ties, Wallet, searcher,
 };

@@ -11,7 +11,7 @@ use kestrel_network::{
 };
 use kestrel_store::Pin;
 use kestrel_wallet::api::Units;
-use kestrel_wallet::{Asset, Origin, Seed, Signer, Vault, Wallet, backup};
+use kestrel_wallet::{Asset, Desk, Origin, Seed, Signer, Vault, Wallet, backup};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, MARK};
@@ -24,9 +24,22 @@ fn wallet_network() -> kestrel_wallet::Network {
     kestrel_wallet::Network::new([0; 32], "bc", MARK, 0).unwrap()
 }
 
+fn small_network() -> kestrel_wallet::Network {
+    let mut network = wallet_network();
+    (network.ring_keys, network.far_keys) = (2, 0);
+    network
+}
+
+fn desks_descriptors() -> String {
+    let (network, signer) = (small_network(), Signer::new(&Seed::from_entropy([7; 16]), 0));
+    let mut wallet = Wallet::watch(network, &signer.descriptors(&network).join("\n")).unwrap();
+    let mut desk = Desk(&mut wallet);
+    desk.open(desk.lacking(2).unwrap().derive(|indexes, key| indexes.map(key).collect())).unwrap();
+    wallet.info().descriptors.join("\n")
+}
+
 fn sealed_backup() -> String {
-    let (seed, mut network) = (Seed::from_entropy([7; 16]), wallet_network());
-    network.ring_keys = 2;
+    let (seed, network) = (Seed::from_entropy([7; 16]), small_network());
     let vault = Vault::seal(&seed, PASSPHRASE, LEAST_KDF_MIB, [0; 24]).unwrap();
     let signer = Signer::new(&seed, network.coin_type);
     let mut text = String::new();
@@ -178,6 +191,11 @@ pub const TEXT: Target = Target {
         }
         let _ = kestrel_wallet::read_psbts(text);
         let _ = wallet_network().destination(text);
+        // A wide range of deposit addresses takes seconds to derive.
+        let bare = kestrel_ledger::unpaste(text).replace('>', "");
+        if bare.split("[0,").skip(1).all(|last| last.find(']') < Some(3)) {
+            let _ = Wallet::watch(small_network(), text);
+        }
         let _ = (kestrel_wallet::typed::fee_rate(text), kestrel_wallet::typed::height(text));
         for asset in [Asset::TOKEN, Asset::COIN] {
             let _ = Units::parse(text, asset).map(|units| units.decimal(asset));
@@ -191,6 +209,7 @@ pub const TEXT: Target = Target {
             TRADERS.offer.to_string(),
             backup::encode(&TRADERS.maker_file),
             sealed_backup(),
+            desks_descriptors(),
         ];
         let typed = [
             "1,234.50 coin",

@@ -60,14 +60,8 @@ impl Ticket {
         Ties { key: self.key.clone(), order: self.resumes, root: self.root, ..Ties::default() }
     }
 
-    /// Each fill is saved with a key of its own, in the same write as its signature.
     fn key_of(&self, fill: usize) -> Option<String> {
-        let key = self.key.as_ref()?;
-        Some(if fill == 0 {
-            key.clone()
-        } else {
-            format!("{fill}\n{}", blake3::hash(key.as_bytes()))
-        })
+        Some(kestrel_wallet::key_of_fill(self.key.as_ref()?, fill))
     }
 
     pub fn identity(&self) -> impl Serialize {

@@ -22,6 +22,7 @@ const PURPOSES = {
   merge: "Merge",
   migration: "Move of older funds",
   bump: "Fee raise",
+  sweep: "Sweep of deposits",
 };
 
 /** @typedef {{ tone: import("../widgets.js").Tone, label: string, meaning: string }} Description */

@@ -12,9 +12,11 @@ use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 
 use super::ApiError;
+use super::access::authorise;
 use super::server::Caller;
-use super::tokens::Tokens;
+use super::tokens::{Bearer, Tokens};
 use crate::limits::API_HEAD_BYTES;
+use crate::wallet::Purse;
 
 /// Refuses requests that a foreign web page could have made, and marks replies as not to be kept.
 pub async fn local(request: Request, next: Next) -> Response {
@@ -74,10 +76,6 @@ pub async fn head_size(request: Request, next: Next) -> Response {
     next.run(request).await
 }
 
-/// The extension of a request that has a token.
-#[derive(Clone)]
-struct HasToken;
-
 /// Notes a token on any route, so that its sender's connection is never closed for a stranger's.
 pub async fn identify(
     State(tokens): State<Arc<Tokens>>,
@@ -88,10 +86,10 @@ pub async fn identify(
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     if let Some(offered) = offered.map(|(_, token)| token.to_owned())
-        && tokens.accept(&offered).await
+        && let Some(bearer) = tokens.accept(&offered).await
     {
         request.extensions().get().into_iter().for_each(Caller::trust);
-        request.extensions_mut().insert(HasToken);
+        request.extensions_mut().insert(bearer);
         return streamed_until(next.run(request).await, tokens.revoked(offered));
     }
     next.run(request).await
@@ -104,10 +102,14 @@ fn streamed_until(response: Response, end: impl Future<Output = ()> + Send + 'st
     response.map(|body| Body::from_stream(body.into_data_stream().take_until(end)))
 }
 
-/// Refuses a request on which [`identify`] found no token.
-pub async fn token(request: Request, next: Next) -> Response {
-    if request.extensions().get::<HasToken>().is_some() {
-        return next.run(request).await;
+/// Refuses a request on which [`identify`] found no token, or one that does not allow it.
+pub async fn token(State(purse): State<Option<Purse>>, request: Request, next: Next) -> Response {
+    match request.extensions().get().cloned() {
+        Some(Bearer::Owner) => return next.run(request).await,
+        Some(Bearer::Scoped(holder)) => {
+            return authorise(holder, purse, request, next).await.into_response();
+        }
+        None => {}
     }
     let message =
         "send `Authorization: Bearer TOKEN`, with the token in the data folder's api.token";

@@ -1,5 +1,6 @@
 //! The HTTP API: its server, its guards, and the routes that every node has. `docs/reference/api.md` is its manual.
 
+mod access;
 mod clock;
 mod error;
 mod guard;
@@ -21,9 +22,11 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi, RefOr};
 use utoipa_axum::router::OpenApiRouter;
 
+pub use access::{Bounds, Grant, IssuedToken, Scope, ScopedTokens};
 pub use error::{ApiError, ErrorBody};
 pub use link_code::LinkCode;
 pub use monitor::{MonitorReply, MonitoredProvider};
+pub(crate) use providers::OPEN_METRICS;
 pub use tokens::Session;
 pub use types::*;
 
@@ -41,6 +44,8 @@ const TOKEN_SCHEME: &str = "token";
 pub(crate) struct Sections {
     pub open: Vec<Routes>,
     pub private: Vec<Routes>,
+    /// A trade token's bounds are weighed against it.
+    pub purse: Option<crate::wallet::Purse>,
 }
 
 pub(crate) async fn serve(
@@ -64,10 +69,10 @@ pub(crate) fn router(
     let guarded = |routes: Routes| {
         routes
             .route_layer(middleware::from_fn(guard::no_query))
-            .route_layer(middleware::from_fn(guard::token))
+            .route_layer(middleware::from_fn_with_state(sections.purse.clone(), guard::token))
     };
     let clock = clock::routes().with_state(handle.clone());
-    let private = sections.private.into_iter().chain([clock]).map(guarded);
+    let private = sections.private.into_iter().chain([clock, access::routes(&tokens)]).map(guarded);
     let own = ledger::routes()
         .merge(providers::routes())
         .merge(monitor::routes())

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 use super::{ApiError, BlameEntry, Block, Condition, ProviderEntry, ProvidersReply};
 use crate::Handle;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn routes() -> OpenApiRouter<Handle> {
     OpenApiRouter::new().routes(routes!(providers)).routes(routes!(metrics))

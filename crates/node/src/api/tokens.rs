@@ -1,4 +1,4 @@
-//! The two tokens that the API takes, and the codes of the page's links.
+//! The tokens that the API takes, and the codes of the page's links.
 //!
 //! A page stays open after its node has stopped, and goes on calling whichever program has the port.
 //! So it never sends the lasting token, but one derived from it that holds for a single run.
@@ -11,12 +11,14 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bitcoin::hashes::{Hash, HashEngine, Hmac, HmacEngine, sha256};
+use kestrel_wallet::Error;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::access::{Grants, Holder};
 use super::link_code::{LinkCode, Nonce};
 use super::{ApiError, ErrorBody, Routes};
 use crate::folder::TokenFile;
@@ -34,11 +36,12 @@ pub struct Session {
 }
 
 impl Session {
-    fn accepted(&self, lasting: String) -> Accepted {
+    fn accepted(&self, lasting: String, file: Option<&TokenFile>) -> Accepted {
         let mut engine = HmacEngine::<sha256::Hash>::new(lasting.as_bytes());
         engine.input(format!("{} {}", self.run, self.address).as_bytes());
         let derived = hex::encode(Hmac::from_engine(engine).to_byte_array());
-        Accepted { hashes: [hash(&lasting), hash(&derived)], lasting }
+        let grants = Grants::of(&lasting, file.and_then(TokenFile::read_grants).as_deref());
+        Accepted { hashes: [hash(&lasting), hash(&derived)], lasting, grants }
     }
 }
 
@@ -46,11 +49,20 @@ struct Accepted {
     lasting: String,
     /// Of both tokens. Hashes compare in constant time.
     hashes: [blake3::Hash; 2],
+    grants: Grants,
+}
+
+/// Who has sent a token.
+#[derive(Clone)]
+pub(super) enum Bearer {
+    Owner,
+    Scoped(Arc<Holder>),
 }
 
 impl Accepted {
-    fn has(&self, token: &str) -> bool {
-        self.hashes.contains(&hash(token))
+    fn bearer(&self, token: &str) -> Option<Bearer> {
+        let owner = self.hashes.contains(&hash(token)).then_some(Bearer::Owner);
+        owner.or_else(|| self.grants.find(token).map(Bearer::Scoped))
     }
 }
 
@@ -72,7 +84,7 @@ impl Tokens {
     ) -> Self {
         let session = Session { run, address: address.map_or(String::new(), |it| it.to_string()) };
         Self {
-            accepted: watch::Sender::new(session.accepted(lasting.into())),
+            accepted: watch::Sender::new(session.accepted(lasting.into(), file.as_ref())),
             session,
             file: file.map(|it| Arc::new(it.into())),
             used_codes: Mutex::default(),
@@ -80,21 +92,48 @@ impl Tokens {
     }
 
     /// A token that is not known may be one that the owner has since put in the file.
-    pub async fn accept(&self, offered: &str) -> bool {
-        let is_known = || self.accepted.borrow().has(offered);
-        if !is_known() {
+    pub async fn accept(&self, offered: &str) -> Option<Bearer> {
+        let bearer = || self.accepted.borrow().bearer(offered);
+        if bearer().is_none() {
             self.read_file().await;
         }
-        is_known()
+        bearer()
     }
 
     async fn read_file(&self) {
         let Some(file) = self.file.clone() else { return };
-        let file = file.lock_owned().await;
-        let (renewed, _turn) = crate::blocking(move || (file.renewed(), file)).await;
-        if let Some(lasting) = renewed {
-            self.accepted.send_replace(self.session.accepted(lasting));
+        let (file, session) = (file.lock_owned().await, self.session.clone());
+        let known = self.accepted.borrow().lasting.clone();
+        let renew = move || {
+            let lasting = file.renewed().filter(|lasting| *lasting != known);
+            (lasting.map(|lasting| session.accepted(lasting, Some(&file))), file)
+        };
+        if let (Some(accepted), _turn) = crate::blocking(renew).await {
+            self.accepted.send_replace(accepted);
         }
+    }
+
+    pub fn grants(&self) -> Grants {
+        self.accepted.borrow().grants.clone()
+    }
+
+    /// A change counts once it is on the disk, and is carried through if its client hangs up.
+    pub async fn change_grants(
+        self: Arc<Self>,
+        change: impl FnOnce(&mut Grants) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let file =
+            self.file.clone().ok_or(Error::WrongState("this API has no data folder".into()))?;
+        let file = file.lock_owned().await;
+        let saved = crate::blocking(move || {
+            let mut grants = self.grants();
+            change(&mut grants)?;
+            let text = serde_json::to_vec_pretty(&grants).expect("plain data always encodes");
+            file.save_grants(&text).map_err(|cause| Error::Storage(cause.to_string()))?;
+            self.accepted.send_modify(|accepted| accepted.grants = grants);
+            Ok(())
+        });
+        saved.await
     }
 
     /// Gives the lasting token for a code, the first time only.
@@ -108,7 +147,7 @@ impl Tokens {
 
     /// Resolves once this token is no longer accepted.
     pub async fn revoked(self: Arc<Self>, token: String) {
-        let _ = self.accepted.subscribe().wait_for(|it| !it.has(&token)).await;
+        let _ = self.accepted.subscribe().wait_for(|it| it.bearer(&token).is_none()).await;
     }
 
     pub fn routes(self: &Arc<Self>) -> Routes {
@@ -165,7 +204,7 @@ mod tests {
         let tokens = Tokens::new("secret", None, "second run".into(), None);
         let code = |token, run| LinkCode::new(token, run).unwrap().to_string();
         let (first, second) = (code("secret", "second run"), code("secret", "second run"));
-        assert!(!tokens.accept(&first).await, "a code is no token");
+        assert!(tokens.accept(&first).await.is_none(), "a code is no token");
         assert_eq!(tokens.redeem(&first).await.as_deref(), Some("secret"));
         for refused in [
             first.to_uppercase(),

@@ -6,12 +6,14 @@ use std::{fs, io};
 
 use kestrel_os::beacon::{self, Beacon};
 use kestrel_os::file::{Readers, create_new};
-use kestrel_store::Folder;
+use kestrel_store::{Folder, replace_file};
 
 use super::{STAND_IN_FILE, TOKEN_FILE, report, write_line};
 use crate::Error;
 
 const TOKEN_BYTES: usize = 32;
+/// The hashes of the scoped tokens, with what each may do.
+const GRANTS_FILE: &str = "api.token.scoped";
 
 #[derive(Clone)]
 pub(crate) struct TokenFile {
@@ -39,6 +41,14 @@ impl TokenFile {
             bytes => parse_token(&bytes.ok()?),
         };
         self.settle(saved).ok()
+    }
+
+    pub fn read_grants(&self) -> Option<Vec<u8>> {
+        fs::read(self.folder.path().join(GRANTS_FILE)).ok()
+    }
+
+    pub fn save_grants(&self, text: &[u8]) -> io::Result<()> {
+        replace_file(&self.folder, GRANTS_FILE, text)
     }
 
     /// Gives a token that [`read_token`] finds: the saved one, or else the unsaved one, or else a new one.

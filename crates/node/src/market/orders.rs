@@ -27,6 +27,7 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
         .routes(routes!(take))
         .routes(routes!(reattach))
         .routes(routes!(migrate))
+        .routes(routes!(sweep))
         .routes(routes!(split))
         .routes(routes!(merge))
         .routes(routes!(cancel))
@@ -181,6 +182,13 @@ async fn reattach(desk: Desk, Body(body): Body<Options>) -> Result<Placed, ApiEr
     responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
 async fn migrate(desk: Desk, Body(body): Body<Options>) -> Result<Placed, ApiError> {
     desk.place(Action::Migrate, body).await
+}
+
+/// Moves the largest final deposits into the balance: up to 700 outputs of KST and 350 of base coin.
+#[utoipa::path(post, path = "/v1/wallet/deposits/sweep", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn sweep(desk: Desk, Body(body): Body<Options>) -> Result<Placed, ApiError> {
+    desk.place(Action::SweepDeposits, body).await
 }
 
 /// Divides one output into several, with a payment to the wallet itself.

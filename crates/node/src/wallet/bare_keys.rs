@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use kestrel_wallet::{Error, PreviewKey};
 use serde_json::{Map, Value};
 
-use super::http::{KEY_HEADER, from_json, read};
+use super::http::{KEY_HEADER, from_json, read_body};
 use crate::api::{ApiError, ErrorBody};
 use crate::limits::{API_BODY_BYTES, PSBT_BODY_BYTES};
 
@@ -25,7 +25,7 @@ pub(crate) async fn add_preview_to_refusal(
         return Ok(next.run(request).await);
     }
     let (mut parts, body) = request.into_parts();
-    let order = read(body, PSBT_BODY_BYTES).await?;
+    let order = read_body(body, PSBT_BODY_BYTES).await?;
     let reply = next.clone().run(Request::from_parts(parts.clone(), order.clone().into())).await;
     if reply.status() != StatusCode::CONFLICT {
         return Ok(reply);
@@ -51,5 +51,5 @@ pub(crate) async fn add_preview_to_refusal(
 }
 
 async fn json_of<T: serde::de::DeserializeOwned>(reply: Response) -> Result<T, ApiError> {
-    from_json(&read(reply.into_body(), usize::MAX).await?)
+    from_json(&read_body(reply.into_body(), usize::MAX).await?)
 }

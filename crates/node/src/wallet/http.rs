@@ -30,6 +30,8 @@ impl From<Error> for ApiError {
             | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired
             | BareKey(_) => StatusCode::CONFLICT,
             NoFreshAddress { .. }
+            | NoDepositAddress { .. }
+            | DepositsNeedResumption { .. }
             | ResumeRequired { .. }
             | Crossed(_)
             | StalePsbt(_)
@@ -71,17 +73,17 @@ impl<T: DeserializeOwned, S: Send + Sync, const LIMIT: usize> FromRequest<S> for
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        from_json(&read(request.into_body(), LIMIT).await?).map(Self)
+        from_json(&read_body(request.into_body(), LIMIT).await?).map(Self)
     }
 }
 
-pub(super) fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+pub(crate) fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
     serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(bad_request)
 }
 
 /// A body that announces too many bytes is refused before any of them is read.
-pub(super) async fn read(body: axum::body::Body, limit: usize) -> Result<Vec<u8>, ApiError> {
+pub(crate) async fn read_body(body: axum::body::Body, limit: usize) -> Result<Vec<u8>, ApiError> {
     let within_limit = |bytes: u64| match bytes <= limit as u64 {
         true => Ok(bytes as usize),
         false => Err(ApiError::too_large("this route takes a body", limit)),

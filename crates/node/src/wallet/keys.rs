@@ -191,7 +191,7 @@ impl Purse {
         Ok(Json(info))
     }
 
-    async fn info_after(
+    pub(super) async fn info_after(
         &self,
         change: impl FnOnce(&mut Wallet) -> Result<(), Error> + Send + 'static,
     ) -> Reply<Info> {

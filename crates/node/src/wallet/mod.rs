@@ -4,9 +4,11 @@
 
 mod bare_keys;
 mod cancellations;
+mod deposits;
 mod events;
 mod http;
 mod keys;
+mod monitoring;
 mod relay;
 mod routes;
 mod search;
@@ -38,7 +40,7 @@ use crate::blocking::SerialQueue;
 use crate::limits::{BALANCE_PATIENCE, PULSE, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Setup};
 pub(crate) use bare_keys::add_preview_to_refusal;
-pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request};
+pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, from_json, read_body};
 use unlocking::Unlocking;
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
@@ -134,10 +136,13 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
         routes::routes()
             .merge(keys::routes())
             .merge(cancellations::routes())
+            .merge(deposits::routes())
             .merge(events::routes())
+            .merge(monitoring::routes())
             .merge(shops::routes())
             .with_state(purse.clone()),
     );
+    setup.routes.purse = Some(purse.clone());
     setup.observe(purse.clone());
     // A provider answers wallets from its full node.
     if purse.0.handle.config().provider_key.is_none() {

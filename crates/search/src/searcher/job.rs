@@ -68,8 +68,8 @@ impl Job {
             && self.side == Side::Later
             && first + SHORT_GAP_BLOCKS > progress.front();
         // A longer search needs providers whatever it does about the last two eras.
-        let takes_blocks =
-            takes_blocks || preferences.are_providers_swamped && is_recent(first, self.root);
+        let spares_providers = preferences.are_providers_swamped || turn.wallet.is_wide();
+        let takes_blocks = takes_blocks || spares_providers && is_recent(first, self.root);
         let cover = Cover {
             root: self.root,
             side: self.side,

@@ -35,7 +35,7 @@ use self::reading::Hindrance;
 use self::signer::{Signer, Since};
 use self::turn::Turn;
 use self::whole_blocks::QuickBlocks;
-use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, SEARCH_BACKOFF};
+use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, SEARCH_BACKOFF, WIDE_WALLET_ALLOWANCES};
 use crate::query::{Answer, Request};
 use crate::searched::Side;
 use crate::{Ledger, Provider, ProviderKey, Situation, Subject};
@@ -117,7 +117,8 @@ impl Searcher {
         let turn = Turn::new(wallet, ledger, situation);
         for (root, bytes) in self.fetcher.take_answers(&turn) {
             let signers = turn.providers().filter(|provider| provider.roots.contains(&root));
-            let share = bytes / signers.clone().count().max(1);
+            let allowances = if turn.wallet.is_wide() { WIDE_WALLET_ALLOWANCES } else { 1 };
+            let share = bytes / signers.clone().count().max(1) / allowances;
             signers.for_each(|it| self.signers.entry(it.key).or_default().charge(share, turn.now));
         }
         let is_wanted = self.is_wanted(&turn);

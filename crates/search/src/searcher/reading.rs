@@ -4,6 +4,7 @@
 //! as many distinct transactions as it counts. Most of that needs no ledger, so it is done during the catch-up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kestrel_index::{
     BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Request, Root, Sketch, Table,
@@ -17,6 +18,7 @@ use super::job::Job;
 use super::turn::Turn;
 use crate::limits::{OPEN_BLOCKS, SHORT_GAP_BLOCKS};
 use crate::query::Query;
+use crate::searched::Side;
 use crate::{Provider, ProviderKey};
 
 pub(super) struct Reading {
@@ -27,6 +29,8 @@ pub(super) struct Reading {
     signers: BTreeSet<ProviderKey>,
     /// Sorted. They are all answered unless a lookup is under way.
     asked: Vec<Fingerprint>,
+    /// How many deposit keys the wallet had when those were last asked about.
+    asked_deposits: usize,
     lookup: Option<Lookup>,
     hits: BTreeMap<u32, BTreeMap<Fingerprint, u16>>,
     /// The heights whose hits were not explained when they were last looked at.
@@ -53,8 +57,8 @@ impl From<Wait> for Hindrance {
 
 impl Reading {
     fn new(root: Root) -> Self {
-        let (signers, asked, lookup, hits, open) = Default::default();
-        Self { root, is_needed: true, signers, asked, lookup, hits, open }
+        let (signers, asked, asked_deposits, lookup, hits, open) = Default::default();
+        Self { root, is_needed: true, signers, asked, asked_deposits, lookup, hits, open }
     }
 
     pub fn request(&self) -> Option<Request> {
@@ -144,6 +148,12 @@ impl<'a> Reader<'a> {
         self.reading().unasked(watched)
     }
 
+    fn unasked_deposits(&mut self, turn: &Turn) -> Arc<[Fingerprint]> {
+        let (deposits, is_later) = (turn.wallet.watched_deposits(), self.job.side == Side::Later);
+        let is_new = is_later && deposits.len() > self.reading().asked_deposits;
+        if is_new { deposits } else { Arc::default() }
+    }
+
     /// Asks for whatever is lacking. What earlier tables turn up must be looked for too, so a table is
     /// asked again only once it `is_next`.
     pub fn advance(&mut self, is_next: bool, turn: &Turn) -> Result<(), Hindrance> {
@@ -157,23 +167,28 @@ impl<'a> Reader<'a> {
                 return Err(Wait::on_ledger().into());
             }
             let (whole, unasked) = (whole.transpose()?, self.unasked(turn));
-            if unasked.is_empty() {
+            let deposits = self.unasked_deposits(turn);
+            if unasked.is_empty() && deposits.is_empty() {
                 return Ok(());
             }
             let (link, table, reading) = (self.link, self.table, self.reading());
             let sought = match whole {
                 Some(bytes) if link.range.is_block() => {
                     let table = BlockTable::decode(link, &bytes).expect("objects are checked");
-                    reading.add(table.hits(&unasked));
+                    let entries = table.entries().iter().map(|entry| entry.0);
+                    let paid = entries.filter(|it| deposits.binary_search(it).is_ok());
+                    reading.add(table.hits(&Vec::from_iter(paid.chain(unasked.iter().copied()))));
                     Vec::new()
                 }
                 Some(bytes) => {
-                    Sketch::decode(table, &bytes).expect("objects are checked").matches(&unasked)
+                    let sketch = Sketch::decode(table, &bytes).expect("objects are checked");
+                    sketch.matches(&[&deposits[..], &unasked].concat())
                 }
-                None => unasked.clone(),
+                None => [&deposits[..], &unasked].concat(),
             };
             reading.lookup = (!sought.is_empty()).then(|| Lookup::new(table, &sought));
             reading.note_asked(unasked);
+            reading.asked_deposits = reading.asked_deposits.max(deposits.len());
         }
         let Some(request) = self.reading().request() else { return self.prove(is_next, turn) };
         let (task, signers) = (Task::Opening(self.table), self.signers(turn));

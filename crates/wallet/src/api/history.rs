@@ -32,6 +32,7 @@ pub enum Purpose {
     Merge,
     Migration,
     Bump,
+    Sweep,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -283,4 +284,15 @@ pub struct History {
     pub items: Vec<Activity>,
     /// Pass this as `before` for the next page.
     pub next: Option<u64>,
+}
+
+/// What one copy of the wallet has done under an idempotency key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KeyedOrder {
+    /// The order's item, with the further swaps of a market order or the further parts of a list.
+    pub items: Vec<Activity>,
+    /// A market order with this key is at work, and may add items.
+    pub at_work: bool,
+    /// The number under which the order waits for an outside signer.
+    pub unsigned: Option<u64>,
 }

@@ -26,6 +26,9 @@ pub struct Balance {
     pub outside_ring: u32,
     #[serde(default)]
     pub uncounted: Uncounted,
+    /// What the deposit addresses hold, which is in no total or line until it is swept. Null if the wallet has none.
+    #[serde(default)]
+    pub deposits: Option<super::Unswept>,
     /// The token's first block. Base coin that the wallet's keys got before it is not counted.
     #[serde(default)]
     pub counted_from: u32,

@@ -153,7 +153,10 @@ pub struct Info {
     /// The descriptors have an earlier release's form, which some wallets misread. The first unlock renews them.
     #[serde(default)]
     pub old_descriptors: bool,
-    /// The first and the last index of each descriptor that the wallet uses. Hand out no others.
+    /// How many customers the deposit addresses are for. Unless that is 0, their two descriptors follow the five.
+    #[serde(default)]
+    pub deposit_addresses: u32,
+    /// The first and the last index of each of the five descriptors that the wallet uses. Hand out no others.
     #[serde(default)]
     pub descriptor_range: [u32; 2],
 }

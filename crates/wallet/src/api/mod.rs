@@ -3,6 +3,7 @@
 //! Replies give a default to each field that the last release lacks, so that the lab can play that build too.
 
 mod cancellations;
+mod deposits;
 mod events;
 mod history;
 mod holdings;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 pub use self::cancellations::*;
+pub use self::deposits::*;
 pub use self::events::*;
 pub use self::history::*;
 pub use self::holdings::*;
@@ -93,4 +95,4 @@ macro_rules! display_in_lower_case {
         }
     )*};
 }
-display_in_lower_case!(Kind, Purpose, State, Holding, OutputState);
+display_in_lower_case!(Kind, Purpose, State, Holding, OutputState, DepositState);

@@ -98,6 +98,14 @@ pub enum Error {
         .kind.name()
     )]
     ResumeRequired { kind: AddressKind, next: u32 },
+    #[error(
+        "all {count} deposit addresses have been given out; `kestrel deposits open COUNT` adds more"
+    )]
+    NoDepositAddress { count: u32 },
+    #[error(
+        "this wallet was restored, copied or made from descriptors, so it can't tell which deposit addresses from index {next} on have been given out; name the first index that was not, with `--resume-from INDEX` or `resume_from`"
+    )]
+    DepositsNeedResumption { next: u32 },
     #[error("the history has no item {0}")]
     NotFound(u64),
     #[error("{0}")]
@@ -181,8 +189,8 @@ impl Error {
             Self::Unsafe(_) => "unsafe",
             Self::PartlyPlaced(_) => "partly_placed",
             Self::AlreadyPlaced(_) => "already_placed",
-            Self::NoFreshAddress { .. } => "no_fresh_address",
-            Self::ResumeRequired { .. } => "resume_required",
+            Self::NoFreshAddress { .. } | Self::NoDepositAddress { .. } => "no_fresh_address",
+            Self::ResumeRequired { .. } | Self::DepositsNeedResumption { .. } => "resume_required",
             Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",
             Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",
             Self::Stopping => "stopping",

@@ -18,6 +18,10 @@ pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
 pub(crate) const FAR_KEYS: u32 = 10_000;
 /// The far keys that one rescan may add to each chain. The wallet is busy while it derives them.
 pub(crate) const MAX_MORE_KEYS: u32 = 50_000;
+/// Keys in each deposit chain. `journal/desk.md` has what they cost.
+pub const MAX_DEPOSIT_ADDRESSES: u32 = 200_000;
+/// Deposit addresses that one call gives out.
+pub const MAX_CUSTOMERS_AT_ONCE: usize = 1_000;
 /// Argon2id's default cost: the second setting that RFC 9106 recommends.
 pub const DEFAULT_KDF_MEMORY_MIB: u32 = 64;
 pub(crate) const KDF_MEMORY_MIB: RangeInclusive<u32> = 8..=1024;

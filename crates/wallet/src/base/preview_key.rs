@@ -133,6 +133,11 @@ impl TryFrom<String> for PreviewKey {
     }
 }
 
+/// Each fill of a market order is saved with a key of its own, in the same write as its signature.
+pub fn key_of_fill(key: &str, fill: usize) -> String {
+    if fill == 0 { key.into() } else { format!("{fill}\n{}", blake3::hash(key.as_bytes())) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

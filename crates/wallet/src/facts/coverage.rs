@@ -7,7 +7,6 @@ use kestrel_search::Coverage;
 
 use crate::base::{Error, Ledger, Result, has_payload, is_recovery};
 use crate::facts::{Coin, Facts, Held, Known};
-use crate::keys::Branch;
 
 impl<'a> Facts<'a> {
     pub fn coverage(&self) -> Coverage {
@@ -36,7 +35,7 @@ impl<'a> Facts<'a> {
     pub fn looks_own(&self, known: &Known) -> bool {
         let mut paid = self.keys.paid_by(&known.tx);
         self.spends_own(known)
-            || paid.any(|key| !matches!(key.branch, Branch::Coin | Branch::Token))
+            || paid.any(|key| key.branch.address_kind().is_none())
             || is_recovery(&known.tx)
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::base::{Table, is_complete, is_pegout, is_recovery, spends, step, tokens_at};
-use crate::facts::ancestry;
+use crate::facts::{Moves, ancestry};
 use crate::keys::{Extent, KeyId, Keychain};
 
 /// What the wallet knows of a transaction because it signed it.
@@ -93,6 +93,8 @@ pub(crate) struct Known {
     pub moved_with: Extent,
     pub block: Option<BlockId>,
     pub was_mined: bool,
+    /// The place of its last [move](Moves), counted from 1.
+    pub moved_at: u32,
     /// The last block in which it has left the chain.
     pub left: Option<BlockId>,
     /// A mined transaction conflicts with it, or with an ancestor.
@@ -181,6 +183,7 @@ pub(crate) struct Graph {
     pub recovered: BTreeMap<OutPoint, Vec<OutPoint>>,
     /// Rises whenever a transaction joins or leaves the chain.
     pub revision: u64,
+    pub moves: Moves,
     last_stamp: u64,
     /// Oldest first.
     forks: Vec<Fork>,
@@ -234,6 +237,7 @@ impl Graph {
             moved_with,
             block,
             was_mined: false,
+            moved_at: 0,
             left: None,
             dead: false,
             activity,
@@ -393,6 +397,7 @@ impl Graph {
         (known.block, known.was_mined, known.dead) = (Some(block), true, false);
         self.last_stamp += 1;
         known.stamp = self.last_stamp;
+        known.moved_at = self.moves.push(known.order, txid, Some(block));
         self.open.remove(&txid);
         self.dead.remove(&txid);
         self.revision += 1;
@@ -401,6 +406,7 @@ impl Graph {
     fn disconnect(&mut self, txid: Txid) {
         let Some(known) = self.txs.get_mut(&txid) else { return };
         known.left = known.block.take().or(known.left);
+        known.moved_at = self.moves.push(known.order, txid, None);
         self.open.insert(txid);
         self.revision += 1;
     }

@@ -8,21 +8,35 @@ use kestrel_chain::BlockId;
 use crate::api::{Uncounted, Units};
 use crate::base::{Error, Fee, INPUT_VBYTES, Ledger, Result};
 use crate::facts::Facts;
+use crate::keys::KeyId;
 
 impl Facts<'_> {
     /// Whether the balances count one of the wallet's outputs. The ledger names an entry's key before
     /// the search has found its transaction.
     pub fn counts(&self, output: &OutPoint) -> bool {
-        !self.keys.has_left_ring() || self.own_key(output).is_none_or(|it| self.keys.is_in_ring(it))
+        !self.keys.has_left_ring() && self.keys.deposit_count() == 0
+            || self.own_key(output).is_none_or(|it| self.keys.is_in_ring(it))
+    }
+
+    fn is_far(&self, output: &OutPoint) -> bool {
+        self.keys.has_left_ring() && self.own_key(output).is_some_and(|it| self.keys.is_far(it))
+    }
+
+    pub fn is_on_deposit_key(&self, output: &OutPoint) -> bool {
+        self.own_key(output).is_some_and(|it| it.branch.is_deposit())
     }
 
     pub fn uncounted(&self) -> Uncounted {
-        let entries = self.entries.iter().filter(|(entry, _)| !self.counts(entry));
-        let coins = self.graph.coins.iter().filter(|(coin, _)| !self.counts(coin));
+        let coins = self.graph.coins.iter().filter(|(_, coin)| self.keys.is_far(coin.key));
         Uncounted {
-            tokens: Units(entries.map(|(_, entry)| i128::from(entry.amount.0)).sum()),
-            coin: Units(coins.map(|(_, coin)| i128::from(coin.value)).sum()),
+            tokens: self.tokens_on(|it| self.is_far(it)),
+            coin: sum(coins.map(|(_, coin)| coin.value)),
         }
+    }
+
+    /// What the ledger holds on some of the wallet's outputs.
+    pub fn tokens_on(&self, is_wanted: impl Fn(&OutPoint) -> bool) -> Units {
+        sum(self.entries.iter().filter(|(at, _)| is_wanted(at)).map(|(_, entry)| entry.amount.0))
     }
 
     /// Whether a search has yet to find the block of some entry outside the rings.
@@ -30,7 +44,7 @@ impl Facts<'_> {
         let is_placed =
             |at: &OutPoint| self.graph.txs.get(&at.txid).is_some_and(|it| it.block.is_some());
         self.search.lost_below().is_none()
-            && self.entries.keys().any(|entry| !self.counts(entry) && !is_placed(entry))
+            && self.entries.keys().any(|entry| self.is_far(entry) && !is_placed(entry))
     }
 
     /// The outputs outside the rings that hold tokens, or coin that is worth the fee of moving it.
@@ -46,7 +60,7 @@ impl Facts<'_> {
                 && !self.entries.contains_key(outpoint)
         });
         let held = entries.chain(coins.map(|(outpoint, _)| outpoint));
-        held.filter(|held| self.own_key(held).is_some_and(|key| !self.keys.is_in_ring(key)))
+        held.filter(|held| self.is_far(held))
     }
 
     /// The block for which base coin is stated, and why some may be missing or spent even there.
@@ -87,10 +101,11 @@ impl Facts<'_> {
             graph.spenders(at).any(|(txid, it)| it.block.is_some() || mined.contains(&txid))
         };
         let made = mined.iter().flat_map(|txid| graph.txs[txid].outpoints(*txid));
-        let made = made.filter(|at| self.own_key(at).is_some() && !is_spent(at));
+        let made = made.filter(|at| self.own_key(at).is_some() && self.counts(at) && !is_spent(at));
         let spent = mined.iter().flat_map(|txid| graph.txs[txid].spends());
-        let spent =
-            spent.filter_map(|from| graph.coins.get(&from).filter(|it| self.counts_coin(it)));
+        let spent = spent.filter_map(|from| {
+            graph.coins.get(&from).filter(|it| self.counts_coin(it) && self.counts(&from))
+        });
         sum(made.filter_map(|at| Some(graph.output(&at)?.value.to_sat()))).0
             - sum(spent.map(|it| it.value)).0
     }
@@ -105,12 +120,17 @@ impl Facts<'_> {
     /// The confirmed base coin after the block at `height`. Later blocks are only partly known
     /// until they are searched, so their transactions are left out.
     pub fn coin_at(&self, height: u32) -> Units {
+        self.coin_on(|key| self.keys.is_in_ring(key), height)
+    }
+
+    /// The same for any keys.
+    pub fn coin_on(&self, is_wanted: impl Fn(KeyId) -> bool, height: u32) -> Units {
         let counts = |mined| mined <= height && self.search_covers(mined);
         let unspent =
-            self.graph.coins.iter().filter(|(at, coin)| counts(coin.height) && self.counts(at));
+            self.graph.coins.iter().filter(|(_, coin)| counts(coin.height) && is_wanted(coin.key));
         let later = self.graph.placed_above(height).flat_map(|(_, contents)| &contents.txids);
         let spent_later = later.flat_map(|txid| self.graph.txs[txid].spends()).filter_map(|from| {
-            self.own_key(&from).filter(|_| self.counts(&from))?;
+            self.own_key(&from).filter(|&key| is_wanted(key))?;
             self.graph.txs.get(&from.txid)?.block.filter(|block| counts(block.height))?;
             Some(self.graph.output(&from)?.value.to_sat())
         });

@@ -50,6 +50,8 @@ pub enum Action {
     },
     /// Cancels every standing offer from its own reserve, even while the node is not synced.
     CancelOffers,
+    /// Moves final deposits from the deposit keys into the rings.
+    SweepDeposits,
     /// Its keys are saved with hashes of their own, and no outside signer gets it.
     #[serde(skip)]
     Quote(Box<Quoting>),
@@ -83,6 +85,7 @@ impl Action {
             Self::Split { .. } => Some((Purpose::Split, None)),
             Self::Merge { .. } => Some((Purpose::Merge, None)),
             Self::Migrate => Some((Purpose::Migration, None)),
+            Self::SweepDeposits => Some((Purpose::Sweep, None)),
             Self::Bump(id) => Some((Purpose::Bump, Some(*id))),
             _ => None,
         }
@@ -114,7 +117,8 @@ impl Action {
 
     /// Whether its transaction may have the form of a cancellation.
     pub(crate) fn may_only_take_back(&self) -> bool {
-        self.is_amendment() || matches!(self, Self::Merge { .. } | Self::Migrate)
+        self.is_amendment()
+            || matches!(self, Self::Merge { .. } | Self::Migrate | Self::SweepDeposits)
     }
 }
 

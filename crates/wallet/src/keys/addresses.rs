@@ -3,7 +3,7 @@
 use bitcoin::Script;
 
 use crate::api::AddressKind;
-use crate::base::{Destination, Error, Network, Result};
+use crate::base::{Destination, Error, MAX_DEPOSIT_ADDRESSES, Network, Result};
 use crate::keys::{Branch, KeyId, Signer, owner};
 
 impl AddressKind {
@@ -21,6 +21,12 @@ impl Signer {
         let key =
             Some(KeyId { branch: kind.branch(), index }).filter(|_| index < network.ring_keys)?;
         Some(spell(network, key.branch, &self.script(key)))
+    }
+
+    /// A customer's KST address and base-coin address.
+    pub fn deposit_addresses(&self, network: &Network, index: u32) -> Option<[String; 2]> {
+        let address = |branch| spell(network, branch, &self.script(KeyId { branch, index }));
+        (index < MAX_DEPOSIT_ADDRESSES).then(|| Branch::DEPOSITS.map(address))
     }
 
     /// Refuses all but a receiving address in its own form. The same key as the other kind of address

@@ -5,9 +5,11 @@ use bitcoin::bip32::{Fingerprint, KeySource, Xpub};
 use miniscript::descriptor::checksum::Engine;
 use miniscript::descriptor::{DescriptorPublicKey, Wildcard};
 
-use crate::base::{SECP, unwrapped};
+use crate::base::{MAX_DEPOSIT_ADDRESSES, SECP, unwrapped};
 use crate::keys::{Branch, network_kind};
 
+/// A descriptor has no place for its size, so that follows it, as Bitcoin Core writes a range.
+const RANGE: &str = "range=[0,";
 const CHECKSUM_CHARS: usize = 8;
 /// Each may take some derivations, and a wallet has five.
 const MAX_DESCRIPTORS: usize = 50;
@@ -20,20 +22,28 @@ pub(crate) struct PublicKeys {
     /// Those of the base coin and of the tokens.
     pub accounts: Option<[Xpub; 2]>,
     pub master: Option<Fingerprint>,
+    /// How many keys each deposit chain has.
+    pub deposits: u32,
 }
 
-/// The descriptors of the five branches. Some wallets put `/0/*` under whatever key they are given, so
+/// The descriptors of the rings, and of any deposit chains with their range. Some wallets put `/0/*` under whatever key they are given, so
 /// that is the account's where it is known.
 pub(crate) fn write_descriptors(keys: PublicKeys, coin_type: u32) -> Vec<String> {
     let write = |branch: Branch| {
         let path = branch.path(coin_type);
         let origin = |depth| keys.master.map(|master| (master, path[..depth].into()));
-        match keys.accounts.map(|accounts| accounts[usize::from(!branch.is_coin())]) {
+        match keys
+            .accounts
+            .map(|accounts| accounts[usize::from(!branch.is_coin() || branch.is_deposit())])
+        {
             Some(account) => taproot(origin(3), &format!("{account}/{}", path[3])),
             None => taproot(origin(4), &keys.branches[branch as usize].to_string()),
         }
     };
-    Branch::ALL.map(write).into()
+    let deposits = keys.deposits.checked_sub(1).into_iter().flat_map(|last| {
+        Branch::DEPOSITS.map(|branch| format!("{} {RANGE}{last}]", write(branch)))
+    });
+    Branch::RINGS.map(write).into_iter().chain(deposits).collect()
 }
 
 /// The taproot keys under `branch`. A signer finds its private key by the `origin`.
@@ -62,14 +72,23 @@ pub(crate) fn read_descriptors(text: &str, coin_type: u32) -> Result<PublicKeys,
     // Editors curl apostrophes, and some JSON writers escape slashes.
     // A note's `#` would follow the last descriptor once the lines are joined.
     let text = unwrapped(&text.replace("# ", "")).replace('’', "'").replace("\\/", "/");
-    let mut chains = Vec::new();
+    let (mut chains, mut deposit_chains, mut deposits) = (Vec::new(), Vec::new(), 0);
     for (rest, number) in text.split("tr(").skip(1).zip(1..) {
         if number > MAX_DESCRIPTORS {
             return Err(format!("there are over {MAX_DESCRIPTORS}, and a wallet has five"));
         }
-        chains.extend(chains_in(rest).map_err(|flaw| format!("descriptor {number} {flaw}"))?);
+        let flawed = |flaw| format!("descriptor {number} {flaw}");
+        let steps = Branch::DEPOSITS.map(|branch| branch.path(coin_type)[3]);
+        for chain in chains_in(rest).map_err(flawed)? {
+            if steps.contains(&chain.0.child_number) {
+                deposits = deposits.max(size_after(rest).map_err(flawed)?);
+                deposit_chains.push(chain.0);
+            } else {
+                chains.push(chain);
+            }
+        }
     }
-    if chains.is_empty() {
+    if chains.is_empty() && deposits == 0 {
         return Err(
             "none starts with `tr(`; `kestrel wallet descriptors` prints a wallet's five".into()
         );
@@ -88,7 +107,7 @@ pub(crate) fn read_descriptors(text: &str, coin_type: u32) -> Result<PublicKeys,
             }
         };
         let branch =
-            Branch::ALL.into_iter().find(fits).filter(|_| key.network == network_kind(coin_type));
+            Branch::RINGS.into_iter().find(fits).filter(|_| key.network == network_kind(coin_type));
         let branch =
             branch.ok_or("one is for another base chain, or for keys that Kestrel does not use")?;
         if found[branch as usize].replace(*key).is_some_and(|other| other != *key) {
@@ -116,7 +135,21 @@ pub(crate) fn read_descriptors(text: &str, coin_type: u32) -> Result<PublicKeys,
         return Err(MIXED.into());
     }
     let accounts = account(coin).zip(account(token)).map(Into::into);
-    Ok(PublicKeys { branches: [coin, coin_change, token, token_change, offer], accounts, master })
+    let is_own = |key: &Xpub| {
+        account(token).and_then(|it| it.ckd_pub(&SECP, key.child_number).ok()) == Some(*key)
+    };
+    if !deposit_chains.iter().all(is_own) {
+        return Err(MIXED.into());
+    }
+    let branches = [coin, coin_change, token, token_change, offer];
+    Ok(PublicKeys { branches, accounts, master, deposits })
+}
+
+/// The number of keys in the range that follows a deposit chain's descriptor.
+fn size_after(text: &str) -> Result<u32, &'static str> {
+    let last = text.split_once(RANGE).and_then(|(_, rest)| rest.split_once(']')?.0.parse().ok());
+    let last = last.filter(|last| (0..MAX_DEPOSIT_ADDRESSES).contains(last));
+    Ok(1 + last.ok_or("is of deposit addresses, and lacks the range that was printed after it")?)
 }
 
 const MIXED: &str = "they are of more than one wallet";
@@ -198,6 +231,8 @@ mod tests {
         ] {
             assert_eq!(read_descriptors(&text, 1), Ok(keys), "{text}");
         }
+        let desk = PublicKeys { deposits: 100_000, ..keys };
+        assert_eq!(read_descriptors(&write_descriptors(desk, 1).join("\n7. "), 1), Ok(desk));
         for (accounts, master) in [(None, keys.master), (keys.accounts, None), (None, None)] {
             let keys = PublicKeys { accounts, master, ..keys };
             assert_eq!(
@@ -214,7 +249,11 @@ mod tests {
     fn a_set_that_would_give_a_wrong_balance_is_refused_with_the_cause() {
         let (own, other) = (lines(1), lines(2));
         let by_chain = write_descriptors(PublicKeys { accounts: None, ..wallet(1) }, 1);
+        let desk = |number| write_descriptors(PublicKeys { deposits: 9, ..wallet(number) }, 1);
         for (text, coin_type, cause) in [
+            (desk(1).concat().replace("8]", "8"), 1, "descriptor 6 is of deposit addresses"),
+            (desk(1).concat().replace("8]", "200000]"), 1, "lacks the range"),
+            (own.concat() + &desk(2)[6], 1, "more than one wallet"),
             (by_chain[..4].concat(), 1, "missing: offers"),
             (own[..2].concat(), 1, "missing: tokens, token change, offers"),
             (own[..2].concat() + &other[2..].concat(), 1, "more than one wallet"),

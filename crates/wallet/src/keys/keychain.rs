@@ -3,6 +3,8 @@
 //! Each branch hands out a fixed ring of keys, which every copy of a wallet knows whole. The first
 //! release and other software may go on past the ring, so a wallet that has been paid there, or that
 //! can't tell, also knows *far keys*. What it finds on those is [uncounted](crate::plans::migrate).
+//!
+//! A desk also has two chains of [deposit keys](crate::keys::deposits), which are no rings.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,21 +30,32 @@ pub enum Branch {
     TokenChange,
     /// Entries for which a standing offer has been signed. The branch alone says so after a restore.
     Offer,
+    TokenDeposit,
+    CoinDeposit,
 }
 
 impl Branch {
-    pub const ALL: [Self; 5] =
+    pub const RINGS: [Self; 5] =
         [Self::Coin, Self::CoinChange, Self::Token, Self::TokenChange, Self::Offer];
+    pub const DEPOSITS: [Self; 2] = [Self::TokenDeposit, Self::CoinDeposit];
+
+    pub(crate) fn all() -> [Self; 7] {
+        std::array::from_fn(|at| *Self::RINGS.get(at).unwrap_or_else(|| &Self::DEPOSITS[at - 5]))
+    }
 
     pub fn is_coin(self) -> bool {
-        matches!(self, Self::Coin | Self::CoinChange)
+        matches!(self, Self::Coin | Self::CoinChange | Self::CoinDeposit)
+    }
+
+    pub fn is_deposit(self) -> bool {
+        Self::DEPOSITS.contains(&self)
     }
 
     /// None unless payers are given its addresses.
     pub(crate) fn address_kind(self) -> Option<AddressKind> {
         match self {
-            Self::Coin => Some(AddressKind::Coin),
-            Self::Token => Some(AddressKind::Token),
+            Self::Coin | Self::CoinDeposit => Some(AddressKind::Coin),
+            Self::Token | Self::TokenDeposit => Some(AddressKind::Token),
             _ => None,
         }
     }
@@ -60,6 +73,8 @@ impl Branch {
             Self::Token => (TOKEN_ACCOUNT, 0),
             Self::TokenChange => (TOKEN_ACCOUNT, 1),
             Self::Offer => (TOKEN_ACCOUNT, 2),
+            Self::TokenDeposit => (TOKEN_ACCOUNT, 3),
+            Self::CoinDeposit => (TOKEN_ACCOUNT, 4),
         };
         let hardened = [86, coin_type, account].map(|index| ChildNumber::Hardened { index });
         hardened.into_iter().chain([ChildNumber::Normal { index: chain }]).collect()
@@ -86,12 +101,12 @@ struct Keys {
 #[derive(Clone)]
 pub struct DerivedKeys {
     public: [Xpub; 5],
-    branches: [Arc<Vec<OutputKey>>; 5],
+    branches: [Arc<Vec<OutputKey>>; 7],
 }
 
 /// How many keys each branch had at some moment.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Extent([u32; 5]);
+pub(crate) struct Extent([u32; 7]);
 
 impl Extent {
     pub fn covers(self, key: KeyId) -> bool {
@@ -106,7 +121,9 @@ pub(crate) struct Keychain {
     pub fingerprint: Option<Fingerprint>,
     /// So does a wallet of release 0.5.0 or earlier with these.
     pub accounts: Option<[Xpub; 2]>,
-    branches: [Keys; 5],
+    branches: [Keys; 7],
+    /// What a payment to each deposit key has in the index, in order. They are too many to work out for each search.
+    pub deposit_scripts: Arc<[kestrel_index::Fingerprint]>,
     owners: Arc<Table<OutputKey, KeyId>>,
     /// How many far keys each branch has, if it has any. They are looked for in the ledger and in
     /// transactions, but not in filters, where each would add false matches.
@@ -131,7 +148,8 @@ impl Keychain {
             public,
             fingerprint: None,
             accounts: None,
-            branches: Branch::ALL.map(keys),
+            branches: Branch::all().map(keys),
+            deposit_scripts: Arc::default(),
             owners: Arc::default(),
             far,
             has_unknown_past: false,
@@ -182,12 +200,26 @@ impl Keychain {
     }
 
     pub fn is_in_ring(&self, key: KeyId) -> bool {
-        key.index < self.branches[key.branch as usize].ring.size()
+        !key.branch.is_deposit() && key.index < self.branches[key.branch as usize].ring.size()
     }
 
-    /// Whether a key outside the rings is known to have been used.
+    /// Whether a key lies past its ring. Any other is searched for in every block.
+    pub fn is_far(&self, key: KeyId) -> bool {
+        !key.branch.is_deposit() && !self.is_in_ring(key)
+    }
+
+    /// How many keys each deposit chain has.
+    pub fn deposit_count(&self) -> u32 {
+        self.branches[Branch::CoinDeposit as usize].derived.len() as u32
+    }
+
+    fn rings(&self) -> &[Keys] {
+        &self.branches[..Branch::RINGS.len()]
+    }
+
+    /// Whether a far key is known to have been used.
     pub fn has_left_ring(&self) -> bool {
-        self.branches.iter().any(|keys| keys.top > keys.ring.size())
+        self.rings().iter().any(|keys| keys.top > keys.ring.size())
     }
 
     fn watched_in(&self, keys: &Keys) -> u32 {
@@ -198,14 +230,17 @@ impl Keychain {
 
     /// How many keys of each branch are looked for in a search.
     pub fn watched_extent(&self) -> Extent {
-        Extent(self.branches.each_ref().map(|keys| self.watched_in(keys)))
+        Extent(Branch::all().map(|branch| match branch.is_deposit() {
+            true => self.deposit_count(),
+            false => self.watched_in(&self.branches[branch as usize]),
+        }))
     }
 
-    /// The keys to search for. All far keys cost providers twenty times what the rings do, so only a
+    /// The keys to search for, beside the deposit keys. All far keys cost providers twenty times what the rings do, so only a
     /// rescan asks for them, and only once the owner has had the wallet look further.
     pub fn searched(&self, is_rescanning: bool) -> impl Iterator<Item = &OutputKey> {
         let is_wide = is_rescanning && self.has_looked_further;
-        self.branches.iter().flat_map(move |keys| {
+        self.rings().iter().flat_map(move |keys| {
             keys.derived.iter().take(if is_wide {
                 usize::MAX
             } else {
@@ -216,7 +251,7 @@ impl Keychain {
 
     /// Whether some keys that are to be watched have not even been derived.
     pub fn lacks_watched_keys(&self) -> bool {
-        self.branches.iter().any(|keys| keys.derived.len() < self.watched_in(keys) as usize)
+        self.rings().iter().any(|keys| keys.derived.len() < self.watched_in(keys) as usize)
     }
 
     pub fn extent(&self) -> Extent {
@@ -249,7 +284,7 @@ impl Keychain {
     /// Keeps these scripts' keys from every new transaction, in place of those that were kept before.
     pub fn lend<'a>(&mut self, scripts: impl Iterator<Item = &'a ScriptBuf>) {
         let keys = Vec::from_iter(scripts.filter_map(|script| self.owner(script)));
-        for branch in Branch::ALL {
+        for branch in Branch::RINGS {
             let own = keys.iter().filter(|key| key.branch == branch).map(|key| key.index);
             self.branches[branch as usize].ring.lend(own.collect());
         }
@@ -303,7 +338,9 @@ impl Keychain {
     pub fn missing(&self, branch: Branch) -> Vec<OutputKey> {
         let keys = &self.branches[branch as usize];
         let (size, watched) = (keys.ring.size(), self.watched_in(keys));
-        let wanted = if self.has_far_keys() {
+        let wanted = if branch.is_deposit() {
+            0
+        } else if self.has_far_keys() {
             (watched + self.far).next_multiple_of(size)
         } else if keys.derived.len() < watched as usize {
             size + self.lookahead()
@@ -313,12 +350,17 @@ impl Keychain {
         self.further(branch, wanted.saturating_sub(keys.derived.len() as u32))
     }
 
-    /// Derives the `count` keys after those that `branch` has.
+    /// Derives the `count` keys after those that a ring has.
     pub fn further(&self, branch: Branch, count: u32) -> Vec<OutputKey> {
-        let derive =
-            |index| self.internal(KeyId { branch, index }).tap_tweak(&SECP, None).0.serialize();
+        let Some(chain) = self.public.get(branch as usize) else { return Vec::new() };
         let first = self.branches[branch as usize].derived.len() as u32;
-        (first..first + count).map(derive).collect()
+        (first..first + count).map(|index| output_key(chain, index)).collect()
+    }
+
+    /// None for a deposit chain of a wallet that lacks its accounts' keys.
+    pub fn chain(&self, branch: Branch) -> Option<Xpub> {
+        let deposits = || Some(child(&self.accounts?[1], branch.path(0)[3].into()));
+        self.public.get(branch as usize).copied().or_else(deposits)
     }
 
     pub fn derived(&self) -> DerivedKeys {
@@ -335,15 +377,17 @@ impl Keychain {
 
     /// A key before its taproot tweak.
     pub fn internal(&self, KeyId { branch, index }: KeyId) -> bitcoin::XOnlyPublicKey {
-        let child = self.public[branch as usize].ckd_pub(&SECP, ChildNumber::Normal { index });
-        child.expect("odds of 2^-127").to_x_only_pub()
+        child(&self.chain(branch).expect("the key has been derived"), index).to_x_only_pub()
     }
 
     /// Where a key comes from: the master key if its fingerprint is known, or else its branch.
     pub fn origin(&self, key: KeyId, coin_type: u32) -> KeySource {
         let (root, path) = match self.fingerprint {
             Some(master) => (master, key.branch.path(coin_type)),
-            None => (self.public[key.branch as usize].fingerprint(), DerivationPath::master()),
+            None => {
+                let chain = self.chain(key.branch).expect("the key has been derived");
+                (chain.fingerprint(), DerivationPath::master())
+            }
         };
         (root, path.into_child(ChildNumber::Normal { index: key.index }))
     }
@@ -351,10 +395,19 @@ impl Keychain {
     pub fn extend(&mut self, branch: Branch, more: &[OutputKey]) {
         let derived = Arc::make_mut(&mut self.branches[branch as usize].derived);
         let owners = Arc::make_mut(&mut self.owners);
+        derived.reserve_exact(more.len());
+        owners.reserve_exact(more.len());
         for &key in more {
             let id = KeyId { branch, index: derived.len() as u32 };
             owners.insert(key, id);
             derived.push(key);
+        }
+        if branch.is_deposit() {
+            let new = more.iter().map(kestrel_index::Fingerprint::script);
+            let mut scripts = Vec::from_iter(self.deposit_scripts.iter().copied().chain(new));
+            scripts.sort_unstable();
+            scripts.dedup();
+            self.deposit_scripts = scripts.into();
         }
     }
 
@@ -372,7 +425,7 @@ impl Keychain {
     pub fn descriptors(&self, coin_type: u32) -> Vec<String> {
         let (branches, accounts, master) = (self.public, self.accounts, self.fingerprint);
         crate::keys::write_descriptors(
-            crate::keys::PublicKeys { branches, accounts, master },
+            crate::keys::PublicKeys { branches, accounts, master, deposits: self.deposit_count() },
             coin_type,
         )
     }
@@ -381,6 +434,14 @@ impl Keychain {
     pub fn next_script(&self, branch: Branch) -> ScriptBuf {
         self.script(self.next(branch))
     }
+}
+
+fn child(parent: &Xpub, index: u32) -> Xpub {
+    parent.ckd_pub(&SECP, ChildNumber::Normal { index }).expect("odds of 2^-127")
+}
+
+pub(crate) fn output_key(chain: &Xpub, index: u32) -> OutputKey {
+    child(chain, index).to_x_only_pub().tap_tweak(&SECP, None).0.serialize()
 }
 
 /// A version 1 witness program: `OP_1`, and a push of the key.
@@ -413,7 +474,7 @@ mod tests {
     fn keychain() -> Keychain {
         let mut keychain =
             Keychain::new(Signer::new(&Seed::from_entropy([0; 16]), 0).public(), 50, 0);
-        for branch in Branch::ALL {
+        for branch in Branch::RINGS {
             keychain.extend(branch, &keychain.missing(branch));
         }
         keychain

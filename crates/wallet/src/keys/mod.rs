@@ -3,6 +3,7 @@
 mod addresses;
 mod backup_text;
 mod custody;
+mod deposits;
 mod descriptor;
 mod handouts;
 mod keychain;
@@ -15,6 +16,7 @@ mod signing;
 pub(crate) use self::addresses::*;
 pub use self::backup_text::*;
 pub(crate) use self::custody::*;
+pub use self::deposits::*;
 pub(crate) use self::descriptor::*;
 pub(crate) use self::handouts::*;
 pub use self::keychain::*;

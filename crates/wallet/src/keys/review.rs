@@ -71,10 +71,11 @@ impl Signer {
 
     pub fn review(&self, network: &Network, psbt: &Psbt) -> Result<Review> {
         let inputs = self.inputs(psbt)?;
-        // Change on a key past the rings would be lost to a restore.
+        // Change on a key past the rings would be lost to a restore, and a customer is credited
+        // with what a deposit key gets.
         let keys = psbt.outputs.iter().zip(&psbt.unsigned_tx.output).map(|(fields, output)| {
             self.key_of(&fields.tap_key_origins, &output.script_pubkey)
-                .filter(|key| key.index < network.ring_keys)
+                .filter(|key| key.index < network.ring_keys && !key.branch.is_deposit())
         });
         let keys = Vec::from_iter(keys);
         self.require_no_own_offer(network, &inputs, &keys)?;
@@ -99,7 +100,7 @@ impl Signer {
         let spent =
             BTreeSet::from_iter(others.iter().map(|&at| &inputs.prevouts[at].script_pubkey));
         let mut rings = (0..network.ring_keys)
-            .flat_map(|index| Branch::ALL.map(|branch| KeyId { branch, index }));
+            .flat_map(|index| Branch::RINGS.map(|branch| KeyId { branch, index }));
         require(
             others.is_empty()
                 || !pays_wallet && !rings.any(|key| spent.contains(&self.script(key))),
@@ -122,7 +123,7 @@ impl Signer {
     fn key_of(&self, origins: &Origins, script: &Script) -> Option<KeyId> {
         let (_, (_, path)) = origins.values().next()?;
         let index = u32::from(*path.into_iter().last().filter(|step| step.is_normal())?);
-        let mut keys = Branch::ALL.into_iter().map(|branch| KeyId { branch, index });
+        let mut keys = Branch::all().into_iter().map(|branch| KeyId { branch, index });
         keys.find(|&key| self.script(key) == *script)
     }
 

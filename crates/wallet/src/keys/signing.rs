@@ -46,7 +46,7 @@ impl Unsigned<'_> {
 
 /// The private keys of the branches. It exists only while the wallet is unlocked.
 pub struct Signer {
-    branches: [Xpriv; 5],
+    branches: [Xpriv; 7],
     accounts: [Xpub; 2],
     /// Of the master key.
     pub(crate) fingerprint: Fingerprint,
@@ -57,7 +57,7 @@ impl Signer {
     pub fn new(seed: &Seed, coin_type: u32) -> Self {
         let kind = network_kind(coin_type);
         let master = Xpriv::new_master(kind, seed.bytes().as_ref()).expect("odds of 2^-127");
-        let branches = Branch::ALL.map(|branch| {
+        let branches = Branch::all().map(|branch| {
             master.derive_priv(&SECP, &branch.path(coin_type)).expect("odds of 2^-127")
         });
         let accounts = [Branch::Coin, Branch::Token].map(|branch| {
@@ -73,12 +73,12 @@ impl Signer {
     }
 
     pub(crate) fn public(&self) -> [Xpub; 5] {
-        self.branches.each_ref().map(|branch| Xpub::from_priv(&SECP, branch))
+        Branch::RINGS.map(|branch| Xpub::from_priv(&SECP, &self.branches[branch as usize]))
     }
 
     pub(crate) fn public_keys(&self) -> crate::keys::PublicKeys {
         let (accounts, master) = (Some(self.accounts), Some(self.fingerprint));
-        crate::keys::PublicKeys { branches: self.public(), accounts, master }
+        crate::keys::PublicKeys { branches: self.public(), accounts, master, deposits: 0 }
     }
 
     pub(crate) fn script(&self, key: KeyId) -> ScriptBuf {

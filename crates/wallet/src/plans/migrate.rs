@@ -1,7 +1,9 @@
-//! Finding what lies on keys outside the rings, and moving it into them.
+//! Finding what lies on far keys and deposit keys, and moving it into them.
 //!
 //! Only the rings count. Every copy of a wallet knows them whole, so all give the same totals, and the
 //! ledger alone gives the KST. What a copy finds further out is *uncounted*.
+
+use std::cmp::Reverse;
 
 use crate::base::{Error, INPUT_VBYTES, MAX_INPUTS, Result};
 use crate::plans::{Funds, Line, Plan, Planner, Purse, Spendable};
@@ -18,24 +20,41 @@ impl Purse<'_> {
 }
 
 impl Planner<'_> {
-    /// A payment to the wallet itself, from as many such outputs as fit in one transaction.
     pub fn plan_migrate(&self) -> Result<Plan> {
-        let funds = self.funds_to_migrate();
-        let is_outside = |output: &Spendable| !self.keys.is_in_ring(output.key);
-        let mut tokens: Vec<_> = funds.tokens.into_iter().filter(is_outside).collect();
-        let mut coins: Vec<_> = funds.coin.into_iter().filter(is_outside).collect();
-        let inside = self.funds().coin.into_iter().filter(|coin| !is_outside(coin)).collect();
+        self.move_in(|output| self.keys.is_far(output.key), || match self.outside_ring().count() {
+            0 => "the wallet holds nothing outside its rings of keys".into(),
+            count => format!(
+                "{count} outputs outside the rings can't be moved now: cancel their offers, reattach them, or wait for a block"
+            ),
+        })
+    }
+
+    /// It leaves deposits that are not final, since a fork that undid one would undo the whole sweep.
+    pub fn plan_sweep(&self) -> Result<Plan> {
+        let is_due = |output: &Spendable| {
+            output.key.branch.is_deposit() && self.is_final(&self.graph.txs[&output.outpoint.txid])
+        };
+        self.move_in(is_due, || "no final deposit is left that is worth its fee".into())
+    }
+
+    /// A payment to the wallet itself, from the largest of such outputs that fit in one transaction.
+    fn move_in(
+        &self,
+        is_wanted: impl Fn(&Spendable) -> bool,
+        why_none: impl FnOnce() -> String,
+    ) -> Result<Plan> {
+        let mut funds = self.funds_to_migrate();
+        let is_keys = |output: &Spendable| Some(output.outpoint) == self.fee.key_coin;
+        funds.retain(|output| is_wanted(output) && (!output.is_promised || is_keys(output)));
+        let Funds { coin: mut coins, mut tokens } = funds;
         coins.retain(|coin| coin.value > self.fee.of(INPUT_VBYTES));
-        tokens.truncate(MAX_INPUTS);
-        coins.truncate(MAX_INPUTS / 2);
-        if tokens.is_empty() && coins.is_empty() {
-            return Err(Error::WrongState(match self.outside_ring().count() {
-                0 => "the wallet holds nothing outside its rings of keys".into(),
-                count => format!(
-                    "{count} outputs outside the rings can't be moved now: cancel their offers, reattach them, or wait for a block"
-                ),
-            }));
+        for (outputs, most) in [(&mut tokens, MAX_INPUTS), (&mut coins, MAX_INPUTS / 2)] {
+            outputs.sort_by_key(|output| Reverse((is_keys(output), output.tokens, output.value)));
+            outputs.truncate(most);
         }
-        self.merge(&[tokens, coins].concat(), inside)
+        if tokens.is_empty() && coins.is_empty() {
+            return Err(Error::WrongState(why_none()));
+        }
+        self.merge(&[tokens, coins].concat(), self.funds().coin)
     }
 }

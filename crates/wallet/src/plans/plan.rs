@@ -92,6 +92,7 @@ impl<'a> Planner<'a> {
             Action::Reattach => self.plan_reattach(),
             Action::Cancel(id) => self.canceller().plan_cancel(*id, self.rate),
             Action::Migrate => self.plan_migrate(),
+            Action::SweepDeposits => self.plan_sweep(),
             Action::Split { asset, output, parts } => self.plan_split(*asset, *output, *parts),
             Action::Merge { asset, outputs } => self.plan_merge(*asset, outputs),
             Action::Bump(id) => self.plan_bump(*id),

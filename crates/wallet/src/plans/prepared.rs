@@ -123,6 +123,7 @@ impl Prepared {
             Action::Cancel(id) => ("cancel", format!("cancellation of item {id}")),
             Action::Bump(id) => ("bump", format!("higher fee for item {id}")),
             Action::Migrate => ("migrate", "migration".into()),
+            Action::SweepDeposits => ("sweep", "sweep of deposits".into()),
             Action::Split { .. } => ("split", "split".into()),
             Action::Merge { .. } => ("merge", "merge".into()),
             Action::Quote(_) => ("quote", "quote".into()),

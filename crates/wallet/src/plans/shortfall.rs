@@ -7,19 +7,21 @@ use crate::plans::{Line, Purse};
 impl Purse<'_> {
     pub fn short_of_tokens(&self, needed: u64, spendable: u64) -> Error {
         let coins = self.coins();
-        let held = held(|lines| coins.tokens().of(lines), spendable, Asset::TOKEN);
+        let unswept = self.tokens_on(|it| self.is_on_deposit_key(it));
+        let held = held(|lines| coins.tokens().of(lines), unswept, spendable, Asset::TOKEN);
         Error::InsufficientTokens { needed, spendable, held }
     }
 
     pub fn short_of_coin(&self, needed: u64, spendable: u64) -> Error {
         let coins = self.coins();
-        let held = held(|lines| coins.coin().of(lines), spendable, Asset::COIN);
+        let unswept = self.coin_on(|key| key.branch.is_deposit(), u32::MAX);
+        let held = held(|lines| coins.coin().of(lines), unswept, spendable, Asset::COIN);
         Error::InsufficientCoin { needed, spendable, held }
     }
 }
 
 /// A clause for each part of a balance that the order could not use.
-fn held(sum: impl Fn(&[Line]) -> Units, spendable: u64, asset: Asset) -> String {
+fn held(sum: impl Fn(&[Line]) -> Units, unswept: Units, spendable: u64, asset: Asset) -> String {
     let waiting = Units(sum(&Line::FREE_SOON).0 - i128::from(spendable));
     let parts = [
         (waiting, "waits for a block or a swap"),
@@ -28,6 +30,7 @@ fn held(sum: impl Fn(&[Line]) -> Units, spendable: u64, asset: Asset) -> String 
         (sum(&[Line::Detached]), "is detached"),
         (sum(&[Line::Maturing]), "is maturing"),
         (sum(&[Line::Pruned]), "came in pruned blocks, and needs a provider that has them"),
+        (unswept, "is on deposit addresses, until it is swept"),
     ];
     let parts = parts.into_iter().filter(|(units, _)| units.0 > 0);
     parts.map(|(units, place)| format!("; {} more {place}", units.named(asset))).collect()

@@ -91,7 +91,7 @@ impl Prepared {
         let coins = purse.coins();
         let usable = coins.outputs().iter().filter(|(_, line)| *line <= worst);
         let mut free = BTreeSet::from_iter(usable.map(|(coin, _)| coin.outpoint));
-        if let Action::Migrate = action {
+        if let Action::Migrate | Action::SweepDeposits = action {
             let funds = purse.funds_to_migrate();
             free.extend(funds.coin.iter().chain(&funds.tokens).map(|coin| coin.outpoint));
         }

@@ -298,6 +298,15 @@ pub(crate) enum Record {
     },
     /// The parts of the index that have been searched.
     Searched(kestrel_search::SearchedChange),
+    /// A customer has been given the deposit addresses at an index, which the wallet may have chosen.
+    GaveDeposit {
+        index: u32,
+        is_chosen: bool,
+    },
+    /// No other copy has given out a deposit address from this index on.
+    ResumedDeposits {
+        from: u32,
+    },
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

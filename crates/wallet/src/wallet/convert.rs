@@ -23,6 +23,7 @@ impl Wallet {
         }
         if self.facts().coverage().first.is_some() {
             self.handouts.iter_mut().for_each(Handouts::presume_copy);
+            self.customers.is_resumed.get_or_insert(false);
         }
         self.search_skipped_blocks();
         self.derive();

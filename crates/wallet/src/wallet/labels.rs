@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{ImportedLabels, Label};
 use crate::base::{Destination, Error, MAX_LABEL_CHARS, MAX_LABELS_FILE_BYTES, Result, one_line};
 use crate::intents::{EarlierPayer, Labelled, Text};
+use crate::keys::{Branch, KeyId};
 use crate::storage::Record;
 use crate::wallet::{Report, Wallet};
 
@@ -143,8 +144,17 @@ impl Report<'_> {
     pub fn label_of_deposit(&self, script: &Script, txid: Txid) -> Option<String> {
         match self.graph.txs.get(&txid) {
             Some(known) if self.precedes_genesis(known) => None,
-            known => self.labels.of_deposit(script, known.and_then(|it| it.block)),
+            known => self.labels.of_deposit(script, known.and_then(|it| it.block)).or_else(|| {
+                let key = self.keys.owner(script).filter(|key| key.branch.is_deposit())?;
+                self.label_of_customer(key.index)
+            }),
         }
+    }
+
+    /// The two addresses of a deposit index share a label, which is saved once.
+    pub fn label_of_customer(&self, index: u32) -> Option<String> {
+        let script = |branch| self.keys.script(KeyId { branch, index });
+        Branch::DEPOSITS.into_iter().find_map(|branch| self.labels.of_script(&script(branch)))
     }
 
     fn labelled_address(&self, address: &str) -> Result<(Labelled, Option<String>)> {

@@ -3,6 +3,7 @@
 mod addresses;
 mod convert;
 mod copies;
+mod desk;
 mod issue;
 mod labels;
 mod limit_order;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use kestrel_search::{OlderFindings, Search};
 
 pub(crate) use self::copies::*;
+pub use self::desk::*;
 pub use self::issue::*;
 pub(crate) use self::labels::*;
 pub use self::limit_order::*;
@@ -36,7 +38,7 @@ use crate::history::{Listings, Memo, Reader};
 use crate::intents::{
     Activities, Activity, Batches, Endings, Labels, LimitOrders, Part, Postings, Requests,
 };
-use crate::keys::{Custody, DerivedKeys, Handouts, KeyId, Keychain, Signer, Vault};
+use crate::keys::{Custody, Customers, DerivedKeys, Handouts, KeyId, Keychain, Signer, Vault};
 use crate::plans::{Canceller, Purse, Run, Waiting};
 use crate::storage::{Record, encode_write};
 
@@ -57,6 +59,7 @@ pub struct Wallet {
     keys: Keychain,
     /// For each [`AddressKind`](crate::api::AddressKind).
     handouts: [Handouts; 2],
+    customers: Customers,
     graph: Graph,
     entries: Entries,
     provenance: Provenance,
@@ -190,6 +193,9 @@ impl Wallet {
                 self.handouts[kind as usize].note(index, handout)
             }
             Record::Resumed { kind, from } => self.handouts[kind as usize].resume(from),
+            Record::GaveDeposit { index, is_chosen } => (index < self.keys.deposit_count())
+                .then(|| self.customers.note(index, is_chosen))?,
+            Record::ResumedDeposits { from } => self.customers.resume(from),
             Record::EarlierPayers { script, payers } => self.labels.set_earlier(script, payers),
             Record::Accounts(accounts) => self.keys.accounts = Some(*accounts),
             Record::LookedFurther => self.keys.has_looked_further = true,
@@ -316,6 +322,7 @@ impl Wallet {
             Record::Copied => {
                 self.copies.note_copy();
                 self.handouts.iter_mut().for_each(Handouts::note_copy);
+                self.customers.is_resumed = Some(false);
                 self.limit_orders.stop_all();
                 self.postings.retraction = None;
             }
@@ -438,6 +445,7 @@ impl Wallet {
             offers_without_reserve: self.offers_without_reserve(),
             stuck: self.activities.stuck.iter().flatten().map(|(id, _)| *id).collect(),
             old_descriptors: self.keys.accounts.is_none(),
+            deposit_addresses: self.keys.deposit_count(),
             descriptor_range: [0, self.network.ring_keys - 1],
         }
     }

@@ -12,11 +12,13 @@ use crate::base::{
 use crate::facts::{Entries, Followed, Graph, Provenance, Verdicts};
 use crate::history::Memo;
 use crate::intents::{Activities, Batches, Endings, Labels, LimitOrders, Postings, Requests};
-use crate::keys::{Custody, DerivedKeys, Keychain, PublicKeys, Signer, Vault, read_descriptors};
+use crate::keys::{
+    Custody, Customers, DerivedKeys, Keychain, PublicKeys, Signer, Vault, read_descriptors,
+};
 use crate::plans::Waiting;
 use crate::storage::compaction::compact;
 use crate::storage::{Birth, Record, decode_write};
-use crate::wallet::{Copies, Origin, Outbox, Wallet};
+use crate::wallet::{Copies, Desk, Origin, Outbox, Wallet};
 
 impl Wallet {
     /// Whether a compaction would take a good part off a file of this size. So all compactions together
@@ -37,13 +39,18 @@ impl Wallet {
 
     /// A watch-only wallet that is yet to be saved, from any text that holds its five descriptors.
     pub fn watch(network: Network, descriptors: &str) -> Result<Self> {
-        let PublicKeys { branches: public, accounts, master } =
+        let PublicKeys { branches: public, accounts, master, deposits } =
             read_descriptors(descriptors, network.coin_type).map_err(Error::BadDescriptors)?;
         let mut wallet = Self::born(network, None, public);
         wallet.unsaved.push(Record::Watched { network: network.id, public: public.into() });
         master.into_iter().for_each(|master| wallet.record(Record::Fingerprint(master)));
         accounts.into_iter().for_each(|keys| wallet.record(Record::Accounts(keys.into())));
-        Ok(wallet.begun_at(Origin::Restored))
+        let mut wallet = wallet.begun_at(Origin::Restored);
+        if deposits > 0 {
+            let mut desk = Desk(&mut wallet);
+            desk.open(desk.lacking(deposits)?.derive(|indexes, key| indexes.map(key).collect()))?;
+        }
+        Ok(wallet)
     }
 
     fn begun_at(mut self, origin: Origin) -> Self {
@@ -135,6 +142,7 @@ impl Wallet {
             custody: Custody::new(vault),
             keys: Keychain::new(public, network.ring_keys, network.far_keys),
             handouts: Default::default(),
+            customers: Customers::default(),
             graph: Graph::default(),
             activities: Activities::default(),
             batches: Batches::default(),

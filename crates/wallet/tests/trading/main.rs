@@ -13,6 +13,7 @@ mod claims;
 mod compaction;
 mod copies;
 mod crashes;
+mod desk;
 mod disk_faults;
 mod dropped;
 mod endings;

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use kestrel_search::Subject;
 
 use crate::api::{
-    Balance, CoinBalance, Output, OutputState, Outputs, TokenBalance, Uncounted, Units,
+    Balance, CoinBalance, Output, OutputState, Outputs, TokenBalance, Uncounted, Units, Unswept,
 };
 use crate::base::{Asset, Ledger, Result};
 use crate::facts::sum;
@@ -74,8 +74,8 @@ impl Wallet {
             maturing: lines.of(&[Line::Maturing]),
             unheard_providers: self.search.unheard_providers(searched.height, older),
         };
-        let counted = self.entries.iter().filter(|(outpoint, _)| self.facts().counts(outpoint));
-        let (lines, total) = (coins.tokens(), sum(counted.map(|(_, entry)| entry.amount.0)));
+        let facts = self.facts();
+        let (lines, total) = (coins.tokens(), facts.tokens_on(|it| facts.counts(it)));
         let tokens = TokenBalance {
             total,
             pending: Units(lines.all().0 - total.0),
@@ -96,6 +96,10 @@ impl Wallet {
             (self.facts().outside_ring().count() as u32, self.network.genesis_height);
         let uncounted = self.facts().uncounted();
         let not_counted = uncounted.caveat();
+        let deposits = (self.keys.deposit_count() > 0).then(|| Unswept {
+            tokens: facts.tokens_on(|it| facts.is_on_deposit_key(it)),
+            coin: coin.total.map(|_| facts.coin_on(|key| key.branch.is_deposit(), searched.height)),
+        });
         Ok(Balance {
             // Only the node knows the providers' names.
             waiting_for: Vec::new(),
@@ -106,6 +110,7 @@ impl Wallet {
             offer_reserves,
             outside_ring,
             uncounted,
+            deposits,
             counted_from,
             not_counted,
         })

@@ -92,7 +92,7 @@ impl Wallet {
     /// One row for each item, oldest first, with amounts in whole tokens and coins. It is refused unless
     /// the history is whole. The amounts are what has moved on the chain, so the tokens sum to the token
     /// balance, and the coin less the fees to the coin balance. An unproved amount of tokens is left empty,
-    /// and a last row then has the sum of all such amounts. Another takes away what no balance counts.
+    /// and a last row then has the sum of all such amounts. Others take away what no balance counts.
     pub fn csv(&self) -> Result<String> {
         let report = self.report();
         if let Some((from, why)) = report.incomplete() {
@@ -118,11 +118,18 @@ impl Wallet {
             rows.push(Row { tokens: in_tokens(Some(rest)), ..Row::without_item("unknown") });
         }
         let Uncounted { tokens, coin } = report.uncounted();
-        if (tokens, coin) != (Units(0), Units(0)) {
-            // The uncounted tokens are the ledger's, which must be at the history's block.
-            report.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
-            let (tokens, coin) = (in_tokens(Some(Units(-tokens.0))), in_coin(Some(Units(-coin.0))));
-            rows.push(Row { tokens, coin, ..Row::without_item("uncounted") });
+        let unswept = (
+            report.tokens_on(|it| report.is_on_deposit_key(it)),
+            report.coin_on(|key| key.branch.is_deposit(), u32::MAX),
+        );
+        for (kind, (tokens, coin)) in [("uncounted", (tokens, coin)), ("unswept", unswept)] {
+            if (tokens, coin) != (Units(0), Units(0)) {
+                // Those tokens are the ledger's, which must be at the history's block.
+                report.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
+                let (tokens, coin) =
+                    (in_tokens(Some(Units(-tokens.0))), in_coin(Some(Units(-coin.0))));
+                rows.push(Row { tokens, coin, ..Row::without_item(kind) });
+            }
         }
         let mut writer = ::csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
         writer.write_record(COLUMNS).expect("memory takes every write");

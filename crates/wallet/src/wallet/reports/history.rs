@@ -8,7 +8,6 @@ use crate::api::{
 };
 use crate::base::{Result, is_recovery};
 use crate::intents::{Activity, Labelled, Offer, Role, is_on_offer};
-use crate::keys::Branch;
 use crate::wallet::{Report, Wallet};
 
 /// Which items a page of the history has, and in what order.
@@ -238,8 +237,7 @@ impl Report<'_> {
         let outputs = known.tx.output.iter().enumerate().filter(|(at, _)| !sales.contains(at));
         let deposits = outputs.filter_map(|(at, output)| {
             let key = self.keys.owner(&output.script_pubkey)?;
-            let is_deposit =
-                kind == Kind::Receive || matches!(key.branch, Branch::Coin | Branch::Token);
+            let is_deposit = kind == Kind::Receive || key.branch.address_kind().is_some();
             let outpoint = OutPoint::new(txid, at as u32);
             (is_deposit && kind != Kind::Reattach).then_some(())?;
             // A recovery returns tokens to the address that has already been credited with them.

@@ -2,9 +2,11 @@
 
 mod balance;
 mod cancellations;
+mod deposits;
 mod events;
 mod export;
 mod history;
+mod monitoring;
 mod orders;
 mod stalled;
 mod unmined;

@@ -128,7 +128,7 @@ impl Wallet {
     /// Adds keys to each branch, and says whether there were any.
     pub(crate) fn add_keys(&mut self, more: impl Fn(&Keychain, Branch) -> Vec<OutputKey>) -> bool {
         let before = self.keys.extent();
-        for branch in Branch::ALL {
+        for branch in Branch::all() {
             let keys = more(&self.keys, branch);
             if !keys.is_empty() {
                 self.record(Record::Derived { branch, keys });

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bitcoin::{Script, Txid};
 use kestrel_chain::{BlockId, Header, Tx};
@@ -129,10 +130,10 @@ impl Wallet {
             if is_held && !detached {
                 continue;
             }
-            // Keys of the rings are looked for in every block, so no honest provider passes them.
+            // All but far keys are looked for in every block, so no honest provider passes them.
             if !is_held
                 && !is_older
-                && self.keys.paid_by(&transaction).any(|key| self.keys.is_in_ring(key))
+                && self.keys.paid_by(&transaction).any(|key| !self.keys.is_far(key))
             {
                 self.search.found_payment(block.height);
             }
@@ -275,7 +276,7 @@ impl Subject for Wallet {
 
     fn claim(&self, script: &Script) -> Option<Claim> {
         let key = self.keys.owner(script)?;
-        Some(if self.keys.is_in_ring(key) { Claim::Ring } else { Claim::Far })
+        Some(if self.keys.is_far(key) { Claim::Far } else { Claim::Ring })
     }
 
     fn holds(&self, block: BlockId, txid: Txid) -> bool {
@@ -303,6 +304,10 @@ impl Subject for Wallet {
         scripts.sort_unstable();
         scripts.dedup();
         scripts
+    }
+
+    fn watched_deposits(&self) -> Arc<[Fingerprint]> {
+        self.keys.deposit_scripts.clone()
     }
 
     fn watched_spends(&self, is_placed: bool) -> Vec<(u32, Fingerprint)> {

@@ -1,0 +1,113 @@
+//! The bounds that keep a trade token from giving funds away.
+//!
+//! Its thief can trade with an accomplice. So it sells only at or above one price, and buys only at or below
+//! another that is no higher. No number of round trips can then lose anything but fees, and those have a cap.
+
+use kestrel_wallet::api::Units;
+use kestrel_wallet::{Asset, Side};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub(super) const DAY_SECONDS: u64 = 86_400;
+/// The estimate may fall between a preview and its order.
+const MOST_FEE_RATE_OVER_USUAL: f64 = 2.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Bounds {
+    /// The most base units that it may pay for `per` tokens. Without this it can't buy.
+    pub buy_at_most: Option<Units>,
+    /// The least that it may take for them. Without this it can't sell.
+    pub sell_at_least: Option<Units>,
+    /// The default is 1.
+    pub per: Option<Units>,
+    /// It places nothing new while the wallet's trades of the last 24 hours have cost this much in fees.
+    pub daily_fees: Units,
+}
+
+/// What a call would do.
+#[derive(Default)]
+pub(super) struct Ask {
+    /// Each side, with tokens and their price. No side stands for that of the call's item.
+    pub prices: Vec<(Option<Side>, Units, Units)>,
+    pub fee_rate: Option<f64>,
+    pub max_fee: Option<Units>,
+    pub fee_budget: Option<Units>,
+    /// Whether it signs a trade or an offer at once.
+    pub pays_fee: bool,
+    pub dry_run: bool,
+}
+
+impl Ask {
+    pub fn at(side: Option<Side>, tokens: Units, price: Units) -> Self {
+        Self { prices: vec![(side, tokens, price)], ..Self::default() }
+    }
+}
+
+/// A price and its tokens. False if either pair is no pair of amounts.
+fn is_at_most(low: (Units, Units), high: (Units, Units)) -> bool {
+    let product = |Units(price), Units(tokens)| {
+        let tokens = u64::try_from(tokens).ok().filter(|&tokens| tokens > 0)?;
+        Some(u128::from(u64::try_from(price).ok()?) * u128::from(tokens))
+    };
+    product(low.0, high.1).zip(product(high.0, low.1)).is_some_and(|(low, high)| low <= high)
+}
+
+impl Bounds {
+    fn of(&self, side: Side) -> Option<(Units, Units)> {
+        let price = if side == Side::Buy { self.buy_at_most } else { self.sell_at_least };
+        price.map(|price| (price, self.per.unwrap_or(Units(1))))
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        let prices = Vec::from_iter([Side::Buy, Side::Sell].into_iter().flat_map(|it| self.of(it)));
+        let is_price = |&it: &(Units, Units)| it.0.0 > 0 && is_at_most(it, it);
+        !prices.is_empty() && prices.iter().all(is_price) && self.daily_fees.0 > 0
+    }
+
+    /// Whether selling under these bounds and buying back under the `other` ones can lose.
+    pub(super) fn can_lose_to(&self, other: &Self) -> bool {
+        other
+            .of(Side::Buy)
+            .zip(self.of(Side::Sell))
+            .is_some_and(|(buy, sell)| !is_at_most(buy, sell))
+    }
+
+    /// Backing off is always allowed, since each cancellation takes an earlier order.
+    pub(super) fn admit(
+        &self,
+        ask: &Ask,
+        item_side: Option<Side>,
+        usual_fee_rate: f64,
+        fees_today: Units,
+    ) -> Result<(), String> {
+        for &(side, tokens, price) in &ask.prices {
+            let side = side.or(item_side).ok_or("this call names no side")?;
+            let (verb, beyond) =
+                if side == Side::Buy { ("buy", "over") } else { ("sell", "under") };
+            let bound = self.of(side).ok_or(format!("this token can't {verb}"))?;
+            let (low, high) =
+                if side == Side::Buy { ((price, tokens), bound) } else { (bound, (price, tokens)) };
+            if !is_at_most(low, high) {
+                let (price, tokens) = (bound.0.named(Asset::COIN), bound.1.named(Asset::TOKEN));
+                return Err(format!("this token can't {verb} at {beyond} {price} for {tokens}"));
+            }
+        }
+        let (most_rate, cap) = (MOST_FEE_RATE_OVER_USUAL * usual_fee_rate, self.daily_fees);
+        Err(match () {
+            _ if ask.fee_rate > Some(most_rate) => {
+                format!("this token can't name a fee rate over {most_rate}")
+            }
+            _ if ask.fee_budget > Some(Units(0)) => {
+                "this token can't name a `fee_budget` other than 0".into()
+            }
+            _ if ask.max_fee > Some(cap) => "`max_fee` is over this token's fees for a day".into(),
+            _ if !ask.prices.is_empty() && fees_today >= cap => format!(
+                "the last day's trades have cost {} in fees, and this token stops at {}",
+                fees_today.named(Asset::COIN),
+                cap.named(Asset::COIN)
+            ),
+            _ => return Ok(()),
+        })
+    }
+}

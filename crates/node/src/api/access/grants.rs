@@ -1,0 +1,187 @@
+//! The scoped tokens that the owner has issued, their file, and the routes that change them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use kestrel_wallet::Error;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Bounds;
+use crate::api::Routes;
+use crate::api::tokens::Tokens;
+use crate::wallet::{Body, Refusal, Reply};
+
+const MAX_TOKENS: usize = 100;
+const MAX_NAME_BYTES: usize = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Balances, the history, deposits, metrics and the market.
+    Read,
+    /// New addresses and deposits, and no balance.
+    Receive,
+    /// All of `read`, and trades within its `bounds`.
+    Trade,
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// Up to 40 letters, digits, dashes and underscores.
+    pub name: String,
+    pub scope: Scope,
+    /// A trade token needs these, and no other takes them.
+    pub bounds: Option<Bounds>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct IssuedToken {
+    /// The node keeps only its hash.
+    pub token: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ScopedTokens {
+    pub tokens: Vec<Grant>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::api) struct Holder {
+    pub grant: Grant,
+    hash: String,
+    /// Its orders that pay fees take turns.
+    #[serde(skip)]
+    pub turn: Mutex<()>,
+}
+
+/// They last only as long as the owner's token that issued them, whose thief could have issued some too.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::api) struct Grants {
+    issuer: String,
+    holders: Vec<Arc<Holder>>,
+}
+
+fn hash(token: &str) -> String {
+    blake3::hash(token.trim().as_bytes()).to_string()
+}
+
+impl Grants {
+    /// Those in a file, unless it is damaged or another token has issued them.
+    pub fn of(owners_token: &str, file: Option<&[u8]>) -> Self {
+        let (issuer, read) = (hash(owners_token), file.map(serde_json::from_slice::<Self>));
+        let read = read.and_then(|it| {
+            it.inspect_err(|error| tracing::warn!(%error, "cannot read the scoped tokens")).ok()
+        });
+        read.filter(|it| it.issuer == issuer).unwrap_or(Self { issuer, holders: Vec::new() })
+    }
+
+    pub fn find(&self, token: &str) -> Option<Arc<Holder>> {
+        let hash = hash(token);
+        self.holders.iter().find(|holder| holder.hash == hash).cloned()
+    }
+
+    fn list(&self) -> ScopedTokens {
+        ScopedTokens { tokens: self.holders.iter().map(|holder| holder.grant.clone()).collect() }
+    }
+
+    fn add(&mut self, grant: Grant, token: &str) -> Result<(), Error> {
+        let (Grant { name, scope, bounds }, bad) =
+            (&grant, |why: &str| Err(Error::BadRequest(why.into())));
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.chars().all(is_plain) {
+            return bad(&format!(
+                "a name has 1 to {MAX_NAME_BYTES} letters, digits, dashes and underscores"
+            ));
+        } else if (*scope == Scope::Trade) != bounds.is_some() {
+            return bad("a trade token needs `bounds`, and no other takes them");
+        } else if bounds.is_some_and(|it| !it.is_sound()) {
+            return bad(
+                "a trade token needs a price to buy or to sell at, and daily fees, all above zero",
+            );
+        } else if bounds.is_some_and(|it| it.can_lose_to(&it)) {
+            return bad(
+                "a token that could buy for more than it sells could give everything away, by trading back and forth",
+            );
+        }
+        for Grant { name: other, bounds: theirs, .. } in self.holders.iter().map(|it| &it.grant) {
+            let crosses =
+                bounds.zip(*theirs).is_some_and(|(a, b)| a.can_lose_to(&b) || b.can_lose_to(&a));
+            let why = match () {
+                _ if other == name => format!("there is a token named {name}; revoke it first"),
+                _ if crosses => format!(
+                    "with the token {other}, this could buy for more than it sells; revoke that first"
+                ),
+                _ if self.holders.len() >= MAX_TOKENS => {
+                    format!("there can be {MAX_TOKENS} scoped tokens")
+                }
+                _ => continue,
+            };
+            return Err(Error::WrongState(why));
+        }
+        self.holders.push(Holder { grant, hash: hash(token), turn: Mutex::default() }.into());
+        Ok(())
+    }
+}
+
+pub(in crate::api) fn routes(tokens: &Arc<Tokens>) -> Routes {
+    OpenApiRouter::new()
+        .routes(routes!(list_tokens, issue_token))
+        .routes(routes!(revoke_token))
+        .with_state(tokens.clone())
+}
+
+/// The scoped tokens, without their secrets.
+#[utoipa::path(get, path = "/v1/tokens", tag = "node", security(("token" = [])), responses((status = OK, body = ScopedTokens), Refusal))]
+async fn list_tokens(State(tokens): State<Arc<Tokens>>) -> Json<ScopedTokens> {
+    Json(tokens.grants().list())
+}
+
+/// Issues a token that can only read, receive or trade.
+#[utoipa::path(post, path = "/v1/tokens", tag = "node", request_body = Grant, security(("token" = [])),
+    responses((status = OK, body = IssuedToken), Refusal))]
+async fn issue_token(
+    State(tokens): State<Arc<Tokens>>,
+    Body(grant): Body<Grant>,
+) -> Reply<IssuedToken> {
+    let secret = crate::platform::random::<32>().expect("the system gives random bytes");
+    let token = format!("{}-{}", grant.scope, hex::encode(secret));
+    let issued = token.clone();
+    tokens.change_grants(move |grants| grants.add(grant, &issued)).await?;
+    Ok(Json(IssuedToken { token }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Revocation {
+    name: String,
+}
+
+/// Ends a scoped token and its event streams. The orders that it has placed stay.
+#[utoipa::path(post, path = "/v1/tokens/revoke", tag = "node", request_body = Revocation, security(("token" = [])),
+    responses((status = OK, body = ScopedTokens), Refusal))]
+async fn revoke_token(
+    State(tokens): State<Arc<Tokens>>,
+    Body(Revocation { name }): Body<Revocation>,
+) -> Reply<ScopedTokens> {
+    let revoke = move |grants: &mut Grants| {
+        let place = grants.holders.iter().position(|holder| holder.grant.name == name);
+        let place = place.ok_or(Error::WrongState("no scoped token has that name".into()))?;
+        grants.holders.remove(place);
+        Ok(())
+    };
+    tokens.clone().change_grants(revoke).await?;
+    Ok(Json(tokens.grants().list()))
+}

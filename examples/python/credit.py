@@ -1,0 +1,61 @@
+"""Brings a database up to date with the feed of deposits, and prints what each customer has paid.
+
+Run it as often as you like. If it is killed, the next run neither misses nor repeats a deposit.
+"""
+
+import sqlite3
+import sys
+
+from kestrel_api import Node, RefusalError
+
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS feed (cursor TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS deposits (
+    outpoint TEXT PRIMARY KEY, customer INTEGER, state TEXT, tokens INTEGER, coin INTEGER
+);
+"""
+# A new copy of the wallet may only be able to claim an amount that an earlier one has proved.
+UPDATE = """
+INSERT INTO deposits VALUES (:outpoint, :index, :state, :tokens, :coin)
+ON CONFLICT (outpoint) DO UPDATE SET state = :state, tokens = coalesce(:tokens, tokens)
+"""
+# The little coin that carries KST is no deposit of coin.
+CREDITS = """
+SELECT customer, sum(tokens), sum(CASE tokens WHEN 0 THEN coin ELSE 0 END)
+FROM deposits WHERE state = 'final' AND tokens IS NOT NULL GROUP BY customer
+"""
+
+
+def follow(node: Node, books: sqlite3.Connection) -> None:
+    has_more = True
+    while has_more:
+        (cursor,) = books.execute("SELECT cursor FROM feed").fetchone() or ("0",)
+        page = node.get("/v1/wallet/deposits", after=cursor, limit=1000)
+        # The rows and their cursor are saved in one transaction.
+        with books:
+            if page["restarted"]:
+                # Another copy of the wallet may not know that a fork has undone a deposit.
+                books.execute("UPDATE deposits SET state = 'unconfirmed'")
+            books.executemany(UPDATE, [row for row in page["deposits"] if row["deposit_address"]])
+            books.execute("DELETE FROM feed")
+            books.execute("INSERT INTO feed VALUES (?)", (page["cursor"],))
+        has_more = page["more"]
+    if page["incomplete"]:
+        print(page["incomplete"], file=sys.stderr)
+
+
+def main() -> None:
+    if len(sys.argv) != 2:
+        sys.exit("usage: credit.py DATABASE")
+    books = sqlite3.connect(sys.argv[1])
+    books.executescript(SCHEMA)
+    try:
+        follow(Node(), books)
+    except (RefusalError, OSError) as error:
+        sys.exit(str(error))
+    for customer, tokens, coin in books.execute(CREDITS):
+        print(f"customer {customer}: {tokens} KST, {coin} base units")
+
+
+if __name__ == "__main__":
+    main()

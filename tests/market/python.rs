@@ -1,0 +1,76 @@
+//! The programs in `examples/python`, each with the least token that serves it.
+
+use std::process::{Command, Stdio};
+
+use kestrel_market::api::Traded;
+use kestrel_node::folder::read_address;
+use kestrel_wallet::api::{Activity, Customer};
+use serde_json::Value;
+
+use crate::floor::{Floor, Trader};
+use crate::programs::{Running, eventually, text};
+
+fn python(trader: &Trader, token: &str, line: &str) -> Command {
+    let (program, arguments) = line.split_once(' ').unwrap();
+    let mut command = Command::new("python3");
+    command.arg("-B").arg(format!("{}/examples/python/{program}", env!("CARGO_MANIFEST_DIR")));
+    command.args(arguments.split(' ')).current_dir(trader.folder()).env("KESTREL_TOKEN", token);
+    command.env("KESTREL_API", read_address(&trader.folder()).unwrap().to_string());
+    command
+}
+
+#[test]
+fn the_maker_follows_the_book_within_its_limits_and_withdraws_when_it_is_stopped() {
+    let floor = Floor::new();
+    let [maker, other] = floor.traders(["maker", "other"]);
+    let token =
+        maker.token("trade bot --buy-at-most 0.000009 --sell-at-least 0.000011 --daily-fees 0.001");
+    let bot = |bid| {
+        python(
+            &maker,
+            &token,
+            &format!("maker.py --tokens 100 --buy-at-most {bid} --sell-at-least 1100"),
+        )
+    };
+    let refusal = text(bot(901).output().unwrap()).unwrap_err();
+    assert!(refusal.starts_with("not_allowed"), "{refusal}");
+
+    let mut bot = Running(bot(900).stdout(Stdio::null()).spawn().unwrap());
+    other.expect_book(&[(100, 110_000)], &[(100, 90_000)]);
+    // Its node splits the tokens and the coin.
+    floor.mine(2);
+    other.run::<Activity>("sell 10 --for 0.00015 --live --fee-budget 0 --yes");
+    other.expect_book(&[(100, 149_900), (10, 15_000)], &[(100, 90_000)]);
+    other.run::<Traded>("sell 40 --now --for 0.00036 --yes");
+    floor.mine(1);
+    assert_eq!(maker.holdings().0, 1_040);
+
+    bot.signal("TERM");
+    assert!(bot.0.wait().unwrap().success());
+    other.expect_book(&[(10, 15_000)], &[]);
+}
+
+#[test]
+fn the_crediting_program_credits_each_final_deposit_once() {
+    let floor = Floor::new();
+    let [desk, payer] = floor.traders(["desk", "payer"]);
+    desk.run::<Value>("deposits open 1000");
+    let (token, ann) =
+        (desk.token("receive shop"), desk.run::<Customer>("deposits address --index 999"));
+    let credits = || text(python(&desk, &token, "credit.py books.db").output().unwrap()).unwrap();
+    for (to, amount) in
+        [(&ann.token_address, "40"), (&ann.token_address, "2"), (&ann.coin_address, "0.0005")]
+    {
+        payer.run::<Activity>(&format!("send {to} {amount} --yes"));
+    }
+    floor.mine(3);
+    desk.holdings();
+    assert_eq!(credits(), "");
+    (0..6).for_each(|_| floor.mine(0));
+    let expected = "customer 999: 42 KST, 50000 base units\n";
+    eventually(|| Some(credits()).filter(|it| it == expected).ok_or("it is not credited"));
+    desk.run::<Activity>("deposits sweep --yes");
+    floor.mine(1);
+    assert_eq!((desk.holdings().0, credits()), (1_042, expected.into()));
+    assert_eq!(desk.text("deposits list").unwrap().matches("\n999 ").count(), 3);
+}
