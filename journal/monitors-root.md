@@ -47,6 +47,19 @@ One provider can start that in every wallet at once, so it must not reach the ho
 - The last 16 blocks of a long gap became a short gap, whose wait of a minute a provider could restart by lapsing. A gap that has been begun is now read to its end.
 - A wallet asked for a block only those who had signed a root over it. Beside an honest builder, those are the liars.
 
+## Measured
+
+With real processes, three providers and no monitors, the return after 1,100 small blocks had its total in 60 s, where 0.6.0 had none after 250 s. The provider that keeps lapsing held it for 59 s. A rebuild of 220 s cost each wallet 2.6 MB of 22.9.
+
+`storm-wake` in the model, with 1,000 nodes and three seeds, has no provider without a root and did not change. Figures are seconds.
+
+| | Before | After |
+|---|---|---|
+| A night, median | 2.13, 2.21, 2.16 | 2.24, 2.16, 2.19 |
+| The slowest of 50 on cable | 3.2, 7.1, 7.2 | 6.2, 5.2, 3.0 |
+| Both totals at an outage's first block, median | 1.90, 1.83, 1.92 | 1.92, 1.87, 1.92 |
+| The same, 99th percentile | 3.09, 2.88, 3.26 | 3.34, 3.02, 3.15 |
+
 ## What is left
 
 - Without two monitors that have their index, nothing ends the wait for a provider that lacks the blocks before the genesis. Release 0.6.0 read those after 28 hours, at 300 GB.

@@ -42,4 +42,15 @@ So an ordinary outage would hold nearly every base-coin total for as long as it 
 
 **Left to try.** Relays could pass whole blocks on during such an outage, as they do filters. That is a new service of the swarm, and still leaves the bug whenever the liars are most.
 
-**Since the search goes by tables,** relays do pass blocks on, and a wallet reads them [in an outage's first 45 s](../search-by-tables.md#short-gaps). It still reads none once the provider has lapsed, so the bug remains.
+**Since the search goes by tables,** relays do pass blocks on, and a wallet reads them [in an outage's first 45 s](../search-by-tables.md#short-gaps). It still reads none once the provider has lapsed.
+
+## Why what remains is the promise's assumption
+
+What was reported, a liar's total in the words of a sure one, is fixed. The expected failure asks for more, and its world has one liar and two providers that are down.
+
+1. Promise 1 says that base coin rests on one honest provider, and its first limit says that the others can hide a payment from a node that has heard none for 45 s. Release 0.6.0 has the same words. The test's node hears none for 60 s.
+2. Swap the roles, so that the provider that is heard is honest and the block pays the wallet nothing. Promise 1 calls that one provider enough, so the node owes a total.
+3. The node gets the same kinds of bytes in both worlds, unless it has the whole block. The liar is the only host that has it, and need not give it. So any rule that withholds the total in the first world withholds it in the second, whenever the honest provider is too busy to serve every wallet every block.
+
+[The monitors' root](../monitors-root.md) could narrow it, but not close it. Monitors with full nodes would compute a root that the liar has not signed, and a node could then withhold its total.
+Every wallet would have to ask them at each block for as long as any provider is down, and two lying monitors could stop every total. Without a full node they too get their blocks from the liar. That was not built.

@@ -55,8 +55,6 @@ pub struct Search {
     hindmost: Vec<ProviderKey>,
     /// The providers that the blocks before the genesis wait for.
     pub(crate) awaited_for_older: Vec<ProviderKey>,
-    /// Providers that have not moved on since a search with them failed.
-    failed: BTreeSet<ProviderKey>,
     /// Providers that are too slow with blocks which most others have pruned. A gap does not wait for them.
     dawdling: BTreeSet<ProviderKey>,
     /// Providers that were searched past a payment which another then proved.

@@ -10,7 +10,6 @@ impl Search {
         self.pruned.insert(provider, first);
         if self.lacks_next(&provider) {
             self.revisiting.remove(&provider);
-            self.failed.remove(&provider);
         }
     }
 

@@ -61,14 +61,9 @@ impl Search {
 
     pub fn passed(&mut self, provider: ProviderKey, height: u32) {
         self.position.cursors.insert(provider, height);
-        self.failed.remove(&provider);
         if self.tip().is_some_and(|tip| height >= tip.height) {
             self.dawdling.remove(&provider);
         }
-    }
-
-    pub fn failed(&mut self, provider: ProviderKey) {
-        self.failed.insert(provider);
     }
 
     pub(crate) fn dawdled(&mut self, provider: ProviderKey) {
@@ -111,9 +106,10 @@ impl Search {
         witnesses: &Witnesses,
     ) -> Option<u32> {
         let credible = |provider: &&ProviderKey| !blamed.contains(provider);
-        let answering = awaited.iter().filter(credible).filter(|key| {
-            [&self.failed, &self.hiding, &self.dawdling].iter().all(|it| !it.contains(*key))
-        });
+        let answering = awaited
+            .iter()
+            .filter(credible)
+            .filter(|key| !self.hiding.contains(*key) && !self.dawdling.contains(*key));
         let mut answering: Vec<_> = answering.copied().collect();
         self.findings.skipped.retain(|key, _| providers.contains(key));
         self.revisiting.retain(|key, _| providers.contains(key));

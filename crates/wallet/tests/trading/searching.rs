@@ -1,8 +1,11 @@
 //! Searches that begin too late, or that a liar leads.
 
+use std::time::Duration;
+
 use kestrel_wallet::api::{Balance, Kind, State, Units};
 use kestrel_wallet::{Error, Ledger, ProviderKey, Subject};
 
+use crate::providers::{Line, Provider};
 use crate::restoring::veteran;
 use crate::trader::{COIN, HONEST, LIAR, Trader, market, sell, send};
 use crate::world::World;
@@ -165,11 +168,10 @@ fn one_honest_provider_is_enough_when_the_others_keep_failing() {
     let (mut world, lost, _) = market();
     let mut found = lost.restored_unsynced(&world, 0);
     found.wallet.follow(&world.shown());
-    let all = [HONEST, LIAR, [3; 32]];
-    found.search(&world, HONEST, true);
-    all[1..].iter().for_each(|provider| found.wallet.progress_mut().failed(*provider));
+    let mut line = Line::to([Provider::honest(), Provider::mute(), Provider::mute()]);
     // They still sign blocks, so they are awaited for as long as any provider is.
-    found.wallet.conclude(&all, &[], &all, u32::MAX);
+    line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+    line.run((&world, &world.shown()), &mut found.wallet, Duration::from_secs(10), |_| {});
     assert_eq!(found.balance(&world).coin.spendable, COIN.into());
     found.place(&mut world, sell(1, 1_000));
 }

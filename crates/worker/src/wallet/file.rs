@@ -320,7 +320,7 @@ fn compact(wallet: &mut Wallet, journal: &mut Journal) -> Result<u64, Box<dyn st
     Ok(bytes_in(&new))
 }
 
-/// It writes nothing, so that no block waits for the disk. What a crash loses, filters find again.
+/// It writes nothing, so that no block waits for the disk. What a crash loses, the search finds again.
 impl Observer for WalletFile {
     fn applied(&mut self, view: &LedgerView, bundle: &TokenBlock, delta: &Delta) {
         self.observe(view.block(), bundle, delta);

@@ -137,3 +137,14 @@ fn liars_that_sign_a_stuck_providers_root_too_do_not_use_up_its_time() {
         assert_eq!(restored.items().len(), 3, "{delay} {relays_stall}");
     }
 }
+
+#[test]
+fn a_restore_searches_a_stuck_provider_that_is_over_two_eras_behind() {
+    let (mut world, lost) = missed(false, 200);
+    let honest = frozen(&world);
+    world.mine(4_500);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]).monitored();
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 120);
+    assert!(is_current(&world, &mut trader));
+}

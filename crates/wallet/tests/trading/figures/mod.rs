@@ -1,6 +1,7 @@
 //! Figures claim no more than was searched, whichever providers are slow, failing or away.
 
 mod forks;
+mod going_back;
 mod hidden;
 mod laggards;
 mod liars;

@@ -108,3 +108,16 @@ fn the_monitors_root_says_nothing_of_later_blocks_or_of_a_rival_chain() {
         assert!(!is_current(&world, &mut trader), "{depth}");
     }
 }
+
+#[test]
+fn a_nap_calls_no_provider_and_no_monitor() {
+    let (mut world, mut trader) = missed(false, 100);
+    let roster = || Line::to([(); 3].map(|()| Provider::honest())).monitored();
+    pass(&mut roster(), &world, &mut trader, ALL, 2);
+    world.mine(10);
+    trader.skip(&world);
+    let mut line = roster();
+    pass(&mut line, &world, &mut trader, ALL, 70);
+    assert!(is_current(&world, &mut trader) && line.providers.iter().all(|it| !it.is_doubted));
+    assert_eq!((line.count(|_| true), line.whole_blocks()), (0, 0));
+}
