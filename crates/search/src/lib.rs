@@ -17,8 +17,8 @@ pub use coverage::{Coverage, Gap};
 use kestrel_messages::{ProviderKey, proofs, query};
 pub use ledger::Ledger;
 pub use progress::{
-    Completeness, Findings, OldChain, OlderFindings, Position, Search, Unsaved, shared_height,
-    trail_of,
+    Completeness, Findings, Muster, OldChain, OlderFindings, Position, Search, Unsaved,
+    shared_height, trail_of,
 };
 pub use searched::SearchedChange;
 pub use searcher::{Calls, Searcher};

@@ -11,7 +11,7 @@ use kestrel_messages::Indexed;
 
 use crate::limits::WIDE_WALLET_KEYS;
 use crate::proofs::Proofs;
-use crate::{Ledger, OlderFindings, ProviderKey, Search, Witnesses};
+use crate::{Ledger, Muster, OlderFindings, ProviderKey, Search};
 
 /// The kind of key by which a wallet owns a script.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,16 +72,8 @@ pub trait Subject {
     /// Notes that the tables which `provider` has signed have been searched up to `height`.
     fn passed(&mut self, provider: ProviderKey, height: u32);
     fn rescan(&mut self, from_height: u32);
-    /// [Advances](Search::advance) the search, and draws the wallet's conclusions. A block is whole
-    /// once the `witnesses` have been searched.
-    fn conclude_with(
-        &mut self,
-        providers: &[ProviderKey],
-        blamed: &[ProviderKey],
-        awaited: &[ProviderKey],
-        overdue: u32,
-        witnesses: &Witnesses,
-    ) -> Option<u32>;
+    /// [Advances](Search::advance) the search, and draws the wallet's conclusions.
+    fn conclude_with(&mut self, muster: &Muster) -> Option<u32>;
 
     /// Takes in all that concerns the wallet in the chain's block at `height`, and in what that makes it watch.
     fn read_block(&mut self, ledger: &dyn Ledger, height: u32, block: &Indexed) -> Option<()> {

@@ -13,6 +13,7 @@ use kestrel_chain::{BlockId, Chain};
 
 pub use self::saved::{Completeness, Findings, OldChain, OlderFindings, Position, Unsaved};
 use self::verified::Verified;
+pub use self::vouched::Muster;
 use crate::coverage::{Coverage, Gap};
 use crate::limits::{FINAL_DEPTH, QUIET_SAVE_BLOCKS};
 use crate::searched::{Searched, SearchedChange, Side};

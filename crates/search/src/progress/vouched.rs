@@ -8,6 +8,19 @@ use super::{OlderFindings, Search};
 use crate::whole::{self, Say};
 use crate::{ProviderKey, Witnesses};
 
+/// Whom the search waits for at one moment.
+pub struct Muster<'a> {
+    pub providers: &'a [ProviderKey],
+    /// These move the front nowhere.
+    pub blamed: &'a [ProviderKey],
+    /// The front moves up to where all of these have been searched.
+    pub awaited: &'a [ProviderKey],
+    /// It also moves up to this height, if some provider has reached that.
+    pub overdue: u32,
+    /// A block is whole once these have been searched.
+    pub witnesses: &'a Witnesses,
+}
+
 impl Search {
     /// The height that most of the providers that answer have been searched to. The few that are
     /// quickest can't raise it, and the few that are slowest can't hold it back for long.
@@ -95,16 +108,9 @@ impl Search {
         }
     }
 
-    /// Moves the front up to where all of the `awaited` have been searched, or to `overdue` if some
-    /// provider has reached that. Returns the leader's height if that is higher still.
-    pub fn advance(
-        &mut self,
-        providers: &[ProviderKey],
-        blamed: &[ProviderKey],
-        awaited: &[ProviderKey],
-        overdue: u32,
-        witnesses: &Witnesses,
-    ) -> Option<u32> {
+    /// Moves the front up as far as the muster allows. Returns the leader's height if that is higher still.
+    pub fn advance(&mut self, muster: &Muster) -> Option<u32> {
+        let &Muster { providers, blamed, awaited, overdue, witnesses } = muster;
         let credible = |provider: &&ProviderKey| !blamed.contains(provider);
         let answering = awaited
             .iter()

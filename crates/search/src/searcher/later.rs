@@ -12,7 +12,7 @@ use super::job::Job;
 use super::turn::Turn;
 use crate::limits::{GRACE_BLOCKS_PER_SECOND, PROOF_TIME, SEARCH_GRACE};
 use crate::searched::Side;
-use crate::{Provider, ProviderKey, Witnesses};
+use crate::{Muster, Provider, ProviderKey, Witnesses};
 
 fn keys(turn: &Turn, pick: impl Fn(&Provider) -> bool) -> Vec<ProviderKey> {
     turn.providers().filter(|it| pick(it)).map(|it| it.key).collect()
@@ -171,7 +171,9 @@ impl Searcher {
         let is_overdue = self.lead.is_some_and(|(_, since)| since + grace <= turn.now);
         let overdue = if is_overdue { u32::MAX } else { 0 };
         let (all, blamed) = (keys(turn, |_| true), keys(turn, |it| it.is_blamed));
-        let lead = turn.wallet.conclude_with(&all, &blamed, &awaited, overdue, witnesses);
+        let muster =
+            Muster { providers: &all, blamed: &blamed, awaited: &awaited, overdue, witnesses };
+        let lead = turn.wallet.conclude_with(&muster);
         turn.watch_anew();
         let front = turn.progress().front();
         let earlier = self.lead.filter(|&(height, _)| height > front);

@@ -8,7 +8,7 @@ use bitcoin::{Script, Txid};
 use kestrel_chain::{BlockId, Header, Tx};
 use kestrel_index::Fingerprint;
 use kestrel_messages::proofs::Proofs;
-use kestrel_search::{Claim, OlderFindings, Say, Search, Subject, Unsaved, Witnesses};
+use kestrel_search::{Claim, Muster, OlderFindings, Say, Search, Subject, Unsaved};
 
 use crate::base::{Ledger, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES, ProviderKey};
 use crate::keys::{Extent, OutputKey};
@@ -170,10 +170,7 @@ impl Wallet {
         }
     }
 
-    /// Moves the search's front up to where all of the `awaited` providers have been searched, or to
-    /// `overdue` if some provider has reached that. Those that are behind keep their place, and are
-    /// searched later. The `blamed` move it nowhere. Returns the leader's height if that is higher still.
-    /// No block is whole until all of the `awaited` have been searched.
+    /// Concludes with a [`Muster`] whose witnesses are the `awaited`.
     pub fn conclude(
         &mut self,
         providers: &[ProviderKey],
@@ -182,8 +179,8 @@ impl Wallet {
         overdue: u32,
     ) -> Option<u32> {
         let present = awaited.iter().filter(|key| !blamed.contains(key));
-        let witnesses = present.map(|key| (*key, Say::All)).collect();
-        self.conclude_with(providers, blamed, awaited, overdue, &witnesses)
+        let witnesses = &present.map(|key| (*key, Say::All)).collect();
+        self.conclude_with(&Muster { providers, blamed, awaited, overdue, witnesses })
     }
 
     /// The height that the search is about to reach, which makes every figure whole. None if it is
@@ -331,23 +328,16 @@ impl Subject for Wallet {
         known
     }
 
-    fn conclude_with(
-        &mut self,
-        providers: &[ProviderKey],
-        blamed: &[ProviderKey],
-        awaited: &[ProviderKey],
-        overdue: u32,
-        witnesses: &Witnesses,
-    ) -> Option<u32> {
+    fn conclude_with(&mut self, muster: &Muster) -> Option<u32> {
         let (before, corroborated) = (self.search.front(), self.facts().coverage().corroborated());
         let lost_below = self.search.lost_below();
-        let lead = self.search.advance(providers, blamed, awaited, overdue, witnesses);
+        let lead = self.search.advance(muster);
         if self.search.lost_below() != lost_below {
             self.search.known_before_loss = self.graph.txs.len();
             // What providers have refused so far must be judged again in this light.
             self.resend();
         }
-        self.search.complete(witnesses);
+        self.search.complete(muster.witnesses);
         self.adopt_searched(before, self.search.front());
         // Only now can it be told whose the inputs in these blocks are.
         self.adopt_searched(corroborated, self.facts().coverage().corroborated().min(before));
