@@ -141,10 +141,14 @@ fn liars_that_sign_a_stuck_providers_root_too_do_not_use_up_its_time() {
 #[test]
 fn a_restore_searches_a_stuck_provider_that_is_over_two_eras_behind() {
     let (mut world, lost) = missed(false, 200);
-    let honest = frozen(&world);
+    let (honest, last) = (frozen(&world), world.height());
     world.mine(4_500);
     let mut trader = lost.restored_unsynced(&world, 0);
     let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]).monitored();
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 120);
-    assert!(is_current(&world, &mut trader));
+    // It has caught the others hiding, so their word completes no later block.
+    assert_eq!(
+        (searched_with_third(&trader), trader.balance(&world).coin.block.height),
+        (last, last)
+    );
 }
