@@ -49,6 +49,8 @@ pub(crate) const UNSIGNED_CALL_TIME: Duration = Duration::from_secs(2);
 pub(crate) const RELAYED_CALLS: usize = 256;
 /// Of the 16 calls that a node may have open at a relay, those for roots that most providers have not signed.
 pub(crate) const RARE_CALLS: usize = 8;
+/// A node of a large fleet uses at least one turn in this many for a root, however few have signed it.
+pub(crate) const RAREST_TURNS: usize = 6;
 /// The names in one call.
 pub const MAX_WANTED_NAMES: usize = 64;
 /// The objects in one reply.

@@ -608,6 +608,8 @@ pub(crate) const DELIVERY_TIMEOUT: Duration = secs(20);
 pub(crate) const MAX_STRIKES: u8 = 4;
 /// ...counting one in each of these.
 pub(crate) const STRIKE_GAP: Duration = secs(2);
+/// An overloaded node allows so many times as much. Its peers may be as slow, and finding others is more work for all.
+pub(crate) const OVERLOADED_PATIENCE: u8 = 3;
 /// Displaced blocks whose transactions are kept for thin slices, and for how long.
 pub(crate) const POOL_BLOCKS: usize = 8;
 pub(crate) const POOL_TIME: Duration = secs(30);
@@ -729,6 +731,8 @@ pub const MAX_LISTED_RANGES: usize = 32;
 
 /// How far sending may run ahead of the upload cap.
 pub(crate) const UPLOAD_BURST: Duration = ms(30);
+/// The same on a node that is short of processor time.
+pub(crate) const LONGEST_LATE_BURST: Duration = ms(250);
 /// New blocks go before everything else for this much of the uplink's time at once, and for half of
 /// it from then on, since anyone can ask for a new block again and again.
 pub(crate) const PRIORITY_BURST: Duration = secs(8);

@@ -119,8 +119,8 @@ impl Outbox {
 
     /// When bulk data may go again, if not now.
     pub fn uplink_busy_until(&self) -> Option<Duration> {
-        (self.uplink_free_at > self.now + UPLOAD_BURST)
-            .then(|| self.uplink_free_at - UPLOAD_BURST / 3)
+        let burst = self.lateness.burst(UPLOAD_BURST);
+        (self.uplink_free_at > self.now + burst).then(|| self.uplink_free_at - burst / 3)
     }
 
     pub fn job(&mut self, job: Job) {

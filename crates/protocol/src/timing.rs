@@ -6,7 +6,7 @@ use rand::Rng;
 
 use crate::limits::{
     ARREARS_DECAY, CHRONIC_LATENESS, FIRST_LATENESS, FIRST_RETRY, LONGEST_ARREARS,
-    LONGEST_LATENESS, OVERLOADED_FROM,
+    LONGEST_LATE_BURST, LONGEST_LATENESS, OVERLOADED_FROM,
 };
 
 /// When one part of the machine next has work. That part sets it again each time it runs.
@@ -86,6 +86,12 @@ impl Lateness {
     /// A wait for a peer, made long enough for the `turns` that this node's own part takes.
     pub fn stretch(self, wait: Duration, turns: u32) -> Duration {
         wait.max(self.mean * turns)
+    }
+
+    /// How much of its line's time a node may fill in one turn, where a punctual one may fill `burst`. Its next
+    /// turn comes late, and the line would stand idle until then.
+    pub fn burst(self, burst: Duration) -> Duration {
+        if self.is_chronic() { self.mean.min(LONGEST_LATE_BURST).max(burst) } else { burst }
     }
 
     /// Whether the node's own processor, more than its peers, sets the pace.

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_index::{Name, Root};
+use kestrel_poll::Turns;
 
 use super::Situation;
 use super::accounts::Account;
 use crate::limits::{
     BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
-    MONITOR_PATIENCE, RARE_CALLS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES,
-    SIGNER_PATIENCE, SILENT_AFTER, UNSHOWN_PATIENCE,
+    MONITOR_PATIENCE, RARE_CALLS, RAREST_TURNS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND,
+    RELAY_TRIES, SIGNER_PATIENCE, SILENT_AFTER, UNSHOWN_PATIENCE,
 };
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
@@ -343,8 +344,15 @@ impl Fetcher {
     fn turn_to_visit(&mut self, signer: Recipient, turn: &Turn) -> Duration {
         let Situation { turns, now, .. } = *turn.situation;
         let needs_turn = !self.is_monitor && !self.has_just_given(signer, turn.situation);
+        // The whole fleet's turns would crush a few signers, so it gives them fewer.
+        let signers = turn.situation.signers(turn.root).count();
+        let rarity = turn.situation.providers.len().checked_div(signers).unwrap_or(1);
+        let gap = turns.gap * rarity.clamp(1, RAREST_TURNS) as u32;
+        let next = Turns { gap, ..turns }.first_from(now);
         match self.fetches.get_mut(&(turn.name, turn.root, turn.claimant)) {
-            Some(fetch) if needs_turn => *fetch.turn_at.get_or_insert(turns.first_from(now)),
+            Some(fetch) if needs_turn => {
+                *fetch.turn_at.insert(fetch.turn_at.unwrap_or(next).min(next))
+            }
             _ => now,
         }
     }

@@ -335,6 +335,18 @@ fn a_large_fleet_whose_relays_all_fail_comes_to_the_signers_evenly() {
 }
 
 #[test]
+fn a_large_fleet_gives_a_lone_signer_fewer_turns() {
+    let mut net = Net::new(blocks(5, 20), 4);
+    net.lie(0, 4);
+    let leaves = Vec::from_iter((0..70).map(|it| leaf_that_takes_turns(&mut net, it * 936)));
+    let wanted = new_block(&net, 0);
+    let calls = Vec::from_iter(leaves.iter().map(|it| net.begin(*it, Own, wanted.clone())));
+    let mut seconds = [0; 30];
+    calls.into_iter().for_each(|call| seconds[net.finish(call).1.as_secs() as usize] += 1);
+    assert!(seconds.iter().all(|count| *count <= 3), "{seconds:?}");
+}
+
+#[test]
 fn a_node_that_takes_turns_asks_one_signer_in_each_and_stays_with_one_that_gives() {
     for answering in 0..4 {
         let mut net = Net::new(blocks(5, 20), 4);

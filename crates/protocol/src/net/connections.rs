@@ -403,7 +403,11 @@ impl Machine {
             let holds = self.downloads.supplier(id).and_then(|supplier| supplier.holds);
             holds.is_some_and(|(_, to)| to.height >= height)
         };
-        self.peers.take_mute(now, holds).into_iter().for_each(|id| self.expel(id));
+        // An overloaded node may just not have read them yet.
+        let mute = self.peers.take_mute(now, holds);
+        if !self.out.lateness.is_overloaded() {
+            mute.into_iter().for_each(|id| self.expel(id));
+        }
     }
 
     pub(crate) fn close(&mut self, id: PeerId) {

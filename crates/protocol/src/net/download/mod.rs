@@ -30,7 +30,8 @@ use self::wanted::Wanted;
 use self::wanted_run::WantedRun;
 use crate::limits::{
     AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FRESH_BLOCKS, GLOSSARY_PARTS, MAX_STRIKES,
-    POOL_BLOCKS, POOL_TIME, RUN_PARTS, USUAL_BUNDLE_BYTES, USUAL_RUN_PART_BYTES,
+    OVERLOADED_PATIENCE, POOL_BLOCKS, POOL_TIME, RUN_PARTS, USUAL_BUNDLE_BYTES,
+    USUAL_RUN_PART_BYTES,
 };
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
@@ -281,11 +282,16 @@ impl Scheduler {
             let peers = self.peers_with_room(out);
             self.assign_run(out, height, &peers, false);
         }
+        let patience = if out.lateness.is_overloaded() { OVERLOADED_PATIENCE } else { 1 };
         // Slowness is no lie, so a provider is not blamed for it.
         for (&id, supplier) in &self.suppliers {
             let Supplier { backlog, estimate, strikes, .. } = supplier.as_ref();
-            let timeout = backlog.due.map(|due| due.max(estimate.delivered_at) + DELIVERY_TIMEOUT);
-            if strikes.0 >= MAX_STRIKES || timeout.is_some_and(|at| self.alarm.reached(now, at)) {
+            let timeout = backlog
+                .due
+                .map(|due| due.max(estimate.delivered_at) + DELIVERY_TIMEOUT * patience.into());
+            if strikes.0 >= MAX_STRIKES * patience
+                || timeout.is_some_and(|at| self.alarm.reached(now, at))
+            {
                 self.events.push_back(DownloadEvent::Useless(id));
             }
         }

@@ -37,12 +37,14 @@ impl HistoryPace {
         self.free_at
     }
 
-    pub fn on_sent(&mut self, now: Duration, bytes: u64, uplink: u64) {
+    pub fn on_sent(&mut self, now: Duration, lateness: Lateness, bytes: u64, uplink: u64) {
         let rate = self.rate(uplink);
         let time = Duration::from_secs_f64(bytes as f64 / rate as f64);
         // Timers fire late, and that time is made up.
-        self.free_at = self.free_at.max(now.saturating_sub(PART_TIME / 2)) + time;
-        self.wants_ping = true;
+        self.free_at = self.free_at.max(now.saturating_sub(lateness.burst(PART_TIME / 2))) + time;
+        // On a processor that is full, a ping would measure the processor, and less history would not help with that.
+        self.wants_ping = !lateness.is_chronic();
+        self.is_queued &= self.wants_ping;
         // The limit grows with the bytes that test it, and so not at all while nobody is served.
         // It grows slowly near the plateau, as in CUBIC, so that it overshoots by little.
         let plateau = self.plateau.unwrap_or(uplink);

@@ -71,9 +71,10 @@ impl Uplink {
 
     /// The longest that a message of history should be. A message leaves in one burst, and the
     /// owner's traffic waits behind it.
-    pub fn part_bytes(&self) -> usize {
+    pub fn part_bytes(&self, lateness: Lateness) -> usize {
         let Self::Measured(meter) = self else { return PART_BYTES };
-        let bytes = meter.history.rate(meter.rate()) as f64 * PART_TIME.as_secs_f64();
+        let bytes =
+            meter.history.rate(meter.rate()) as f64 * lateness.burst(PART_TIME).as_secs_f64();
         (bytes as usize).clamp(LEAST_PART_BYTES, PART_BYTES)
     }
 
@@ -83,9 +84,9 @@ impl Uplink {
         Some(meter.history.free_at()).filter(|at| *at > now)
     }
 
-    pub fn on_history_sent(&mut self, now: Duration, bytes: usize) {
+    pub fn on_history_sent(&mut self, now: Duration, lateness: Lateness, bytes: usize) {
         if let Some(meter) = self.meter() {
-            meter.history.on_sent(now, with_framing(bytes), meter.rate());
+            meter.history.on_sent(now, lateness, with_framing(bytes), meter.rate());
         }
     }
 }

@@ -27,6 +27,9 @@ struct Home {
     claim: fn(PeerId, Duration) -> Duration,
     pongs: BTreeMap<(Duration, PeerId), Duration>,
     ping_bytes: u64,
+    /// The node runs only this often, and knows it.
+    turn: Duration,
+    lateness: Lateness,
     rng: SmallRng,
 }
 
@@ -50,6 +53,8 @@ impl Home {
             claim: |host, arrived| arrived + Duration::from_secs(host.0),
             pongs: BTreeMap::new(),
             ping_bytes: 0,
+            turn: MS,
+            lateness: Lateness::default(),
             rng: SmallRng::seed_from_u64(1),
         }
     }
@@ -70,9 +75,11 @@ impl Home {
     fn run(&mut self, time: Duration, serves_history: bool) -> Served {
         let (end, mut bytes, mut queue) = (self.now + time, 0, Duration::ZERO);
         while self.now < end {
-            self.now += MS;
+            self.lateness.expect(self.now + MS);
+            self.now += self.turn;
+            self.lateness.on_input(self.now, false);
             self.send((self.owner_mbit * 125.0) as u64);
-            let (time, meter) = ((self.now, Lateness::default()), self.uplink.meter().unwrap());
+            let (time, meter) = ((self.now, self.lateness), self.uplink.meter().unwrap());
             while let Some(pong) = self.pongs.first_entry().filter(|it| it.key().0 <= time.0) {
                 let ((_, from), claim) = pong.remove_entry();
                 meter.on_pong(time.0, time.1, from, claim.as_micros() as u64);
@@ -80,8 +87,8 @@ impl Home {
             let pings = meter.poll(time, true, (0..HOSTS).map(PeerId), &mut self.rng);
             pings.into_iter().for_each(|ping| self.ping(ping));
             while serves_history && self.uplink.history_busy_until(self.now).is_none() {
-                let part = self.uplink.part_bytes();
-                self.uplink.on_history_sent(self.now, part);
+                let part = self.uplink.part_bytes(self.lateness);
+                self.uplink.on_history_sent(self.now, self.lateness, part);
                 self.send(with_framing(part));
                 bytes += with_framing(part);
             }
@@ -175,4 +182,13 @@ fn a_few_hosts_with_false_clocks_neither_flood_the_line_nor_stop_history() {
         let served = home.run(secs(30), true);
         assert!(served.mbit > 7.0 && served.queue < 100 * MS, "{served:?}");
     }
+}
+
+#[test]
+fn a_relay_that_is_short_of_processor_time_still_fills_much_of_its_line_with_history() {
+    let mut home = Home::new(20.0);
+    home.survey(secs(10));
+    home.turn = 400 * MS;
+    let served = home.run(secs(20), true);
+    assert!(served.mbit > 10.0 && served.queue <= home.turn * 5 / 4, "{served:?}");
 }
