@@ -1,6 +1,6 @@
 # What changed with scale
 
-The newest runs come [last](#the-home-world-on-a-bad-day). [earlier-figures.md](earlier-figures.md#on-many-machines) has more of the older ones.
+The newest runs come [last](#with-datagrams-and-tables). [earlier-figures.md](earlier-figures.md#on-many-machines) has more of the older ones.
 
 ## One record for each machine
 
@@ -271,3 +271,14 @@ The full block came at second 395, mean ones every 20 s from 440, and the reorga
    Its lines drop nothing when full, and it charges a dial for only one packet. It has not been corrected for either.
 
 Six of the sample's machines, with 44 nodes each, sent 2.2 to 3.6 GB. One with 883 nodes sent 14 GB. So relays with cores to spare did about four times their share.
+
+## With datagrams and tables
+
+Since that run, nonces go by datagram, dials have [a budget](gate.md), and relays serve the index. The lab now [measures the providers' load](lab-load.md). None of it had run on more than one machine.
+One machine holds about 3,000 nodes, and a scaled fleet of 220 has only 22 relays. So these questions need many machines:
+
+1. Does `home-fleet` keep every promise with 10,000 nodes that each stand for 20, on hosts as crowded as the full fleet's will be?
+2. What is a provider's line offered in each phase, and for which reasons do nodes call? What grows with the fleet?
+3. Do a host's processor, memory, disk and tunnel carry 110 nodes to a core through the wake of the whole fleet?
+4. If so, do 200,000 real processes keep every promise?
+5. Do traders keep every acknowledged order when machines are cut off and lose power at peak trading?
