@@ -282,3 +282,24 @@ One machine holds about 3,000 nodes, and a scaled fleet of 220 has only 22 relay
 3. Do a host's processor, memory, disk and tunnel carry 110 nodes to a core through the wake of the whole fleet?
 4. If so, do 200,000 real processes keep every promise?
 5. Do traders keep every acknowledged order when machines are cut off and lose power at peak trading?
+
+### Ten thousand nodes
+
+The first run had the product of `7e3ba128` on 31 machines, with 112 nodes to a core and packets of 1,500 bytes. Each node stood for 20, and there were 100 buyers in place of 2,000.
+
+**The scenario's full size does not fit such machines,** as a rehearsal on loopback showed. A node that starts from a release 240 blocks old fetches 24 MB and ends with 76 MB on disk, which is 57 GB for a machine that has 24.
+So every run here has `--size small` and no proofs, like the one that collapsed: 50,000 entries, and a release that is 12 blocks older than the blocks that fund the wallets.
+
+**Promise 2 broke 4,531 times, all after the wake of the whole fleet.** No answer was wrong. The wake took 122 s at the median and 261 s at the p99, and the hosts were saturated for 330 s. Then the fleet recovered by itself.
+
+| Cause | Whose | What we saw |
+|---|---|---|
+| Every relay checked the book's 3,000 offers again | The product's | The service threads took 15 to 35% of the hosts |
+| Late answers drew repeats and dials | The product's | For the full fleet, 1.4 million questions and 310,000 dials a second |
+| The machines had 16,384 ephemeral ports, and a `random-ports` router takes one for each peer of each socket | The lab's | They ran out at second 835, and the kernel's search for a free one took 44% of a host. We widened the range at second 890, and the routers then held up to 29,000 |
+| Other tenants took up to 46% of some machines' cores | The machines' | No run queue shows that, so the lab now adds stolen time to a wait's delay |
+
+We first took the ports for the whole cause, but the jam outlasted the wider range by 220 s. An idle host was 15% busy, which leaves a node about 450 ms of CPU for a wake that is spread over a minute.
+
+With the book on dialable relays alone, and with [turns at the providers](../docs/spec/connections.md#turns), 660 nodes on six local cores woke in 1.0 s at the median and 7.7 s at the p99. Those cores were 75% busy, and have no tunnels to run.
+So the next question is whether the borrowed machines carry that wake. It needs only the wake, and six crowded machines.

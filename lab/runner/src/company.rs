@@ -23,7 +23,7 @@ use crate::role::Role;
 use crate::stage::Stage;
 use crate::traders::Traders;
 use crate::world::{Prepared, Recipe};
-use crate::{holders, product, tunnel};
+use crate::{holders, product, tunnel, usage};
 
 /// How long a host may take to get synced before time zero.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -35,6 +35,8 @@ const SAMPLE_HEAD_START: Duration = Duration::from_secs(30);
 /// node's wallet takes one more.
 const FILES_PER_NODE: u64 = 2;
 const OTHER_FILES: u64 = 200;
+/// The ephemeral ports that the routers of a jammed home fleet hold, for each of its nodes.
+const PORTS_PER_NODE: u64 = 32;
 /// Marks a folder as made by a run, and so as safe to clear.
 const MARKER: &str = ".kestrel-lab";
 
@@ -87,6 +89,16 @@ fn allow_files_for(nodes: u64, awaits_wallets: bool) -> Result<()> {
     Ok(())
 }
 
+/// Only a jam takes so many ports, so the run goes ahead. Without them, the kernel's search for a free one prolongs it.
+fn warn_of_few_ports(stage: &Stage) {
+    let needed = stage.layout.my_nodes().len() as u64 * PORTS_PER_NODE;
+    if let Some(ports) = usage::ephemeral_ports().filter(|&ports| ports < needed) {
+        stage.note(format!(
+            "the nodes' routers may need {needed} ports, and there are {ports}: widen `net.ipv4.ip_local_port_range`"
+        ));
+    }
+}
+
 impl Venue {
     /// Prepares the world. No process runs yet.
     pub async fn into_stage(self, timeline: &Timeline, recorder: Recorder) -> Result<Arc<Stage>> {
@@ -110,6 +122,9 @@ impl Venue {
             pulse: Default::default(),
         };
         product::write_network_file(&stage, timeline)?;
+        if timeline.homes.is_some() {
+            warn_of_few_ports(&stage);
+        }
         Ok(Arc::new(stage))
     }
 }

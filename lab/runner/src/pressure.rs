@@ -10,7 +10,7 @@ use std::fs::{read_dir, read_to_string};
 use kestrel_scenario::{Host, MachineLoad};
 
 use crate::layout::Layout;
-use crate::usage::allowed_cores;
+use crate::usage::{CpuTime, allowed_cores};
 
 /// The threads of about so many nodes are watched, beside those of the runner and of every server.
 const WATCHED_NODES: usize = 32;
@@ -19,6 +19,8 @@ const WATCHED_NODES: usize = 32;
 pub struct Reading {
     /// The nanoseconds that each thread has stood in a run queue.
     queued: HashMap<u32, u64>,
+    /// A virtual core that is itself waiting holds up its threads, and no run queue shows that.
+    cpu: CpuTime,
     /// What each running host's UDP socket has dropped, by its inode.
     socket_drops: HashMap<u64, u64>,
     /// What the cores' backlogs and the network devices have dropped.
@@ -40,6 +42,7 @@ impl Reading {
         let backlogs = backlog_drops(&read("softnet_stat").unwrap_or_default(), &allowed_cores()?);
         Some(Self {
             queued: Some(queued).filter(|queued| !queued.is_empty())?,
+            cpu: CpuTime::read()?,
             socket_drops: socket_drops(&read("udp")?, &ports),
             other_drops: backlogs + device_drops(&read("dev")?),
             delivered: delivered(&read("snmp")?)?,
@@ -54,7 +57,8 @@ impl Reading {
         let drops =
             drops.filter_map(|(inode, it)| it.checked_sub(*earlier.socket_drops.get(inode)?));
         MachineLoad {
-            queued_ms: queued.max().unwrap_or(0) / 1_000_000,
+            queued_ms: queued.max().unwrap_or(0) / 1_000_000
+                + self.cpu.stolen_ms_since(earlier.cpu),
             delivered: self.delivered.saturating_sub(earlier.delivered),
             dropped: drops.sum::<u64>() + self.other_drops.saturating_sub(earlier.other_drops),
         }

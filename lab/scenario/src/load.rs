@@ -92,7 +92,7 @@ impl Calls {
 /// What one machine did to the processes of a run in one second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MachineLoad {
-    /// The longest that a watched thread stood in a run queue.
+    /// The longest that a watched thread stood in a run queue, and the time that was stolen from the mean core.
     pub queued_ms: Millis,
     /// The datagrams that the kernel delivered, and the packets that it dropped for lack of room.
     pub delivered: u64,
