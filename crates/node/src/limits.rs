@@ -86,18 +86,20 @@ pub const CROWDS_UNPROVEN_CALLERS: usize = 512;
 /// new ones once it has shed so many addresses.
 pub const QUIC_PAUSE: Duration = Duration::from_secs(10);
 pub const CROWD_ORIGINS: usize = 16;
-/// A QUIC connection sends something after this much silence. Routers forget a UDP flow after 30 s.
+/// A QUIC connection sends something once the whole socket has been silent for this long.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(10);
-/// With it go those of all other connections that have been silent for this long.
-pub const EARLIEST_KEEP_ALIVE: Duration = Duration::from_secs(6);
+/// While others show that the line works, it waits this long. Routers forget a UDP flow after 30 s.
+pub const SPARE_KEEP_ALIVE: Duration = Duration::from_secs(22);
+/// With it go those of all other connections that have been silent for this long, which one with heartbeats is not.
+pub const EARLIEST_KEEP_ALIVE: Duration = Duration::from_secs(12);
 /// A lone packet after this much silence is acknowledged at once, which spares a wake-up.
 pub const QUIET_CONNECTION: Duration = Duration::from_secs(1);
 /// Otherwise a peer is asked to acknowledge this many packets together, within this time.
 pub const PACKETS_PER_ACK: u32 = 10;
 pub const ACK_DELAY: Duration = Duration::from_millis(25);
 /// A callee waits a little longer, so that the two ends do not both send one.
-pub const CALLEES_KEEP_ALIVE: Duration = Duration::from_secs(12);
-/// It ends when a packet has drawn no answer for this long. This must be longer than those.
+pub const CALLEES_DELAY: Duration = Duration::from_secs(2);
+/// It ends when a packet has drawn no answer for this long.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// After a sign that its peer is gone, it ends unless a ping is answered in this time and three round trips.
 pub const DOUBT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::limits::{
-    DELIVERED_BYTES, DELIVERY_POLL, DOUBT_TIMEOUT, KEEP_ALIVE, TCP_TEST_INTERVAL, UNSENT_BYTES,
+    DELIVERED_BYTES, DELIVERY_POLL, DOUBT_TIMEOUT, TCP_TEST_INTERVAL, UNSENT_BYTES,
 };
 use crate::net::Flow;
 
@@ -96,14 +96,19 @@ impl Delivery {
             let goal = flow.received_by_socket + DELIVERED_BYTES;
             self.receiving.get_or_insert(Wait { since: now, goal });
         }
-        let keep_alive = Some(flow.heard_at + KEEP_ALIVE).filter(|sent_at| *sent_at <= now);
-        self.sending.iter().chain(&self.receiving).map(|wait| wait.since).chain(keep_alive).min()
+        self.sending
+            .iter()
+            .chain(&self.receiving)
+            .map(|wait| wait.since)
+            .chain(flow.pinged_at)
+            .min()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::KEEP_ALIVE;
 
     /// The bytes written, acknowledged and received by this millisecond, when the peer was last heard,
     /// and whether a frame is unfinished.
@@ -116,8 +121,10 @@ mod tests {
         let (mut delivery, mut tests) = (Delivery::new(start, round_trip), 0);
         for ms in (0..14_000).step_by(DELIVERY_POLL.as_millis() as usize) {
             let ([written, acknowledged, received_by_socket], heard, is_mid_frame) = line(ms);
+            let heard_at = at(heard);
+            let pinged_at = Some(heard_at + KEEP_ALIVE).filter(|sent_at| *sent_at <= at(ms));
             let flow =
-                Flow { written, acknowledged, received_by_socket, heard_at: at(heard), round_trip };
+                Flow { written, acknowledged, received_by_socket, heard_at, pinged_at, round_trip };
             match delivery.review(at(ms), flow, is_mid_frame) {
                 Verdict::TestTcp(_) => {
                     tests += 1;

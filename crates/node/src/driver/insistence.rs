@@ -53,7 +53,14 @@ mod tests {
             let ([written, acknowledged, heard], round_trip) =
                 (line(ms), Duration::from_millis(50));
             let heard_at = at(heard);
-            let flow = Flow { written, acknowledged, received_by_socket: 0, heard_at, round_trip };
+            let flow = Flow {
+                written,
+                acknowledged,
+                received_by_socket: 0,
+                heard_at,
+                pinged_at: None,
+                round_trip,
+            };
             insistence.review(at(ms), flow)
         };
         (0..12_000).filter(is_pinged).count()

@@ -61,6 +61,8 @@ pub struct Links {
     watched: RefCell<BTreeMap<PeerId, Watched>>,
     /// From when a turn reviews those again, and when that is worth a turn of its own.
     next_review: Cell<(Instant, Option<Instant>)>,
+    /// QUIC's traffic at that review.
+    reviewed_traffic: Cell<Option<(u64, u64)>>,
     /// The lasting QUIC connections with a provider at either end, and when the next ping on one is due.
     insistent: RefCell<BTreeMap<PeerId, Insistence>>,
     next_ping: Cell<Option<Instant>>,
@@ -96,6 +98,7 @@ impl Links {
             unflushed: RefCell::default(),
             next_stall_check: Cell::new(Instant::now()),
             watched: RefCell::default(),
+            reviewed_traffic: Cell::new(None),
             next_review: Cell::new((Instant::now(), None)),
             insistent: RefCell::default(),
             next_ping: Cell::default(),
@@ -233,7 +236,13 @@ impl Links {
     /// Ends the QUIC connections that have stopped delivering where TCP would.
     pub fn review_deliveries(self: &Rc<Self>) {
         let now = Instant::now();
-        if now < self.next_review.get().0 {
+        let (allowed_at, due) = self.next_review.get();
+        if now < allowed_at {
+            return;
+        }
+        // Most turns of an idle node find every connection as it was, and cold in the caches.
+        let traffic = self.ports.quic.as_ref().map(|quic| quic.traffic());
+        if self.reviewed_traffic.replace(traffic) == traffic && due.is_none() {
             return;
         }
         let (mut failed, mut due) = (Vec::new(), None);

@@ -52,6 +52,8 @@ pub struct Flow {
     /// The bytes that have come for all connections together.
     pub received_by_socket: u64,
     pub heard_at: Instant,
+    /// When it sent the keep-alive that is still unanswered.
+    pub pinged_at: Option<tokio::time::Instant>,
     pub round_trip: Duration,
 }
 

@@ -1,7 +1,6 @@
 //! What this node asks of the QUIC library.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::crypto::{CryptoError, HmacKey};
@@ -12,8 +11,8 @@ use quinn_proto::{
 
 use super::congestion::LossTolerant;
 use crate::limits::{
-    ACK_DELAY, CALLEES_KEEP_ALIVE, DATAGRAM_BYTES, DIALLED_WINDOW, IDLE_SOCKETS, IDLE_TIMEOUT,
-    INITIAL_RTT, KEEP_ALIVE, PACKETS_PER_ACK, RESET_INTERVAL, VISITOR_WINDOW,
+    ACK_DELAY, CALLEES_DELAY, DATAGRAM_BYTES, DIALLED_WINDOW, IDLE_SOCKETS, IDLE_TIMEOUT,
+    INITIAL_RTT, PACKETS_PER_ACK, RESET_INTERVAL, SPARE_KEEP_ALIVE, VISITOR_WINDOW,
 };
 use crate::net::tls::Identity;
 
@@ -36,7 +35,7 @@ pub fn callee(identity: &Identity) -> ServerConfig {
     let tls = QuicServerConfig::try_from(identity.asking_for_keys()).expect(SUITES);
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     // Shares and introductions go by a caller's address, so that must not change under them.
-    config.migration(false).transport_config(transport(1, VISITOR_WINDOW, CALLEES_KEEP_ALIVE));
+    config.migration(false).transport_config(transport(1, VISITOR_WINDOW));
     config.max_incoming(IDLE_SOCKETS).incoming_buffer_size(2 * u64::from(DATAGRAM_BYTES));
     config
 }
@@ -44,18 +43,12 @@ pub fn callee(identity: &Identity) -> ServerConfig {
 pub fn caller(tls: Arc<rustls::ClientConfig>) -> ClientConfig {
     let tls = QuicClientConfig::try_from(tls).expect(SUITES);
     let mut config = ClientConfig::new(Arc::new(tls));
-    config
-        .transport_config(transport(0, DIALLED_WINDOW, KEEP_ALIVE))
-        .token_store(Arc::new(NoneTokenStore));
+    config.transport_config(transport(0, DIALLED_WINDOW)).token_store(Arc::new(NoneTokenStore));
     config
 }
 
 /// The caller opens the one stream, and a peer can make this node hold nothing else.
-fn transport(
-    peers_streams: u32,
-    receive_window: u32,
-    keep_alive: Duration,
-) -> Arc<TransportConfig> {
+fn transport(peers_streams: u32, receive_window: u32) -> Arc<TransportConfig> {
     // A gap is still reported as soon as two packets have followed it.
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).max_ack_delay(Some(ACK_DELAY));
@@ -67,8 +60,8 @@ fn transport(
         .datagram_receive_buffer_size(None)
         .receive_window(receive_window.into())
         .stream_receive_window(DIALLED_WINDOW.into())
-        .keep_alive_interval(Some(keep_alive))
-        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
+        // The endpoint sends the keep-alives, and ends a connection before the library would.
+        .max_idle_timeout((SPARE_KEEP_ALIVE + CALLEES_DELAY + IDLE_TIMEOUT).try_into().ok())
         .initial_rtt(INITIAL_RTT)
         .initial_mtu(DATAGRAM_BYTES)
         // Probes for a larger size would cost a provider more than the rest of a visit.

@@ -15,7 +15,8 @@ use quinn_proto::{
 };
 
 use crate::limits::{
-    ACK_DELAY, DOUBT_TIMEOUT, QUIET_CONNECTION, SMALL_FRAME_BYTES, UNSENT_BYTES, YOUNG_CONNECTION,
+    ACK_DELAY, CALLEES_DELAY, DOUBT_TIMEOUT, EARLIEST_KEEP_ALIVE, IDLE_TIMEOUT, KEEP_ALIVE,
+    QUIET_CONNECTION, SMALL_FRAME_BYTES, SPARE_KEEP_ALIVE, UNSENT_BYTES, YOUNG_CONNECTION,
 };
 use crate::net::Flow;
 
@@ -46,8 +47,9 @@ pub struct Connection {
     /// How many frames of data the last such ping followed.
     followed_frames: u64,
     heard_at: Instant,
-    /// A keep-alive has been sent since then.
-    is_pinged: bool,
+    /// When a keep-alive was sent since then, and when anything first was that needs an answer.
+    pinged_at: Option<Instant>,
+    asked_at: Option<Instant>,
     /// When the last delayed acknowledgement was to leave.
     ack_due: Option<Instant>,
     /// The owner was last told that more than a small frame's worth is held.
@@ -80,7 +82,8 @@ impl Connection {
             young_until: now + YOUNG_CONNECTION,
             followed_frames: 0,
             heard_at: now,
-            is_pinged: false,
+            pinged_at: None,
+            asked_at: Some(now),
             ack_due: None,
             owner_saw_much: false,
             losses: (0, now),
@@ -102,6 +105,9 @@ impl Connection {
     ) -> Option<Transmit> {
         if self.is_established || self.quic.side().is_client() {
             let transmit = self.quic.poll_transmit(now, most, bytes);
+            if transmit.is_some() && self.held.load(Relaxed) > 0 {
+                self.asked_at.get_or_insert(now);
+            }
             return transmit.or_else(|| self.poll_trailing_ping(now, bytes));
         }
         // The library's count leaves out the first datagram.
@@ -133,7 +139,8 @@ impl Connection {
     /// Takes a datagram from the peer.
     pub fn hear(&mut self, now: Instant, event: quinn_proto::ConnectionEvent) {
         let was_quiet = now >= self.heard_at + QUIET_CONNECTION;
-        (self.doubted_until, self.heard_at, self.is_pinged) = (None, now, false);
+        (self.doubted_until, self.pinged_at, self.asked_at) = (None, None, None);
+        self.heard_at = now;
         self.guarded(|it| {
             it.quic.handle_event(event);
             if it.quic.poll_timeout() == Some(now + ACK_DELAY) {
@@ -159,17 +166,34 @@ impl Connection {
         self.guarded(hasten).flatten().is_some()
     }
 
-    /// Sends a keep-alive if this end dialled, and the peer has been silent for so long. Returns whether it does.
-    pub fn keep_alive(&mut self, now: Instant, silence: Duration) -> bool {
-        let is_due = self.is_established
-            && !self.is_pinged
-            && now >= self.heard_at + silence
-            && self.quic.side().is_client();
-        if is_due {
-            self.is_pinged = true;
-            self.guarded(|it| it.quic.ping());
+    /// When to send a keep-alive, if the socket last heard any peer at `any_heard_at`.
+    pub fn keep_alive_due(&self, any_heard_at: Instant) -> Option<Instant> {
+        let delay = if self.quic.side().is_client() { Duration::ZERO } else { CALLEES_DELAY };
+        // One keep-alive is enough to show that the line works, if it is answered.
+        let turn = if self.heard_at == any_heard_at { Duration::ZERO } else { DOUBT_TIMEOUT };
+        let due = (self.heard_at + SPARE_KEEP_ALIVE).min(any_heard_at + KEEP_ALIVE + turn) + delay;
+        (self.is_established && self.pinged_at.is_none()).then_some(due)
+    }
+
+    pub fn may_keep_alive_early(&self, now: Instant) -> bool {
+        self.keep_alive_due(now).is_some()
+            && self.quic.side().is_client()
+            && now >= self.heard_at + EARLIEST_KEEP_ALIVE
+    }
+
+    pub fn keep_alive(&mut self, now: Instant) {
+        self.pinged_at = Some(now);
+        self.asked_at.get_or_insert(now);
+        self.guarded(|it| it.quic.ping());
+    }
+
+    /// Fails if the peer's answer is overdue. Otherwise it says when that will be, if one is owed.
+    pub fn time_out(&mut self, now: Instant) -> Option<Instant> {
+        let due = self.asked_at.filter(|_| self.failure.is_none())? + IDLE_TIMEOUT;
+        if due <= now {
+            self.fail(io::ErrorKind::TimedOut, "timed out");
         }
-        is_due
+        Some(due).filter(|due| now < *due)
     }
 
     /// Something suggests that the peer is gone. Anyone can forge such a sign, so it only makes this
@@ -266,6 +290,7 @@ impl Connection {
             acknowledged: self.written - self.held.load(Relaxed) as u64,
             received_by_socket,
             heard_at: self.heard_at.into(),
+            pinged_at: self.pinged_at.map(Into::into),
             round_trip: self.quic.rtt(),
         }
     }

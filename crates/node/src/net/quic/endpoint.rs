@@ -16,9 +16,7 @@ use super::connection::Connection;
 use super::pauses::Pauses;
 use super::unproven::Unproven;
 use crate::hooks::{Batch, Datagrams};
-use crate::limits::{
-    ACK_DELAY, DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN, EARLIEST_KEEP_ALIVE, KEEP_ALIVE,
-};
+use crate::limits::{ACK_DELAY, DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN, KEEP_ALIVE};
 use crate::net::tls::Identity;
 
 pub struct Endpoint {
@@ -30,12 +28,18 @@ pub struct Endpoint {
     /// Connections that may have something to send. They take turns.
     queue: VecDeque<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
+    /// When any connection last heard its peer.
+    heard_at: Instant,
+    /// No connection has been silent for too long before then.
+    silences_due: Instant,
     pub unproven: Unproven,
     pub pauses: Pauses,
     /// What the socket was last told.
     drops_initials: bool,
     /// The bytes of all datagrams so far.
     pub received: u64,
+    /// How many batches it has made.
+    pub batches_sent: u64,
     /// A batch for which the socket had no room. No other is made until it has left.
     blocked: Option<(Transmit, Vec<u8>)>,
     scratch: Vec<u8>,
@@ -56,10 +60,13 @@ impl Endpoint {
             by_address: BTreeSet::new(),
             queue: VecDeque::new(),
             timers: BTreeSet::new(),
+            heard_at: super::now(),
+            silences_due: super::now(),
             unproven: Unproven::default(),
             pauses: Pauses::default(),
             drops_initials: false,
             received: 0,
+            batches_sent: 0,
             blocked: None,
             scratch: Vec::new(),
             waker: Waker::noop().clone(),
@@ -125,6 +132,7 @@ impl Endpoint {
         handle: ConnectionHandle,
         event: quinn_proto::ConnectionEvent,
     ) {
+        self.heard_at = now;
         let connection = self.connection(handle);
         let was_established = connection.is_established();
         connection.hear(now, event);
@@ -199,10 +207,11 @@ impl Endpoint {
             });
             if connection.doubted_until.take_if(|until| *until <= now).is_some() {
                 self.give_up(handle);
-            } else if connection.keep_alive(now, KEEP_ALIVE) {
-                self.keep_others_alive(now);
             }
             self.enqueue(handle);
+        }
+        if self.silences_due <= now {
+            self.attend_to_silences(now);
         }
         while let Some(address) = self.socket.take_bounce() {
             self.doubt(now, address);
@@ -236,12 +245,22 @@ impl Endpoint {
         }
     }
 
-    /// Keep-alives that leave together cost one wake-up, and their answers few.
-    fn keep_others_alive(&mut self, now: Instant) {
-        let pinged = self.connections.iter_mut().filter_map(|(handle, connection)| {
-            connection.keep_alive(now, EARLIEST_KEEP_ALIVE).then_some(*handle)
-        });
-        Vec::from_iter(pinged).into_iter().for_each(|handle| _ = self.enqueue(handle));
+    /// Sends the keep-alives that are due, and ends the connections whose peers have stopped answering.
+    fn attend_to_silences(&mut self, now: Instant) {
+        let (heard_at, mut pinged) = (self.heard_at, Vec::new());
+        let is_due = |it: &Connection| it.keep_alive_due(heard_at).is_some_and(|due| due <= now);
+        // Keep-alives that leave together cost one wake-up, and their answers few.
+        let has_company = self.connections.values().any(|it| is_due(it));
+        self.silences_due = now + KEEP_ALIVE;
+        for (&handle, connection) in &mut self.connections {
+            if is_due(connection) || has_company && connection.may_keep_alive_early(now) {
+                connection.keep_alive(now);
+                pinged.push(handle);
+            }
+            let next = [connection.keep_alive_due(heard_at), connection.time_out(now)];
+            self.silences_due = next.into_iter().flatten().fold(self.silences_due, Instant::min);
+        }
+        pinged.into_iter().for_each(|handle| _ = self.enqueue(handle));
     }
 
     /// Returns how many datagrams the connection made. If it made any, it goes back in the queue.
@@ -272,6 +291,7 @@ impl Endpoint {
             return 0;
         };
         self.queue.push_back(handle);
+        self.batches_sent += 1;
         let count = transmit.segment_size.map_or(1, |stride| transmit.size.div_ceil(stride));
         match send(&mut *self.socket, &self.waker, &transmit, &self.scratch) {
             Poll::Pending => self.blocked = Some((transmit, std::mem::take(&mut self.scratch))),
@@ -286,7 +306,8 @@ impl Endpoint {
 
     /// When [`Endpoint::transmit`] must next be called.
     pub fn deadline(&self) -> Option<Instant> {
-        self.timers.first().map(|&(due, _)| due)
+        let silences = (!self.connections.is_empty()).then_some(self.silences_due);
+        self.timers.first().map(|&(due, _)| due).into_iter().chain(silences).min()
     }
 
     pub fn connection(&mut self, handle: ConnectionHandle) -> &mut Connection {

@@ -76,6 +76,12 @@ impl Quic {
         self.0.borrow_mut().transmit(now());
     }
 
+    /// It changes whenever a datagram comes or goes.
+    pub fn traffic(&self) -> (u64, u64) {
+        let endpoint = self.0.borrow();
+        (endpoint.received, endpoint.batches_sent)
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.0.borrow().deadline().map(Instant::from_std)
     }

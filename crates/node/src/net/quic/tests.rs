@@ -13,8 +13,8 @@ use tokio::time::{Sleep, sleep, sleep_until, timeout};
 use super::*;
 use crate::hooks::Batch;
 use crate::limits::{
-    ACK_DELAY, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, SMALL_FRAME_BYTES, UNPROVEN_CALLERS,
-    UNSENT_BYTES, VISITOR_WINDOW,
+    ACK_DELAY, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, SMALL_FRAME_BYTES, SPARE_KEEP_ALIVE,
+    UNPROVEN_CALLERS, UNSENT_BYTES, VISITOR_WINDOW,
 };
 use crate::net::close;
 use crate::net::tls::tests::{check_keys, identity};
@@ -327,19 +327,61 @@ fn an_idle_connection_keeps_its_routers_open_and_ends_when_the_peer_vanishes() {
 }
 
 #[test]
+fn a_quiet_connection_beside_a_busy_one_sends_few_keep_alives_and_still_ends_with_its_peer() {
+    simulate(async |net| {
+        let (caller, mut busy, mut quiet) = (net.host(1), net.host(2), net.host(3));
+        let [[_near, mut feed], [mut near, _far]] =
+            [caller.call(&mut busy).await, caller.call(&mut quiet).await];
+        let [_its_near, mut its_feed] = quiet.call(&mut busy).await;
+        let heartbeats = async {
+            loop {
+                feed.write_u8(0).await.unwrap();
+                let _ends_with_its_peer = its_feed.write_u8(0).await;
+                sleep(KEEP_ALIVE - DELAY).await;
+            }
+        };
+        let watch = async {
+            sleep(KEEP_ALIVE).await;
+            caller.line(|line| line.sent.clear());
+            assert!(timeout(10 * SPARE_KEEP_ALIVE, near.read_u8()).await.is_err());
+            // It also acknowledges 22 or 23 heartbeats.
+            assert!((32..=33).contains(&caller.line(|line| line.sent.len())));
+            quiet.turns.abort();
+            let ended = timeout(SPARE_KEEP_ALIVE + IDLE_TIMEOUT + DELAY, near.read_u8()).await;
+            assert_eq!(close::of_connection(&ended.unwrap().unwrap_err()), CloseReason::TimedOut);
+        };
+        tokio::select! { _ = heartbeats => {}, () = watch => {} }
+    });
+}
+
+#[test]
+fn bytes_that_a_vanished_peer_never_answers_end_the_connection_without_a_keep_alive() {
+    simulate(async |net| {
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        let [mut near, _far] = caller.call(&mut callee).await;
+        sleep(10 * DELAY).await;
+        callee.turns.abort();
+        near.write_u8(0).await.unwrap();
+        let ended = timeout(IDLE_TIMEOUT + DELAY, near.read_u8()).await.unwrap();
+        assert_eq!(close::of_connection(&ended.unwrap_err()), CloseReason::TimedOut);
+    });
+}
+
+#[test]
 fn keep_alives_leave_together_and_are_acknowledged_at_once() {
     simulate(async |net| {
-        let (caller, mut first, mut second) = (net.host(1), net.host(2), net.host(3));
-        let _older = caller.call(&mut first).await;
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        let _newer = caller.call(&mut second).await;
-        tokio::time::sleep(KEEP_ALIVE).await;
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        let _older = caller.call(&mut callee).await;
+        sleep(Duration::from_secs(3)).await;
+        let _newer = caller.call(&mut callee).await;
+        sleep(Duration::from_secs(2)).await;
+        [&caller, &callee].into_iter().for_each(|host| host.line(|line| line.sent.clear()));
+        sleep(KEEP_ALIVE).await;
 
-        let last_sent = |line: &mut Line| line.sent.last().unwrap().0;
-        let answered_at = caller.line(last_sent) + DELAY;
-        for callee in [&first, &second] {
-            assert!((answered_at..answered_at + ACK_DELAY / 2).contains(&callee.line(last_sent)));
-        }
+        let [pings, answers] = [&caller, &callee].map(|host| host.line(|line| line.sent.clone()));
+        assert!(matches!(pings[..], [(one, _), (other, _)] if one == other), "{pings:?}");
+        let at_once = pings[0].0 + DELAY..pings[0].0 + DELAY + ACK_DELAY / 2;
+        assert!(answers.len() == 2 && answers.iter().all(|(at, _)| at_once.contains(at)));
     });
 }
 
