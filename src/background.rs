@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use crate::cli::{ApiError, Client, Context, Settings, parse};
 use crate::server::Server;
+use crate::trade::news;
 
 const LOG_FILE: &str = "node.log";
 const OLD_LOG_FILE: &str = "node.old.log";
@@ -103,10 +104,11 @@ pub fn stop(context: &Context) -> anyhow::Result<()> {
     let folder = context.folder()?;
     let _turn = is_in_use(&folder).then(|| take_turn(&folder));
     let stopped = is_running(&folder)? || context.api.is_some();
-    let mut undelivered = Vec::new();
+    let (mut undelivered, mut quotes) = (Vec::new(), Vec::new());
     if stopped {
         let client = context.client()?;
         client.get_text("/v1/status")?;
+        quotes = news::open_quotes(context);
         // Only a refusal counts, since a node may end before it has replied.
         let reply = client.post::<crate::node::Stopping>("/v1/stop", &json!({}));
         let reply = reply.map(|stopping| undelivered = stopping.undelivered);
@@ -119,7 +121,10 @@ pub fn stop(context: &Context) -> anyhow::Result<()> {
         }
         wait_until("stopped", || Ok(!is_in_use(&folder)))?;
     }
-    context.show(&json!({ "stopped": stopped, "undelivered": undelivered }), |_| match stopped {
+    news::stop_warning(&quotes).inspect(|warning| eprintln!("{warning}"));
+    let paused = Vec::from_iter(quotes.iter().map(|quote| quote.id));
+    let reply = json!({ "stopped": stopped, "undelivered": undelivered, "paused": paused });
+    context.show(&reply, |_| match stopped {
         true if !undelivered.is_empty() => format!(
             "The node has stopped, but no provider has confirmed that it has all of {}. That may not be \
              mined, listed or ended until you start the node again.",

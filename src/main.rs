@@ -97,6 +97,8 @@ enum Command {
     /// List, take and cancel offers
     #[command(subcommand)]
     Offer(trade::offer::Command),
+    /// Show the fills and deposits since you last looked
+    News(trade::news::Args),
     /// Show payments and swaps, with their depth
     History(trade::history::Args),
     /// Look up an incoming payment that is not yet mined
@@ -181,6 +183,7 @@ fn main() -> ExitCode {
         Command::Buy(args) => trade::buy::run(args, &context),
         Command::Sell(args) => trade::sell::run(args, &context),
         Command::Offer(command) => trade::offer::run(command, &context),
+        Command::News(args) => trade::news::run(&args, &context),
         Command::History(args) => trade::history::run(args, &context),
         Command::Unmined(args) => trade::unmined::run(args, &context),
         Command::Bump(amend) => amend.run("bump", &context),

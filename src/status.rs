@@ -7,7 +7,7 @@ use indicatif::HumanDuration;
 use kestrel_node::api::{Progress, StatusReply, Update};
 use kestrel_protocol::State;
 
-use crate::cli::{Context, progress_bar, uncertified_line, waiting_line};
+use crate::cli::{Context, print, progress_bar, uncertified_line, waiting_line};
 use crate::clock::offset_line;
 
 const BAR: &str = "{spinner} {msg}\n{wide_bar} {prefix}";
@@ -35,6 +35,9 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         context.client()?.get("/v1/status", &[])?
     };
     context.show(&status, describe)?;
+    if !context.json {
+        crate::trade::news::status_lines(context).iter().try_for_each(|line| print(line))?;
+    }
     if args.wait && status.condition.state != State::Synced {
         bail!("the node is not synced after {} s", timeout.as_secs());
     }

@@ -103,6 +103,9 @@ settings! {
         #[arg(long, env = "KESTREL_MONITORS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         monitors: bool,
+        /// A program to run at each fill and deposit. It gets a sentence as its argument, and JSON on standard input
+        #[arg(long, env = "KESTREL_ON_EVENT", value_name = "PROGRAM", value_parser = parse::path())]
+        on_event: PathBuf,
         /// Threads that check large blocks [default: the cores, up to 8]
         #[arg(long, env = "KESTREL_THREADS", value_name = "N")]
         threads: usize,
@@ -297,7 +300,10 @@ impl Settings {
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        [&mut self.network, &mut self.snapshot, &mut self.provider.rpc_cookie].into_iter().flatten()
+        // The system looks for a program that is given by its name alone.
+        let program = self.on_event.as_mut().filter(|it| it.file_name() != Some(it.as_os_str()));
+        let files = [&mut self.network, &mut self.snapshot, &mut self.provider.rpc_cookie];
+        files.into_iter().flatten().chain(program)
     }
 
     /// Makes relative paths start at `folder`, and `~` at the home folder, as no shell does it for a file.
@@ -348,6 +354,7 @@ impl Settings {
         config.api = Some(self.api.unwrap_or(USUAL_API));
         config.api_on_any_port = self.api.is_none();
         config.verify_release = self.verify_release.unwrap_or(false);
+        config.on_event.clone_from(&self.on_event);
         config.listen = self.listen;
         config.public_port = self.public_port;
         if let Some(addresses) = &self.provider.address {

@@ -11,6 +11,7 @@ mod ladder;
 mod limit;
 pub mod link;
 mod market;
+pub mod news;
 pub mod offer;
 mod order;
 pub mod outputs;

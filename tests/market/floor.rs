@@ -10,7 +10,7 @@ use kestrel_basechain::Order;
 use kestrel_market::api::Book;
 use kestrel_market::message::{Note, decode};
 use kestrel_market::prices;
-use kestrel_node::{Clock, Hooks, Node, SystemClock};
+use kestrel_node::{Clock, Config, Hooks, Node, SystemClock};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_store::MemoryDisk;
 use kestrel_traffic::Payment;
@@ -40,6 +40,8 @@ pub struct Trader<'a> {
     pub hearing: Arc<AtomicUsize>,
     /// How many calls it has not heard.
     pub missed: Arc<AtomicUsize>,
+    /// The setting, from its node's next start on.
+    pub on_event: Option<PathBuf>,
     laptop: Arc<Laptop>,
 }
 
@@ -193,6 +195,7 @@ impl Floor {
             node: None,
             hearing,
             missed: Arc::default(),
+            on_event: None,
             laptop: Arc::default(),
         };
         trader.start();
@@ -285,9 +288,8 @@ impl Trader<'_> {
         );
         let hooks =
             Hooks { disk: Some(disk), tap, clock: self.laptop.clone(), ..self.bench.hooks() };
-        self.bench.expect_current(
-            self.node.insert(Node::start(self.bench.config(self.name), hooks).unwrap()),
-        );
+        let config = Config { on_event: self.on_event.clone(), ..self.bench.config(self.name) };
+        self.bench.expect_current(self.node.insert(Node::start(config, hooks).unwrap()));
     }
 
     pub fn lose_power(&mut self) {

@@ -14,6 +14,7 @@ mod ladder;
 mod limits;
 mod making;
 mod migrating;
+mod news;
 mod previews;
 mod prices;
 #[path = "../programs/mod.rs"]

@@ -7,6 +7,7 @@ import { consent } from "./consent.js";
 import { journey } from "./journey.js";
 import { limitOrders } from "./limit-orders.js";
 import { making } from "./making.js";
+import { news } from "./news.js";
 import { oddReplies } from "./odd-replies.js";
 import { pausedQuotes } from "./paused-quotes.js";
 import { prices } from "./prices.js";
@@ -35,6 +36,7 @@ describe("the page", { concurrency }, () => {
   describe("places limit orders", inOrder, () => limitOrders(world, browser));
   describe("serves an outside signer", inOrder, () => watching(world, browser));
   describe("charts the price", inOrder, () => prices(world, browser));
+  describe("tells the news", inOrder, () => news(world, browser));
   describe("serves a shop", inOrder, () => shops(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

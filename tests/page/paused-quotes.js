@@ -1,9 +1,11 @@
 // Quotes of a wallet with a passphrase. Their prices are too far from the demo's for anyone to take.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { before, it } from "node:test";
+import { promisify } from "node:util";
 import { Tab } from "./browser.js";
-import { eventually } from "./world.js";
+import { BINARY, eventually } from "./world.js";
 
 const PASSPHRASE = "a long enough passphrase";
 
@@ -41,6 +43,17 @@ export function pausedQuotes(world, browser) {
     await tab.sees("not the wallet's passphrase", tab.dialog);
     const { coin, live } = await quote();
     assert.deepEqual([coin, live?.needs_resume], ["-400", true]);
+    await tab.close();
+  });
+
+  it("reminds of the bid that `kestrel stop` has warned of", async () => {
+    const { id } = await quote();
+    const stop = await promisify(execFile)(BINARY, ["stop", "--json", "--data-dir", node.folder]);
+    assert.match(stop.stderr, /^warning: this has paused your 1 bid\./);
+    assert.deepEqual(JSON.parse(stop.stdout).paused, [id]);
+    await node.start();
+    const tab = await Tab.open(await browser, node.link);
+    await tab.sees("paused, because the node has restarted.");
     await tab.close();
   });
 

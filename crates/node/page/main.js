@@ -10,6 +10,7 @@ import { book } from "./views/book.js";
 import { alarm, condition, masthead, updateNotice } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
+import { newsBanner, notify, titleBadge } from "./views/news.js";
 import { ownQuotes, resumeReminder } from "./views/own-quotes.js";
 import { price } from "./views/price.js";
 import { oldOfferReminder, orderReminder, stuckReminder } from "./views/reminders.js";
@@ -17,7 +18,7 @@ import { forgetSeed, seedReminder } from "./views/seed.js";
 import { ticket } from "./views/ticket.js";
 import { walletView } from "./views/wallet.js";
 import { welcome } from "./views/welcome.js";
-import { refresh, watch } from "./watch.js";
+import { refresh, watch, watchNews } from "./watch.js";
 import { eraseSecrets } from "./widgets.js";
 
 /** @type {Record<string, () => Child>} */
@@ -78,11 +79,14 @@ function draw() {
       orderReminder(),
       stuckReminder(),
       oldOfferReminder(),
+      newsBanner(),
       content,
     ),
   ]);
   drawDialog();
-  document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;
+  const title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;
+  document.title = titleBadge() + title;
+  notify();
 }
 
 function route() {
@@ -103,3 +107,4 @@ changes.addEventListener("change", () => keepingFocus(draw));
 addEventListener("hashchange", route);
 route();
 void watch();
+void watchNews();

@@ -101,6 +101,8 @@ export const feeds = {
   wallet: new Feed(() => "/v1/wallet"),
   /** @type {Feed<Balance>} */
   balance: new Feed(() => "/v1/wallet/balance"),
+  /** @type {Feed<News>} */
+  news: new Feed(() => "/v1/wallet/news"),
   /** @type {Feed<Outputs>} */
   outputs: new Feed(() => "/v1/wallet/outputs"),
   /** @type {Feed<Activities>} */

@@ -257,6 +257,20 @@ interface Activities {
   unknown: string | null;
   items: Activity[];
   next: number | null;
+  cursor: string;
+}
+
+interface Notice {
+  what: "received" | "bought" | "sold" | "spent" | "mined" | "undone" | "failed" | "ran_out";
+  text: string;
+  item: Activity;
+}
+
+interface News {
+  notices: Notice[];
+  more: boolean;
+  incomplete: string | null;
+  cursor: string;
 }
 
 interface BookRow {

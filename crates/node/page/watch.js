@@ -1,4 +1,4 @@
-// Keeps the state current while the page is in sight.
+// Keeps the state current while the page is in sight, and the news at all times.
 
 import { get } from "./api.js";
 import { dialogFeeds } from "./dialog.js";
@@ -8,6 +8,8 @@ import { feeds, isSynced, redraw, state } from "./state.js";
 const BEAT_S = 1;
 /** A node that is silent for this long counts as unreachable, even if its socket is open. */
 const SILENCE_MS = 4_000;
+/** How often the news is asked for, unless the history shows that there is an event. */
+const NEWS_MS = 10_000;
 
 /** @type {Record<string, import("./state.js").Feed<unknown>[]>} */
 const FEEDS_OF_VIEW = {
@@ -47,6 +49,15 @@ async function refreshPrices() {
 export async function refresh() {
   void refreshPrices();
   await Promise.all([feeds.wallet, ...inSight()].map((feed) => feed.refresh()));
+  const cursor = (feeds.recent.value ?? feeds.history.value)?.cursor;
+  if (cursor && cursor !== feeds.news.value?.cursor) await feeds.news.refresh();
+}
+
+export async function watchNews() {
+  for (;;) {
+    await feeds.news.refresh();
+    await new Promise((wake) => setTimeout(wake, NEWS_MS));
+  }
 }
 
 /** @param {Status | undefined} status */

@@ -57,6 +57,8 @@ pub struct Config {
     pub monitor_key: Option<SigningKey>,
     /// Whether a lite node takes monitors' word on how long a provider has been down.
     pub asks_monitors: bool,
+    /// A program to run for each notice of the wallet's news.
+    pub on_event: Option<PathBuf>,
 }
 
 /// A program that runs `kestrel_prover::run`, and the most memory that it may use.
@@ -137,6 +139,7 @@ impl Config {
             addresses: Vec::new(),
             monitor_key: None,
             asks_monitors: true,
+            on_event: None,
         }
     }
 }

@@ -255,6 +255,12 @@ pub(crate) const PARALLEL_OFFER_CHECKS: usize = 4;
 pub(crate) const OFFER_CHECK_WAIT: Duration = Duration::from_millis(100);
 /// How often a call to lock the wallet looks whether the swaps under way are over.
 pub const LOCK_POLL: Duration = Duration::from_millis(50);
+/// Notices in a reply.
+pub const NEWS_PAGE: usize = 50;
+/// How long the program of the setting `on_event` may take.
+pub const EVENT_PROGRAM_TIME: Duration = Duration::from_secs(60);
+/// How many events without a notice may pass before that program's place is saved. Old places expire.
+pub const UNSAVED_EVENTS: u64 = 1_000;
 /// Rows of each side in a reply, unless told and at most.
 pub const BOOK_PAGE: usize = 50;
 pub const LONGEST_BOOK_PAGE: usize = 1_000;

@@ -61,6 +61,7 @@ const FILES: &[(&str, &str)] = files![
     "views/ladder.js",
     "views/link.js",
     "views/network.js",
+    "views/news.js",
     "views/outputs.js",
     "views/own-quotes.js",
     "views/price.js",

@@ -173,6 +173,7 @@ fn seeds() -> Vec<Vec<u8>> {
         "/v1/wallet/history.csv",
         "/v1/wallet/history/1",
         "/v1/wallet/labels.jsonl",
+        "/v1/wallet/news",
     ];
     let words = kestrel_wallet::Seed::from_entropy([7; 16]).words().to_string();
     let backup = kestrel_wallet::backup::encode(&TRADERS.maker_file);

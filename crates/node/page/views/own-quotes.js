@@ -14,11 +14,17 @@ import { ladderButton } from "./ladder.js";
 import { askChange } from "./quotes.js";
 import { describeState } from "./states.js";
 
+const STOP_PAUSES =
+  "These trade only while your node runs. If it stops, they wait until you resume them.";
+
 const resuming = new Task();
 
 export function ownQuotes() {
   const quotes = feeds.quotes.value?.items ?? [];
-  return quotes.length > 0 && card("Your live quotes", ladderButton(), quotes.map(line));
+  return (
+    quotes.length > 0 &&
+    card("Your live quotes", ladderButton(), quotes.map(line), h("p.hint", {}, STOP_PAUSES))
+  );
 }
 
 /** @param {Activity} quote */

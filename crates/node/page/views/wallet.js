@@ -21,6 +21,7 @@ import {
 } from "../widgets.js";
 import { batchCard } from "./batch.js";
 import { labelsCard } from "./labels.js";
+import { notificationsCard } from "./news.js";
 import { outputsCard } from "./outputs.js";
 import { quotesCard } from "./quotes.js";
 import { extensionFields, readExtension, seedCard } from "./seed.js";
@@ -47,6 +48,7 @@ export function walletView() {
     info.watch_only ? unsignedCard() : [urgentFirst, quotesCard()],
     outputsCard(),
     batchCard(),
+    notificationsCard(),
     backup(info),
     labelsCard(),
     descriptorsCard(info),

@@ -9,6 +9,7 @@ mod events;
 mod http;
 mod keys;
 mod monitoring;
+mod news;
 mod relay;
 mod routes;
 mod search;
@@ -143,6 +144,7 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
             .with_state(purse.clone()),
     );
     setup.routes.purse = Some(purse.clone());
+    news::attach(setup, &purse);
     setup.observe(purse.clone());
     // A provider answers wallets from its full node.
     if purse.0.handle.config().provider_key.is_none() {

@@ -45,7 +45,7 @@ fn work_of(method: &Method, path: &str) -> Option<Work> {
             "GET",
             Some(
                 "" | "/balance" | "/outputs" | "/history" | "/history/{id}" | "/history.csv"
-                | "/events" | "/labels" | "/labels.jsonl" | "/orders" | "/metrics",
+                | "/events" | "/labels" | "/labels.jsonl" | "/orders" | "/metrics" | "/news",
             ),
             _,
         ) => Work::Reading,

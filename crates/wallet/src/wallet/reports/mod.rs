@@ -7,6 +7,7 @@ mod events;
 mod export;
 mod history;
 mod monitoring;
+mod news;
 mod orders;
 mod stalled;
 mod unmined;

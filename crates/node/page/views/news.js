@@ -1,0 +1,103 @@
+// Fills and deposits that the trader has yet to see: a banner, a count in the title, and the browser's notifications.
+
+import { post } from "../api.js";
+import { h } from "../dom.js";
+import { dateTime } from "../format.js";
+import { Setting } from "../setting.js";
+import { feeds, state } from "../state.js";
+import { Task } from "../task.js";
+import { badge, button, card } from "../widgets.js";
+import { inspect } from "./item.js";
+import { caption } from "./labels.js";
+import { timeOf } from "./states.js";
+
+const BANNER_LINES = 4;
+/** @type {Notice["what"][]} */
+const SETBACKS = ["spent", "undone", "failed"];
+
+/** @type {Setting<boolean>} */
+const isWanted = new Setting("notify", (it) => it === true);
+const [dismissing, allowing] = [new Task(), new Task()];
+/** The notices of the last reply. There are none before the first. @type {Set<string> | undefined} */
+let known;
+
+export function newsBanner() {
+  const news = feeds.news.value;
+  if (!news?.notices.length || state.unreachable) return null;
+  const { notices, cursor, more, incomplete } = news;
+  const dismiss = () =>
+    dismissing.run(async () => feeds.news.set(await post("/v1/wallet/news/seen", { cursor })));
+  const line = (/** @type {Notice} */ { what, text, item }) =>
+    h(
+      SETBACKS.includes(what) ? "div.notice.bad" : "div.notice.good",
+      { key: item.id },
+      h(
+        "div",
+        {},
+        button(text, () => inspect(item), { class: "link" }),
+        caption(item),
+      ),
+      h("span.hint", {}, dateTime(timeOf(item))),
+    );
+  const others = notices.length - BANNER_LINES;
+  return h(
+    "div.news",
+    {},
+    card(
+      "While you were away",
+      button("Dismiss", dismiss, { class: "small" }),
+      h("div", { role: "log" }, notices.slice(0, BANNER_LINES).map(line)),
+      others > 0 &&
+        h("a.hint", { href: "#history" }, `${more ? "Over " : ""}${others} more in the history`),
+      incomplete && h("p.hint", {}, `There may be more. ${incomplete}`),
+      dismissing.problem(),
+    ),
+  );
+}
+
+/** What goes before the page's title. */
+export function titleBadge() {
+  const { notices = [], more } = feeds.news.value ?? {};
+  return notices.length > 0 ? `(${notices.length}${more ? "+" : ""}) ` : "";
+}
+
+function isOn() {
+  return Boolean(isWanted.value) && globalThis.Notification?.permission === "granted";
+}
+
+/** Notifies of what has come since the last reply, unless the trader is looking at the page. */
+export function notify() {
+  const notices = feeds.news.value?.notices;
+  if (!notices) return;
+  const tag = (/** @type {Notice} */ { item, what }) => `${item.id} ${what}`;
+  const fresh = notices.filter((notice) => known && !known.has(tag(notice)));
+  known = new Set(notices.map(tag));
+  if (fresh.length === 0 || !isOn() || document.hasFocus()) return;
+  const body = fresh[0].text + (fresh.length > 1 ? ` And ${fresh.length - 1} more.` : "");
+  // With a tag, several tabs give one notification.
+  new Notification("Kestrel", { body, tag: tag(fresh[0]) }).onclick = () => focus();
+}
+
+export function notificationsCard() {
+  const turnOn = async () => {
+    if ((await globalThis.Notification?.requestPermission()) !== "granted") {
+      throw new Error(
+        "This browser does not allow the page to notify you. Its settings for this site can change that.",
+      );
+    }
+    isWanted.set(true);
+  };
+  return card(
+    "Notifications",
+    isOn() ? badge("good", "On") : badge("plain", "Off"),
+    h(
+      "p",
+      {},
+      "While this page is open in the background, your browser can tell you of each fill and deposit. Whoever sees your screen sees their amounts.",
+    ),
+    allowing.problem(),
+    isOn()
+      ? button("Stop notifying me", () => isWanted.set(undefined), { key: "switch" })
+      : button("Notify me", () => allowing.run(turnOn), { key: "switch" }),
+  );
+}

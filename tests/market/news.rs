@@ -1,0 +1,123 @@
+//! Being told: `kestrel news`, the program that is run at each notice, and the warnings of paused quotes.
+
+use kestrel_basechain::Order;
+use kestrel_traffic::Payment;
+use kestrel_wallet::api::{Activity, Addresses, Happening, News};
+use serde_json::{Value, json};
+
+use crate::bench::{LOAD, eventually};
+use crate::floor::{Floor, Trader};
+
+/// Oldest first.
+fn told(trader: &Trader) -> Vec<String> {
+    trader.holdings();
+    let news: News = trader.run("news");
+    let clause = |text: &str| text.split(" (item").next().unwrap().to_owned();
+    news.notices.iter().rev().map(|notice| clause(&notice.text)).collect()
+}
+
+fn deposit(floor: &Floor, to: Addresses) {
+    let payment = Payment { script: to.coin_script, sats: 70_000, tokens: 0 };
+    floor.bench.base.client().faucet(&[payment]).unwrap();
+    floor.mine(1);
+}
+
+#[test]
+fn the_news_has_what_others_did_while_the_node_was_off_once_and_not_the_owners_own_orders() {
+    let floor = Floor::new();
+    let [mut seller, buyer] = floor.traders(["seller", "buyer"]);
+    assert_eq!([told(&seller).len(), told(&buyer).len()], [1, 1]);
+    let offer = seller.run::<Activity>("sell 100 --for 0.02 --yes").offer.unwrap().text.unwrap();
+    floor.mine(1);
+    let to = seller.run("receive");
+    assert_eq!(told(&seller), [""; 0]);
+    seller.stop();
+
+    buyer.holdings();
+    buyer.run::<Activity>(&format!("offer take {offer} --yes"));
+    floor.mine(1);
+    deposit(&floor, to);
+    seller.start();
+    seller.holdings();
+    assert!(seller.text("status").unwrap().contains(" and 1 more; see `kestrel news`"));
+    assert!(seller.text("news --keep").unwrap().contains("Sold 100 KST for 0.02 coin (item 2"));
+    let mut news = told(&seller);
+    news.sort();
+    assert_eq!(news, ["Received 0.0007 coin", "Sold 100 KST for 0.02 coin"]);
+    assert_eq!(told(&buyer), [""; 0]);
+
+    floor.bench.mine(Order { replace: 1, mempool: false, ..Order::extend(2, LOAD) });
+    let undone = "A reorganisation has undone the deposit of 0.0007 coin, which may be mined again";
+    assert_eq!(told(&seller), [undone]);
+    floor.bench.mine(Order::extend(8, LOAD));
+    assert_eq!(told(&seller), ["Received 0.0007 coin"]);
+    seller.lose_power();
+    seller.start();
+    assert_eq!(told(&seller), [""; 0]);
+    let refusal: Value =
+        seller.post("/v1/wallet/news/seen", json!({ "cursor": "1-0000000000000000" }));
+    assert_eq!(refusal["code"], "events_expired");
+}
+
+#[test]
+fn a_fill_of_a_quote_is_news_and_status_warns_of_the_quotes_that_a_restart_has_paused() {
+    let floor = Floor::new();
+    let [mut maker, taker] = floor.traders(["maker", "taker"]);
+    told(&maker);
+    maker.run::<Activity>("buy 100 --each 0.0001 --live --fee-budget 0 --yes");
+    taker.expect_book(&[], &[(100, 1_000_000)]);
+    taker.run::<Value>("sell 40 --now --each 0.0001 --yes");
+    floor.mine(1);
+    assert_eq!(told(&maker), ["Bought 40 KST for 0.004 coin"]);
+    assert!(!maker.text("status").unwrap().contains("warning"));
+    maker.stop();
+    maker.start();
+    let status = maker.text("status").unwrap();
+    assert!(status.contains("warning: a restart has paused your 1 bid;"), "{status}");
+    maker.holdings();
+    maker.run::<Value>("offer resume");
+    assert!(!maker.text("status").unwrap().contains("warning"));
+}
+
+#[cfg(unix)]
+#[test]
+fn a_program_gets_each_notice_once_with_its_label_as_text_even_if_it_fails() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let floor = Floor::new();
+    let [mut shop] = floor.traders(["shop"]);
+    let (program, log) = (shop.folder().join("on event"), shop.folder().join("on event.log"));
+    std::fs::write(&program, "#!/bin/sh\necho \"$# $1\" >>\"$0.log\"\ncat >>\"$0.log\"\nexit 3\n")
+        .unwrap();
+    std::fs::set_permissions(&program, std::fs::Permissions::from_mode(0o700)).unwrap();
+    shop.on_event = Some(program);
+    let label = "$(echo run) \"; `echo run`";
+    let address =
+        |shop: &Trader| shop.post("/v1/wallet/receive", json!({ "fresh": true, "label": label }));
+    let [first, second] = [(); 2].map(|()| address(&shop));
+    let saved_place = |shop: &Trader| kestrel_store::Disk::map(&shop.disk, "news-told.cursor").ok();
+    let await_new_place = |shop: &Trader, last| {
+        eventually(|| {
+            saved_place(shop).filter(|it| Some(it) != Option::as_ref(&last)).ok_or("unsaved".into())
+        })
+    };
+    shop.stop();
+    shop.start();
+    let place = await_new_place(&shop, None);
+    deposit(&floor, first);
+    let place = await_new_place(&shop, Some(place));
+    shop.stop();
+    deposit(&floor, second);
+    shop.start();
+    await_new_place(&shop, Some(place));
+
+    let log = std::fs::read_to_string(log).unwrap();
+    let lines = Vec::from_iter(log.lines());
+    assert_eq!(lines.len(), 4, "{log}");
+    for (id, [argument, json]) in (2..).zip(lines.as_chunks().0) {
+        let notice: kestrel_wallet::api::Notice = serde_json::from_str(json).unwrap();
+        assert_eq!((notice.what, notice.item.id), (Happening::Received, id));
+        assert_eq!(*argument, format!("1 {}", notice.text));
+        assert_eq!(notice.item.received[0].label.as_deref(), Some(label));
+    }
+}
