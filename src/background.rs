@@ -115,7 +115,7 @@ pub fn stop(context: &Context) -> anyhow::Result<()> {
         if let Some(refusal) = reply.err().and_then(|error| error.downcast::<ApiError>().ok()) {
             ensure!(
                 !refusal.has_code("not_found"),
-                "this is a provider, a monitor or an older node; stop it with Ctrl-C or its service manager"
+                "this is a provider, a monitor, an older node or a node of `kestrel demo`, which stops with the demo; use Ctrl-C where it runs, or its service manager"
             );
             bail!(refusal);
         }

@@ -63,7 +63,7 @@ fn describe(deal: &Deal, preview: &Traded) -> String {
             (_, 1) => "one standing lot".into(),
             _ => format!("{lots} standing lots"),
         };
-        let until = ends.map_or("you cancel it".into(), utc);
+        let until = ends.map_or("you cancel it".into(), |end| utc(end) + " if you order it now");
         format!("{}, as {form}, until {until}", both(tokens, Some(price)))
     };
     let (rest, nothing) = (preview.rest.filter(|rest| rest.tokens > Units(0)), || "nothing".into());

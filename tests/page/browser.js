@@ -308,6 +308,10 @@ export class Tab {
         ),
         [],
       );
+      const ids = await page.evaluate(() =>
+        [...document.querySelectorAll("[id]")].map((it) => it.id),
+      );
+      assert.deepEqual(ids, [...new Set(ids)]);
       const width = await page.evaluate(() => document.documentElement.scrollWidth);
       assert.equal(width, viewport.width, `${look} scrolls sideways`);
     }

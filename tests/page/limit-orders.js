@@ -41,13 +41,16 @@ export function limitOrders(world, browser) {
     await tab.review("limit-form");
     await tab.press("Preview");
     await tab.sees("80 KST for 0.16 coin, as 4 standing lots", tab.dialog);
+    await tab.sees("24 h from when you confirm", tab.dialog);
     await tab.review("limit-preview");
     await tab.confirm("Order placed");
     const { id } = await newestOrder();
     const lots = async () => (await items()).filter((item) => item.part_of === id);
     assert.equal((await lots()).filter(({ offer }) => offer?.ends).length, 4);
 
-    await tab.press(`Limit order to sell #${id}`);
+    await tab.sees("Selling 80 KST at 0.00200000 each", tab.region("Your open orders"));
+    await tab.press(`View open order ${id}`);
+    await tab.titled(`Limit order to sell #${id}`);
     assert.equal(await tab.page.getByText(/^Sell #/).count(), 0);
     await tab.review("limit-item");
     await tab.press("Cancel", tab.dialog);

@@ -61,6 +61,22 @@ export function oddReplies(world, browser) {
     await tab.sees("Not certain", tab.region("Balance"));
   });
 
+  it("shows every output on request, and keeps a txid within a phone's width", async () => {
+    await alter("/v1/wallet/outputs", ({ outputs: [first] }) => ({
+      outputs: Array.from({ length: 40 }, (_, at) => ({
+        ...first,
+        tokens: "5",
+        outpoint: `${at}`,
+      })),
+      incomplete: `It lacks ${"ab".repeat(32)}.`,
+    }));
+    await tab.visit("Wallet");
+    await tab.sees("the largest 15");
+    await tab.review("outputs");
+    await tab.press("Show more outputs");
+    await tab.region("Outputs").getByRole("row").nth(40).waitFor();
+  });
+
   it("marks a balance whose block is not certified", async () => {
     for (const [certified, advice] of [
       [block(7), "that came after"],

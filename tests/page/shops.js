@@ -59,8 +59,17 @@ export function shops(world, browser) {
       "Your own label (optional)": LABEL,
     });
     await tab.press("Make a link");
+    const code = tab.page.getByRole("img", { name: "QR code" });
+    await code.waitFor();
+    // A second click or Enter finds nothing to submit, and a change takes the link away.
+    assert.equal(await tab.button("Make a link").count(), 0);
+    await tab.box("Your own label (optional)").press("Enter");
+    await tab.fill({ "Amount to ask for (optional)": "7" });
+    await code.waitFor({ state: "detached" });
+    assert.equal((await node.call("/v1/wallet/labels")).labels.length, 1);
+    await tab.press("Make a link");
     await tab.page.emulateMedia({ colorScheme: "dark" });
-    const link = (await scan(tab.page.getByRole("img", { name: "QR code" }))) ?? "";
+    const link = (await scan(code)) ?? "";
     assert.match(link, /^kestrel:kst1\w+\?amount=7&message=%3Ci%3EOrder/);
     await tab.review("payment-link");
 
@@ -90,7 +99,7 @@ export function shops(world, browser) {
     await tab.sees("The label is removed.");
     const file = { name: "labels.jsonl", mimeType: "text/plain", buffer };
     await tab.page.getByLabel("Import a BIP329 file").setInputFiles(file);
-    await tab.sees("Imported: 2.");
+    await tab.sees("Imported: 3.");
 
     await tab.fill({
       Payees: `address\tamount\n${received[0].address}\t2\n${received[0].address}\t3`,

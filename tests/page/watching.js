@@ -33,6 +33,8 @@ export function watching(world, browser) {
     await tab.sees("Nothing is placed yet", tab.dialog);
     await tab.press("Close");
     await tab.visit("Wallet");
+    await tab.sees(own, tab.region("Unsigned orders"));
+    await tab.review("unsigned-list");
     await tab.press("Open unsigned order 1");
     const psbt = await tab.download("Download PSBT");
     await tab.fill({ "Or paste what the signer gave": psbt });

@@ -2,8 +2,8 @@
 
 import { post, Refusal } from "./api.js";
 import { h } from "./dom.js";
-import { amount, count, dateTime } from "./format.js";
-import { crossing, feeRate, UNDER_WAY, walletOrder } from "./orders.js";
+import { amount, count } from "./format.js";
+import { crossing, feeRate, lifetime, UNDER_WAY, walletOrder } from "./orders.js";
 import { leftOut, limitReceipt } from "./receipts.js";
 import { priceTerm, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
@@ -35,7 +35,7 @@ export function limitOrder(side, order) {
         priceTerm(plan),
         ["At once", plan.tokens === "0" ? "nothing" : exchange(plan)],
         ["Left in the book", rest.tokens === "0" ? "nothing" : `${exchange(rest)}, as ${form}`],
-        ["Until", rest.ends === null ? "you cancel it" : dateTime(rest.ends)],
+        ["Lasts", lifetime(order.rest.seconds)],
         ["Network fee", `about ${amount(BigInt(plan.fee) + BigInt(rest.fee), "coin")}`],
         ["More, if it runs out unsold", rest.ending_fee !== "0" && amount(rest.ending_fee, "coin")],
         ["Fee at most", amount(plan.max_fee, "coin")],

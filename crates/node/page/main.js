@@ -11,6 +11,7 @@ import { alarm, condition, masthead, updateNotice } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
 import { newsBanner, notify, titleBadge } from "./views/news.js";
+import { openOrders } from "./views/open-orders.js";
 import { ownQuotes, resumeReminder } from "./views/own-quotes.js";
 import { price } from "./views/price.js";
 import { oldOfferReminder, orderReminder, stuckReminder } from "./views/reminders.js";
@@ -28,7 +29,7 @@ const VIEWS = {
       "div.desk",
       {},
       h("div.stack", {}, balance(), ticket()),
-      h("div.stack", {}, price(), book(), ownQuotes(), recentHistory()),
+      h("div.stack", {}, price(), book(), openOrders(), ownQuotes(), recentHistory()),
     ),
   history: fullHistory,
   network,
@@ -97,8 +98,9 @@ function route() {
   closeDialog();
   forgetSeed();
   // Only the view in sight is kept current, so what the others last showed is out of date.
-  const { recent, book, providers, outputs, unsigned } = feeds;
-  for (const feed of [recent, feeds.history, book, providers, outputs, unsigned]) feed.clear();
+  const { recent, open, book, providers, outputs, unsigned } = feeds;
+  for (const feed of [recent, open, feeds.history, book, providers, outputs, unsigned])
+    feed.clear();
   redraw();
   void refresh();
 }

@@ -291,6 +291,14 @@ export function crossing({ crosses }) {
   return crosses ? { allow_crossing: true } : {};
 }
 
+/**
+ * An order's time begins when it is signed, so a preview can't name its end.
+ * @param {number} [seconds]
+ */
+export function lifetime(seconds) {
+  return seconds ? `${duration(seconds)} from when you confirm` : "until you cancel it";
+}
+
 /** @param {number} rate */
 export function feeRate(rate) {
   return `${rate} units a virtual byte`;

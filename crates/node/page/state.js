@@ -5,6 +5,8 @@ import { get, Refusal } from "./api.js";
 const BOOK_ROWS = 8;
 const HISTORY_ROWS = 25;
 const RECENT_ROWS = 6;
+/** Open orders are picked from so many items that are not yet final. */
+const OPEN_ITEMS = 100;
 
 /** The candles of each of the chart's ranges. @type {Record<string, string>} */
 export const RANGES = {
@@ -107,6 +109,8 @@ export const feeds = {
   outputs: new Feed(() => "/v1/wallet/outputs"),
   /** @type {Feed<Activities>} */
   recent: new Feed(() => `/v1/wallet/history?by_trade=true&fold=true&limit=${RECENT_ROWS}`),
+  /** @type {Feed<Activities>} */
+  open: new Feed(() => `/v1/wallet/history?open=true&fold=true&limit=${OPEN_ITEMS}`),
   /** @type {Feed<Activities>} */
   history: new Feed(
     () => {

@@ -13,7 +13,7 @@ const NEWS_MS = 10_000;
 
 /** @type {Record<string, import("./state.js").Feed<unknown>[]>} */
 const FEEDS_OF_VIEW = {
-  trade: [feeds.recent, feeds.book],
+  trade: [feeds.recent, feeds.open, feeds.book],
   history: [feeds.history],
   network: [feeds.providers],
   wallet: [feeds.recent, feeds.outputs, feeds.unsigned],

@@ -27,7 +27,14 @@ export function form(key, task, submit, ...children) {
     });
   };
   const oninput = () => task.dismiss();
-  return h("form.stack", { key, onsubmit, oninput, "aria-busy": task.busy }, children);
+  const element = h("form.stack", { key, onsubmit, oninput, "aria-busy": task.busy }, children);
+  // A dialog's form and one behind it may have fields of the same name.
+  for (const name of ["id", "for"]) {
+    for (const part of element.querySelectorAll(`[${name}^="field-"]`)) {
+      part.setAttribute(name, `${key}-${part.getAttribute(name)}`);
+    }
+  }
+  return element;
 }
 
 /**

@@ -62,6 +62,7 @@ const FILES: &[(&str, &str)] = files![
     "views/link.js",
     "views/network.js",
     "views/news.js",
+    "views/open-orders.js",
     "views/outputs.js",
     "views/own-quotes.js",
     "views/price.js",

@@ -2,8 +2,9 @@
 
 import { post, readAmount } from "../api.js";
 import { h, svg } from "../dom.js";
+import { redraw } from "../state.js";
 import { Task } from "../task.js";
-import { choice, copyable, field, form, note, submitButton } from "../widgets.js";
+import { button, choice, copyable, field, form, note, submitButton } from "../widgets.js";
 import { resumeForm } from "./resume.js";
 
 const task = new Task();
@@ -38,7 +39,7 @@ export function claims({ label, message }) {
 /** @param {string} wallet */
 export function requestForm(wallet) {
   const make = async (/** @type {Record<string, string>} */ values) => {
-    byWallet.delete(wallet);
+    if (byWallet.has(wallet)) return;
     const only = /** @type {Asset} */ (values.asset);
     const amount = values.asked.trim() ? await readAmount(values.asked, only) : undefined;
     if (amount === "0") throw new Error("The amount must be above zero.");
@@ -54,9 +55,11 @@ export function requestForm(wallet) {
     byWallet.set(wallet, await linkTo(fresh));
   };
   const made = byWallet.get(wallet);
+  // A link stands only beside the values that it was made from. While it does, the form makes no other.
+  const forget = () => byWallet.delete(wallet) && redraw();
   return h(
     "details",
-    { key: "request" },
+    { key: "request", oninput: forget },
     h("summary", {}, "Ask for a payment with a link or a QR code"),
     form(
       "request",
@@ -67,10 +70,11 @@ export function requestForm(wallet) {
       field("Message to the payer (optional)", "message", { required: false }),
       field("Your own label (optional)", "payer", { required: false }),
       task.problem(),
-      submitButton("Make a link", task),
+      !made && submitButton("Make a link", task),
       made && [
         made.qr ? qrCode(made.qr) : note("This link is too long for a QR code."),
         copyable("payment link", made.link),
+        button("Ask for another payment", forget),
       ],
     ),
     resumeForm("resume-link", task),

@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { alignedCoin, count, decimal } from "../format.js";
 import { walletOrder } from "../orders.js";
 import { review, reviewFromButton } from "../review.js";
-import { canTrade, feeds, isSynced } from "../state.js";
+import { canTrade, feeds, isSynced, redraw } from "../state.js";
 import { Task } from "../task.js";
 import { button, card, field, form, segments, submitButton, table, unknown } from "../widgets.js";
 import { labelled } from "./labels.js";
@@ -23,7 +23,14 @@ const STATES = {
 
 /** @type {keyof typeof ASSETS} */
 let asset = "tokens";
+/** How many of the largest outputs are shown. */
+let rows = ROWS;
 const splitting = new Task();
+
+function showMore() {
+  rows *= 4;
+  redraw();
+}
 
 export function outputsCard() {
   const all = isSynced() ? feeds.outputs.value?.outputs : undefined;
@@ -48,21 +55,22 @@ export function outputsCard() {
     );
   return card(
     "Outputs",
-    segments("Asset", ASSETS, asset, (value) => (asset = value)),
+    segments("Asset", ASSETS, asset, (value) => ([asset, rows] = [value, ROWS])),
     outputs.length > 0 &&
       h(
         "div.outputs",
         {},
-        table("Outputs", [">KST", ">Base coin", "State"], outputs.slice(0, ROWS).map(line)),
+        table("Outputs", [">KST", ">Base coin", "State"], outputs.slice(0, rows).map(line)),
       ),
     h(
       "p.hint",
       {},
       count(outputs.length, "output"),
-      outputs.length > ROWS && `, of which these are the largest ${ROWS}`,
+      outputs.length > rows && `, of which these are the largest ${rows}`,
       ".",
       incomplete && ` This list may be wrong. ${incomplete}`,
     ),
+    outputs.length > rows && button("Show more outputs", showMore, { key: "more" }),
     form(
       "split",
       splitting,

@@ -37,7 +37,7 @@ function line(quote) {
     "aria-label": `${name} quote ${quote.id}`,
   });
   return h(
-    "div.actions",
+    "div.listing",
     { key: `quote-${quote.id}` },
     h("span", {}, `${quote.kind === "buy" ? "Buying" : "Selling"} ${terms}`),
     badge(tone, label),

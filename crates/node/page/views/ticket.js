@@ -4,7 +4,7 @@ import { readAmount } from "../api.js";
 import { h } from "../dom.js";
 import { amount, ASSET_NAMES } from "../format.js";
 import { limitOrder } from "../limit-orders.js";
-import { anyRowOrder, liveQuote, marketOrder, walletOrder } from "../orders.js";
+import { anyRowOrder, lifetime, liveQuote, marketOrder, walletOrder } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, confirmedBalance, isWatchOnly, redraw } from "../state.js";
 import { Task } from "../task.js";
@@ -194,12 +194,15 @@ const STANDING = {
     choice("Lasts", "lifetime", OFFER_LIFETIMES),
     feeField(),
   ],
-  read: async (values) =>
-    walletOrder("Make a standing offer", "/v1/wallet/sell", {
-      ...(await readLot(values)),
-      seconds: Number(values.lifetime) || undefined,
-      fee_rate: await readFeeRate(values),
-    }),
+  read: async (values) => {
+    const seconds = Number(values.lifetime) || undefined;
+    const body = { ...(await readLot(values)), seconds, fee_rate: await readFeeRate(values) };
+    const order = walletOrder("Make a standing offer", "/v1/wallet/sell", body);
+    return async () => {
+      const plan = await order();
+      return { ...plan, terms: [...plan.terms, ["Lasts", lifetime(seconds)]] };
+    };
+  },
 };
 
 /** @type {Method} */

@@ -95,11 +95,7 @@ export function showUnsigned(order) {
       "signed",
       task,
       submit,
-      facts([
-        ...legs(order),
-        ["To", order.to && h("code", {}, order.to)],
-        ["Network fee", amount(order.fee, "coin")],
-      ]),
+      terms(order),
       h("div.stack", {}, standing()),
       field("Signed files", "files", { type: "file", multiple: true, required: false }),
       field("Or paste what the signer gave", "signed", {
@@ -119,6 +115,15 @@ export function showUnsigned(order) {
       submitButton("Place the order", task, canTrade()),
     );
   show();
+}
+
+/** @param {UnsignedOrder} order */
+function terms(order) {
+  return facts([
+    ...legs(order),
+    ["To", order.to && h("code", {}, order.to)],
+    ["Network fee", amount(order.fee, "coin")],
+  ]);
 }
 
 /**
@@ -144,14 +149,17 @@ export function unsignedCard() {
     const action = (/** @type {string} */ verb, /** @type {() => unknown} */ act) =>
       button(verb, act, { class: "small", "aria-label": `${verb} unsigned order ${unsigned}` });
     return h(
-      "p",
+      "div.item",
       { key: unsigned },
-      `${unsigned}: ${title} `,
-      stale && badge("warn", "Stale"),
-      " ",
-      action("Open", () => showUnsigned(order)),
-      " ",
-      action("Discard", discard),
+      h(
+        "div.listing",
+        {},
+        h("strong", {}, `${unsigned}: ${title}`),
+        stale && badge("warn", "Stale"),
+        action("Open", () => showUnsigned(order)),
+        action("Discard", discard),
+      ),
+      terms(order),
     );
   };
   return card(

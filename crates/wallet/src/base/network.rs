@@ -16,6 +16,7 @@ use crate::base::{
 };
 
 const MWEB_PREFIXES: [&str; 2] = ["ltcmweb1", "tmweb1"];
+const NOT_BARE: &str = "give the address alone, without the words or marks around it";
 const UNGUARDED: &str = "anyone could spend what is sent to this kind of address";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +121,19 @@ impl Network {
 
     /// Reads an address as it was typed or pasted.
     pub fn destination(&self, text: &str) -> Result<Destination> {
+        self.bare_destination(text).map_err(|cause| match self.holds_address(text) {
+            true if !text.contains(':') => Error::BadAddress(NOT_BARE.into()),
+            _ => cause,
+        })
+    }
+
+    /// Whether any word of the text is an address.
+    pub(crate) fn holds_address(&self, text: &str) -> bool {
+        let mut words = text.split(|c: char| !c.is_ascii_alphanumeric());
+        words.any(|word| self.bare_destination(word).is_ok())
+    }
+
+    fn bare_destination(&self, text: &str) -> Result<Destination> {
         let bad = |cause: &dyn ToString| Err(Error::BadAddress(cause.to_string()));
         match text.parse::<Address>() {
             Ok(Address(owner)) if !needs_signature(owner.script()) => return bad(&UNGUARDED),

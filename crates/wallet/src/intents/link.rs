@@ -33,7 +33,7 @@ impl Network {
         };
         if scheme.as_ref().is_some_and(|scheme| scheme != own_scheme) {
             return Err(bad_link(&format!(
-                "must start {own_scheme}: to pay a {} address",
+                "must start {own_scheme}: to pay a {} address; if this is no link, give the address alone",
                 kind.name()
             )));
         }

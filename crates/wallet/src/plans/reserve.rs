@@ -86,15 +86,16 @@ impl Purse<'_> {
             1 => format!("The offer holds {reserve}"),
             _ => format!("Together the {count} offers hold {reserve}"),
         };
-        match ends.map(utc) {
+        match ends {
             None => format!(
                 "An offer's signature never expires. It is listed for all, and anyone can take it at \
                  this price until you cancel it, which takes a transaction and a fee. {holds} for that \
                  fee, and what is not used comes back to you when it ends."
             ),
-            Some(end) => format!(
-                "An offer is listed for all. It is cancelled at {end}, or by providers about 7 blocks \
-                 later if your node is off or has no keys, and anyone can take it at this price until that is mined. {holds}, \
+            Some(_) => format!(
+                "An offer is listed for all. It is cancelled when its time is up, counted from when you \
+                 order it, or by providers about 7 blocks later if your node is off or has no keys. Anyone \
+                 can take it at this price until that is mined. {holds}, \
                  nearly all of which pays for that cancellation. A sale returns it."
             ),
         }

@@ -478,3 +478,21 @@ fn base_coin_past_the_searched_block_counts_as_pending() {
     let coin = trader.balance(&world).coin;
     assert_eq!((coin.block, coin.total, coin.pending), (before.block, before.total, Units(7_000)));
 }
+
+#[test]
+fn an_address_among_other_text_is_not_called_mistyped() {
+    let (world, _, mut payee) = market();
+    let to = payee.wallet.receive(false);
+    for to in [to.token_address, to.coin_address] {
+        let cause = |text: String| {
+            let request = kestrel_wallet::api::LinkRequest { to: text, ..Default::default() };
+            world.network.payment_link(&request).unwrap_err().to_string()
+        };
+        for text in [format!("Address: {to}"), format!("{to}."), format!("pay {to}")] {
+            assert!(cause(text.clone()).contains("the address alone"), "{text}");
+        }
+        assert!(cause(format!("{}.", &to[..to.len() - 1])).contains("mistyped"));
+        let refusal = world.network.read_payees(&format!("name,address,amount\nAnn,{to},5"));
+        assert!(refusal.unwrap_err().to_string().contains("must begin with its address"));
+    }
+}

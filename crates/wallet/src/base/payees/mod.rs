@@ -35,6 +35,12 @@ impl Network {
             let cause = "it has no whole address; if it is a title, remove it or its digits";
             return Err(on_line(first_number, Error::BadRequest(cause.into())));
         }
+        let lead = first.trim_matches(SEPARATORS).split(SEPARATORS).next().unwrap_or_default();
+        if !self.holds_address(lead) && self.holds_address(first) {
+            let cause =
+                "each line must begin with its address, so move any names to a later column";
+            return Err(on_line(first_number, Error::BadRequest(cause.into())));
+        }
         let indent = first.chars().take_while(|c| SEPARATORS.contains(c)).filter(|&c| c != ' ');
         let rest = first.trim_matches(SEPARATORS).trim_start_matches(|c| !SEPARATORS.contains(&c));
         let is_spaced = !rest.trim_start_matches(' ').starts_with(SEPARATORS);
