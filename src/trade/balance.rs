@@ -87,8 +87,13 @@ fn describe(balance: &Balance) -> String {
     let waiting = waiting_line(&balance.waiting_for);
     let unheard = match coin.unheard_providers {
         1.. if coin.total.is_some() => format!(
-            "\nThis total is unsure. The wallet could not search that far with {} of the providers, and the others may be hiding a payment or a spend.",
-            coin.unheard_providers
+            "\nThis total is unsure. The wallet could not search that far with {} of the providers{}, and the others may be hiding a payment or a spend.",
+            coin.unheard_providers,
+            if balance.unheard.is_empty() {
+                String::new()
+            } else {
+                format!(" ({})", balance.unheard.join(", "))
+            },
         ),
         _ => String::new(),
     };

@@ -55,8 +55,11 @@ fn order_figures(order: &LimitOrder, tokens: Units, price: Option<Units>) -> [Op
 const CANCELLATION_REFUSED: &str = ", but providers refuse the cancellation, so it may go through";
 
 fn order_state(item: &Activity, order: &LimitOrder) -> String {
-    let state =
-        if item.state == State::Negotiating { "open".into() } else { item.state.to_string() };
+    let state = match item.state {
+        State::Negotiating => "open".into(),
+        State::Cancelled if item.ran_out => "ran out".into(),
+        state => state.to_string(),
+    };
     let traded = match (order.traded, order.price) {
         (Units(0), _) => "nothing traded".into(),
         (tokens, None) => format!("{} traded", tokens.named(Asset::TOKEN)),

@@ -48,6 +48,9 @@ export function limitOrders(world, browser) {
     const lots = async () => (await items()).filter((item) => item.part_of === id);
     assert.equal((await lots()).filter(({ offer }) => offer?.ends).length, 4);
 
+    const cancelLot = `/v1/wallet/history/${(await lots())[0].id}/cancel`;
+    const { warnings } = await eventually(() => node.call(cancelLot, { dry_run: true }));
+    assert.match(warnings.join(), /its other lots stay on sale/);
     await tab.sees("Selling 80 KST at 0.00200000 each", tab.region("Your open orders"));
     await tab.press(`View open order ${id}`);
     await tab.titled(`Limit order to sell #${id}`);
@@ -68,7 +71,14 @@ export function limitOrders(world, browser) {
     await tab.press(`Limit order to buy #${(await newestOrder()).id}`);
     await tab.press("Cancel", tab.dialog);
     await tab.confirm("Order ended", "Cancel the order");
-    assert.equal((await newestOrder()).state, "cancelled");
+    const { state, ran_out: ranOut } = await newestOrder();
+    assert.deepEqual([state, ranOut], ["cancelled", false]);
+  });
+
+  it("calls a bid that has reached its end run out, and not cancelled", async () => {
+    const wish = { tokens: "20", limit: "600", rest: { kind: "live", seconds: 5 } };
+    const { id } = (await node.place("/v1/market/buy", wish)).order;
+    await tab.sees("Ran out", tab.page.getByRole("row", { name: `Limit order to buy #${id}` }));
   });
 
   it("asks for the passphrase if a free cancellation needs it, and unlocks for that alone", async () => {

@@ -56,8 +56,11 @@ export function oddReplies(world, browser) {
   });
 
   it("calls the total of base coin unsure while providers are unheard", async () => {
-    await alter("/v1/wallet/balance", ({ coin }) => ({ coin: { ...coin, unheard_providers: 9 } }));
-    await tab.sees("with 9 of the providers", tab.region("Balance"));
+    await alter("/v1/wallet/balance", ({ coin }) => ({
+      coin: { ...coin, unheard_providers: 9 },
+      unheard: [MARKUP],
+    }));
+    await tab.sees(`with 9 of the providers (${MARKUP})`, tab.region("Balance"));
     await tab.sees("Not certain", tab.region("Balance"));
   });
 

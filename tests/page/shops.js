@@ -81,12 +81,18 @@ export function shops(world, browser) {
     const [{ id, received }] = (await node.call("/v1/wallet/history")).items;
     assert.deepEqual([received[0].tokens, received[0].label], ["7", LABEL]);
 
+    await tab.fill({ To: link });
+    await tab.preview();
+    await tab.sees(`Item ${id} has already paid`, tab.dialog);
+    await tab.press("Close");
+
     await tab.visit("History");
-    await tab.sees(LABEL, tab.region("History"));
+    await tab.sees("The link said: <i>Order</i> 9", tab.region("History"));
     await tab.press(new RegExp(`#${id}$`));
     await tab.sees(received[0].address, tab.dialog);
+    await tab.sees(LABEL, tab.dialog);
     await tab.dialog.getByText("Edit the label").press("Enter");
-    await tab.box("Label of this item").focus();
+    await tab.box("Label of this item").selectText();
     await tab.enter("shipped");
     await tab.sees("shipped", tab.dialog);
     await tab.review("labelled-item");

@@ -32,6 +32,10 @@ export function watching(world, browser) {
     await tab.press("Confirm and get the PSBT");
     await tab.sees("Nothing is placed yet", tab.dialog);
     await tab.press("Close");
+    await tab.fill({ To: own, Amount: "0.0002" });
+    await tab.press("Preview");
+    await tab.sees("a coin that unsigned order 1 spends too", tab.dialog);
+    await tab.press("Close");
     await tab.visit("Wallet");
     await tab.sees(own, tab.region("Unsigned orders"));
     await tab.review("unsigned-list");

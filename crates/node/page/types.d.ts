@@ -109,6 +109,7 @@ interface Balance {
   counted_from: number;
   not_counted: string | null;
   waiting_for?: string[];
+  unheard?: string[];
 }
 
 interface Addresses {
@@ -261,7 +262,8 @@ interface Activities {
 }
 
 interface Notice {
-  what: "received" | "bought" | "sold" | "spent" | "mined" | "undone" | "failed" | "ran_out";
+  what:
+    "received" | "bought" | "sold" | "spent" | "mined" | "undone" | "failed" | "stuck" | "ran_out";
   text: string;
   item: Activity;
 }

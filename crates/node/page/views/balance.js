@@ -31,6 +31,7 @@ export function balance() {
     );
   }
   const { tokens, coin } = held;
+  const names = held.unheard ? ` (${held.unheard.join(", ")})` : "";
   const isUnsure = coin.total !== null && coin.unheard_providers > 0;
   return card(
     "Balance",
@@ -49,7 +50,7 @@ export function balance() {
       h(
         "p.hint",
         {},
-        `The total of base coin is unsure. The wallet could not search that far with ${coin.unheard_providers} of the providers, and the others may be hiding a payment or a spend.`,
+        `The total of base coin is unsure. The wallet could not search that far with ${coin.unheard_providers} of the providers${names}, and the others may be hiding a payment or a spend.`,
       ),
     held.not_counted && h("p.hint", {}, held.not_counted),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),

@@ -13,7 +13,7 @@ import { timeOf } from "./states.js";
 
 const BANNER_LINES = 4;
 /** @type {Notice["what"][]} */
-const SETBACKS = ["spent", "undone", "failed"];
+const SETBACKS = ["spent", "undone", "failed", "stuck"];
 
 /** @type {Setting<boolean>} */
 const isWanted = new Setting("notify", (it) => it === true);

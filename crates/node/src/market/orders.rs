@@ -9,7 +9,8 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use kestrel_market::Clearance;
 use kestrel_wallet::api::{
-    Merge, Options, Outcome, Payee, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
+    LinkRequest, Merge, Options, Outcome, Payee, Placement, Sell, Send, SendMany, Split, Take,
+    UnsignedOrder,
 };
 use kestrel_wallet::{Action, Ledger, Order, Quoting, Wallet};
 use utoipa_axum::router::OpenApiRouter;
@@ -118,12 +119,29 @@ impl Desk {
 #[utoipa::path(post, path = "/v1/wallet/send", tag = "wallet", request_body = Send, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
 async fn send(desk: Desk, Body(body): Body<Send>) -> Result<Placed, ApiError> {
-    let action = desk.market.0.purse.network().payment(body.to, body.amount, body.all)?;
-    desk.place(
-        action,
-        Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
-    )
-    .await
+    let (Send { to, amount, all, fee_rate, dry_run, agreed }, purse) =
+        (body, desk.market.0.purse.clone());
+    let request =
+        to.contains(':').then(|| LinkRequest { to: to.clone(), ..LinkRequest::default() });
+    let action = purse.network().payment(to, amount, all)?;
+    let link = request.map(|request| purse.network().payment_link(&request)).transpose()?;
+    let mut placed = desk.place(action, Options { fee_rate, dry_run, agreed }).await?;
+    if let (Some(link), Placement::Done(outcome)) = (link, &mut placed.0) {
+        match &mut **outcome {
+            Outcome::Preview(preview) => {
+                let caution =
+                    purse.with(move |wallet, _| Ok(wallet.caution_for_link(&link))).await?;
+                caution.into_iter().for_each(|caution| preview.advice.warn(caution));
+            }
+            // The payment is placed, so nothing may refuse it any more.
+            Outcome::Placed(item) => {
+                let id = item.id;
+                let label = purse.with(move |wallet, _| wallet.label_from_link(id, &link)).await;
+                label.into_iter().for_each(|label| item.label = label);
+            }
+        }
+    }
+    Ok(placed)
 }
 
 /// Pays many payees with one order. It may take several transactions, and the reply is the first one's item.

@@ -7,7 +7,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive};
 use kestrel_wallet::limits::SEARCH_GRACE;
-use kestrel_wallet::{Error, Selection};
+use kestrel_wallet::{Error, ProviderKey, Selection};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
@@ -45,13 +45,15 @@ async fn balance(State(purse): State<Purse>) -> Reply<Balance> {
     let roster = purse.0.handle.roster();
     let reply = purse.reply(move |wallet, ledger| {
         let mut balance = wallet.balance(ledger)?;
+        let names = |keys: &[ProviderKey]| {
+            let listed = roster.providers.iter().filter(|it| keys.contains(it.key.0.as_bytes()));
+            listed.map(|provider| provider.name.clone()).collect()
+        };
         if balance.coin.block != balance.block {
-            let awaited = roster
-                .providers
-                .iter()
-                .filter(|it| wallet.awaited_providers().contains(it.key.0.as_bytes()));
-            balance.waiting_for = awaited.map(|provider| provider.name.clone()).collect();
+            balance.waiting_for = names(wallet.awaited_providers());
         }
+        balance.unheard =
+            names(&Vec::from_iter(wallet.unheard_providers(balance.coin.block.height)));
         Ok(balance)
     });
     reply.await

@@ -47,9 +47,13 @@ impl Search {
         self.position.cursors.values().copied().filter(|&cursor| cursor < self.position.front)
     }
 
-    /// How many providers have not been searched up to `height`, or lacked blocks on the way. A pin spares
+    /// The providers that have not been searched up to `height`, or lacked blocks on the way. A pin spares
     /// the wait for a provider, but is not its word.
-    pub fn unheard_providers(&self, height: u32, older: Option<&OlderFindings>) -> u32 {
+    pub fn unheard_providers(
+        &self,
+        height: u32,
+        older: Option<&OlderFindings>,
+    ) -> BTreeSet<ProviderKey> {
         let lacks_older = |key: &&_| older.is_some_and(|it| !it.has_searched(key));
         let cursors = self.position.cursors.iter();
         let behind = cursors.filter(|&(_, &cursor)| cursor < height.min(self.position.front));
@@ -58,8 +62,8 @@ impl Search {
             .chain(self.findings.skipped.keys())
             .chain(self.links.stand_ins.keys())
             .chain(self.enrolled.iter().filter(lacks_older))
-            .collect::<BTreeSet<_>>()
-            .len() as u32
+            .copied()
+            .collect()
     }
 
     pub fn cursor(&self, provider: &ProviderKey) -> u32 {

@@ -113,7 +113,8 @@ pub struct Activity {
     pub offer: Option<Listed>,
     /// When a live quote ends, in Unix seconds.
     pub expires: Option<u64>,
-    /// Whether an offer, or a lot of a limit order, was cancelled by the ending that providers held.
+    /// Whether an offer, or a lot of a limit order, was cancelled by the ending that providers held, or the
+    /// live rest of a limit order was still open at its end.
     #[serde(default)]
     pub ran_out: bool,
     /// Why most providers that have answered refuse the transaction in `txid`, in the words of one.

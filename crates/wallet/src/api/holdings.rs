@@ -38,6 +38,9 @@ pub struct Balance {
     /// While `coin.block` is older than `block`, the names of the providers that it waits for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting_for: Vec<String>,
+    /// The names of the providers that `coin.unheard_providers` counts, as far as they are in the roster.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheard: Vec<String>,
 }
 
 /// What this copy of the wallet has found so far outside its rings that other copies may not. It is in
@@ -77,7 +80,7 @@ pub struct TokenBalance {
 /// `total` + `pending` = `spendable` + `waiting` + `with_tokens` + `maturing`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CoinBalance {
-    /// The block at which `total` holds. Filters are searched in the background, so it may lag.
+    /// The block at which `total` holds. Blocks are searched in the background, so it may lag.
     #[schema(value_type = Block)]
     pub block: BlockId,
     /// All confirmed base coin, with the little that carries tokens. Null if it is unknown.

@@ -21,6 +21,8 @@ pub enum Happening {
     Undone,
     /// Another transaction has spent an item's coins.
     Failed,
+    /// Miners pass an item over for its fee.
+    Stuck,
     /// Providers have cancelled an offer at its end.
     RanOut,
 }

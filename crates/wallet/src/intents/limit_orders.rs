@@ -39,6 +39,8 @@ pub(crate) struct LimitOrders {
     by_part: BTreeMap<u64, u64>,
     /// Those that have not been stopped, and so may sign further swaps and listings.
     pub working: BTreeSet<u64>,
+    /// Those whose live rest was still open at its end.
+    pub ran_out: BTreeSet<u64>,
     /// Those whose state may have changed.
     pub stale: BTreeSet<u64>,
 }

@@ -307,6 +307,10 @@ pub(crate) enum Record {
     ResumedDeposits {
         from: u32,
     },
+    /// The live rest of a limit order was still open at its end.
+    RanOut {
+        order: u64,
+    },
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

@@ -35,7 +35,7 @@ pub(crate) fn read_label(text: &str) -> Result<String, String> {
 }
 
 /// BIP329 has no limit on a label, and lets a reader shorten one.
-fn shortened(text: &str) -> String {
+pub(crate) fn shortened(text: &str) -> String {
     let cut = |_| String::from_iter(one_line(text).chars().take(MAX_LABEL_CHARS - 1).chain(['…']));
     read_label(text).unwrap_or_else(cut)
 }

@@ -294,6 +294,7 @@ impl Wallet {
             }
             Record::Joined { order, part } => self.limit_orders.join(order, part)?,
             Record::Stopped { order } => self.limit_orders.stop(order),
+            Record::RanOut { order } => _ = self.limit_orders.ran_out.insert(order),
             Record::Ending(ending) => self.endings.insert(*ending)?,
             Record::Staked(stake) => self.postings.stake = stake,
             Record::Retractable(retraction) => self.postings.retraction = Some(retraction),

@@ -496,3 +496,23 @@ fn an_address_among_other_text_is_not_called_mistyped() {
         assert!(refusal.unwrap_err().to_string().contains("must begin with its address"));
     }
 }
+
+#[test]
+fn a_bump_warns_exactly_if_it_leaves_no_coin_to_spend() {
+    for coins in 1..=2 {
+        let (mut world, mut payee, _) = market();
+        let mut payer = Trader::new(&mut world, 9);
+        (0..coins).for_each(|_| _ = world.pay(&payer.wallet.receive(false).coin_script, COIN, 0));
+        world.mine(1);
+        payer.sync(&mut world);
+        let id = payer.place(&mut world, send(&payee.wallet.receive(false).coin_address, 5_000)).id;
+        let order = Order { dry_run: true, ..Action::Bump(id).into() };
+        let Ok(Outcome::Preview(preview)) = payer.wallet.place(&world.shown(), 0, &order) else {
+            panic!()
+        };
+        payer.place(&mut world, Action::Bump(id));
+        let is_warned =
+            preview.advice.warnings.iter().any(|it| it.contains("no base coin to spend"));
+        assert_eq!([is_warned, payer.balance(&world).coin.spendable == Units(0)], [coins == 1; 2]);
+    }
+}

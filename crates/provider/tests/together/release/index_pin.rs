@@ -48,4 +48,5 @@ fn a_restore_takes_the_pinned_blocks_from_one_provider_while_the_other_is_indexi
     let balance = trader.expect(|balance| balance.coin.total.is_some());
     done.set(()).unwrap();
     assert_eq!(balance.coin.unheard_providers, 1, "the pin is not the second one's word");
+    assert_eq!(balance.unheard, ["p1"]);
 }

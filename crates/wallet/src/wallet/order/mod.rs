@@ -1,5 +1,6 @@
 //! What a trader can order. A [`Proposal`] takes each order from its key to its signatures.
 
+mod cautions;
 mod idempotency;
 mod key;
 mod offers;

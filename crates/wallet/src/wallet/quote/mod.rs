@@ -201,7 +201,16 @@ impl Wallet {
             self.postings.running().filter(|(_, it)| seconds_left(&it.settings, time) == 0);
         let expired = Vec::from_iter(expired.map(|(quote, _)| quote));
         if !expired.is_empty() {
-            expired.into_iter().for_each(|quote| self.close_quote(quote));
+            for quote in expired {
+                let is_open = self
+                    .postings
+                    .get(quote)
+                    .is_some_and(|it| self.activities.is_negotiating(it.item));
+                if let Some(order) = self.limit_orders.order_of(quote).filter(|_| is_open) {
+                    self.record(Record::RanOut { order });
+                }
+                self.close_quote(quote);
+            }
             self.restate();
         }
         let mut open: Vec<_> = self.listings().quotes(time).collect();

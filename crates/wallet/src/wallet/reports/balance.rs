@@ -1,13 +1,14 @@
 //! What the wallet holds, and what of it can be spent.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use kestrel_search::Subject;
 
 use crate::api::{
     Balance, CoinBalance, Output, OutputState, Outputs, TokenBalance, Uncounted, Units, Unswept,
 };
-use crate::base::{Asset, Ledger, Result};
+use crate::base::{Asset, Ledger, ProviderKey, Result};
 use crate::facts::sum;
 use crate::plans::{Line, Spendable};
 use crate::wallet::Wallet;
@@ -27,8 +28,13 @@ impl Uncounted {
 
 impl Wallet {
     /// The providers that the base-coin total waits for, if it is for an older block.
-    pub fn awaited_providers(&self) -> &[crate::base::ProviderKey] {
+    pub fn awaited_providers(&self) -> &[ProviderKey] {
         self.search.hindmost()
+    }
+
+    /// The providers whose word a total of base coin at this height lacks.
+    pub fn unheard_providers(&self, height: u32) -> BTreeSet<ProviderKey> {
+        self.search.unheard_providers(height, self.older().map(|(_, findings)| findings))
     }
 
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance> {
@@ -61,7 +67,6 @@ impl Wallet {
             *line == Line::Offered && mined.is_none_or(|coin| self.facts().counts_coin(coin))
         });
         let offer_reserves = sum(offered.map(|(lot, _)| self.network.reserve_in(lot.value)));
-        let older = self.older().map(|(_, findings)| findings);
         let coin = CoinBalance {
             block: searched,
             total: unknown.is_none().then_some(found),
@@ -72,7 +77,7 @@ impl Wallet {
             waiting: Units(lines.of(&waiting).0 + later),
             with_tokens: lines.of(&[Line::WithTokens]),
             maturing: lines.of(&[Line::Maturing]),
-            unheard_providers: self.search.unheard_providers(searched.height, older),
+            unheard_providers: self.unheard_providers(searched.height).len() as u32,
         };
         let facts = self.facts();
         let (lines, total) = (coins.tokens(), facts.tokens_on(|it| facts.counts(it)));
@@ -103,6 +108,7 @@ impl Wallet {
         Ok(Balance {
             // Only the node knows the providers' names.
             waiting_for: Vec::new(),
+            unheard: Vec::new(),
             block,
             certified: ledger.certified(),
             tokens,

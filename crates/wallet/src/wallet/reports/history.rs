@@ -132,7 +132,8 @@ impl Report<'_> {
             });
         let fee_if_mined = self.fee_if_mined(&item).filter(|fee| Some(*fee) != item.fee);
         let order = self.limit_order(id).map(Box::new);
-        let ran_out = item.ran_out || self.has_lot_run_out(id);
+        let ran_out =
+            item.ran_out || self.has_lot_run_out(id) || self.limit_orders.ran_out.contains(&id);
         let refusal = self.refusal_of_order(id).or(item.refusal);
         Ok(api::Activity { refusal, paused, fee_if_mined, order, ran_out, ..item })
     }

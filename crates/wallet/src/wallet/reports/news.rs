@@ -72,9 +72,11 @@ impl Wallet {
         let is_fill =
             is_part || saved.was_quoted || saved.quote.is_some() || !saved.offers.is_empty();
         let is_upkeep = saved.is_restock || saved.purpose.is_some() || saved.merged_into.is_some();
+        let is_stuck = self.activities.stuck.as_ref().is_some_and(|it| it.contains_key(&id));
         // An item can cost much to read, so what the records can rule out is ruled out first.
         let may_be_news = match course.now? {
             _ if is_upkeep || saved.kind == Some(Kind::Order) => false,
+            _ if is_stuck => true,
             State::Confirmed | State::Final => {
                 (saved.kind.is_none() || is_fill)
                     && (!is_mined(course.before) || course.is_repeated)
@@ -89,7 +91,8 @@ impl Wallet {
         };
         let item = may_be_news.then(|| self.activity(id).ok())??;
         let what = match (course.now?, item.kind) {
-            (State::Reorged, _) => Happening::Undone,
+            (State::Reorged, _) if is_mined(course.before) => Happening::Undone,
+            _ if is_stuck => Happening::Stuck,
             (State::Conflicted, _) => item.payee_paid_by.is_none().then_some(Happening::Failed)?,
             (State::Cancelled, _) => item.ran_out.then_some(Happening::RanOut)?,
             (_, Kind::Receive) => Happening::Received,
@@ -137,6 +140,7 @@ fn text(what: Happening, item: &Activity) -> String {
             format!("A reorganisation has undone the {subject}, which may be mined again")
         }
         Happening::Failed => format!("Another transaction has spent the coins of the {subject}"),
+        Happening::Stuck => format!("Miners pass the {subject} over for its fee"),
         Happening::RanOut => format!("The offer of {tokens} has run out unsold"),
     };
     format!("{clause} (item {id}{caveat}).")
