@@ -85,8 +85,7 @@ function draw() {
     ),
   ]);
   drawDialog();
-  const title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;
-  document.title = titleBadge() + title;
+  document.title = `${isSynced() || document.hidden ? titleBadge() : `${condition().label} · `}Kestrel`;
   notify();
 }
 

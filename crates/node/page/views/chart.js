@@ -10,7 +10,7 @@ const [PRICE_TOP, PRICE_BOTTOM, VOLUME_TOP] = [5, 76, 82];
 const LEAST_SLOTS = 30;
 /** A candle's body takes this share of its slot. */
 const BODY = 0.7;
-/** Anyone can swap one token at any price, so the scale leaves out what is this factor beyond all candles' means. */
+/** Anyone can swap one token at any price, so the scale leaves out what is this factor beyond all candles' usual prices. */
 const REACH = 1.5;
 const KEY_STEPS = {
   ArrowLeft: -1,
@@ -192,9 +192,13 @@ function mark({ open, high, low, close, tokens }, left, width, y, most) {
 
 /** @param {Busy[]} candles */
 function scaleOf(candles) {
-  const means = candles.map(({ coin, tokens }) => Number(coin) / Number(tokens));
-  const [least, most] = [Math.min(...means) / REACH, Math.max(...means) * REACH];
-  const all = [...means, ...candles.flatMap((it) => [it.open, it.high, it.low, it.close])];
+  // One swap can set a candle's open, its close or its mean, but hardly two of them.
+  const usual = candles.map(
+    ({ open, close, coin, tokens }) =>
+      [open, close, Number(coin) / Number(tokens)].sort((a, b) => a - b)[1],
+  );
+  const [least, most] = [Math.min(...usual) / REACH, Math.max(...usual) * REACH];
+  const all = [...usual, ...candles.flatMap((it) => [it.open, it.high, it.low, it.close])];
   const prices = all.filter((price) => least <= price && price <= most);
   let [low, high] = [Math.min(...prices), Math.max(...prices)];
   if (high < low * 1.002) [low, high] = [low * 0.999, high * 1.001];

@@ -29,7 +29,7 @@ export function newsBanner() {
     dismissing.run(async () => feeds.news.set(await post("/v1/wallet/news/seen", { cursor })));
   const line = (/** @type {Notice} */ { what, text, item }) =>
     h(
-      SETBACKS.includes(what) ? "div.notice.bad" : "div.notice.good",
+      SETBACKS.includes(what) ? "div.notice.setback" : "div.notice",
       { key: item.id },
       h(
         "div",
