@@ -639,8 +639,8 @@ pub(crate) const CLOCK_DRIFT_DIVISOR: u32 = 5_000;
 /// A part of history fills the line for this long, but has at least so many bytes.
 pub(crate) const PART_TIME: Duration = ms(10);
 pub(crate) const LEAST_PART_BYTES: usize = 4_000;
-/// While history flows, a ping sets out this often.
-pub(crate) const HISTORY_PING_GAP: Duration = ms(20);
+/// While history flows, a ping sets out this often: on a clear line, and once one has shown signs of a queue.
+pub(crate) const HISTORY_PING_GAP: [Duration; 2] = [ms(80), ms(20)];
 /// History slows down when this many pings in a row have waited in a queue for this long...
 pub(crate) const QUEUE_SAMPLES: usize = 3;
 pub(crate) const HISTORY_QUEUE: Duration = ms(12);

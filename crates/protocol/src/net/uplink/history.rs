@@ -56,7 +56,9 @@ impl HistoryPace {
     /// Whether a ping should set out now. It goes when the last part has had its time, and before the
     /// next, so that it meets only a queue that lasts.
     pub fn take_ping(&mut self, now: Duration) -> bool {
-        let is_due = self.wants_ping && now >= self.free_at.max(self.pinged_at + HISTORY_PING_GAP);
+        let may_be_queued = self.queues.iter().any(|queue| *queue > HISTORY_QUEUE / 2);
+        let gap = HISTORY_PING_GAP[usize::from(may_be_queued)];
+        let is_due = self.wants_ping && now >= self.free_at.max(self.pinged_at + gap);
         if is_due {
             (self.pinged_at, self.wants_ping) = (now, false);
         }

@@ -150,6 +150,15 @@ fn history_fills_an_idle_line_and_delays_its_owner_by_under_50_ms() {
 }
 
 #[test]
+fn history_that_makes_no_queue_draws_few_pings() {
+    let mut home = Home::new(20.0);
+    home.survey(secs(10));
+    home.ping_bytes = 0;
+    home.run(secs(10), true);
+    assert!(home.ping_bytes / with_framing(0) < 150, "{}", home.ping_bytes / with_framing(0));
+}
+
+#[test]
 fn history_takes_only_what_the_owner_leaves_and_comes_back_afterwards() {
     let mut home = Home::new(20.0);
     home.survey(secs(10));
