@@ -569,7 +569,9 @@ pub(crate) const LEAST_WINDOW_BYTES: usize = 32_000;
 pub(crate) const LEAST_GAIN: Duration = ms(120);
 /// Pieces asked of one peer at once, whatever their size. A host allows more than this.
 pub(crate) const OPEN_PIECES: usize = 24;
-/// A relay has this many slices of a new block pushed to it, from among as many as a mean block has.
+/// A relay has the first so many slices of a lone new block pushed to it, which is all of most blocks.
+pub(crate) const SMALL_BLOCK_SLICES: usize = 20;
+/// Of each block of a new branch it has this many, from among as many as a mean block has.
 pub(crate) const HEAD_START_SLICES: usize = 4;
 pub(crate) const MEAN_BLOCK_SLICES: u8 = 17;
 /// No stripe is over this many times as wide as that of a leaf's median relay, or as narrow.

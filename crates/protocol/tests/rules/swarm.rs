@@ -435,6 +435,8 @@ fn a_relay_names_slices_to_a_leaf_only_when_it_admits_it() {
     let (own, block) = (node.relays.len() - 1, node.blocks["a1"].id());
     let bytes = Bytes::from_static(BUNDLE);
     node.hear_new(own, "a1");
+    // The slices of a lone block this small would be named to no relay either.
+    node.hear_new(own, "a2");
     node.hear(own, Message::Have { block, slices: SliceSet::first(2) });
     node.hear(own, Message::Outline { block, bytes: bytes.clone() });
     let slice = |index| Message::Slice { block, index, form: Form::Plain, bytes: bytes.clone() };

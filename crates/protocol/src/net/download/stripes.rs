@@ -1,8 +1,8 @@
 //! Asks the relays that announce a block to push *stripes* of it, as soon as they have the slices.
 //!
 //! Headers run ahead of data, so this saves a round trip. A leaf shares the whole block out, which also
-//! saves it every announcement and every request but the first. A relay asks for only a few slices, from
-//! the peer that brought it the header, since relays that waited for later ones would wait in circles.
+//! saves it every announcement and every request but the first. A relay asks only the peer that
+//! brought it the header, since relays that waited for later ones would wait in circles.
 
 use kestrel_chain::BlockId;
 use rand::seq::IteratorRandom;
@@ -11,7 +11,9 @@ use super::pieces::Pieces;
 use super::supplier::Supplier;
 use super::wanted::{Assembly, Request};
 use super::{Scheduler, Suppliers, View};
-use crate::limits::{HEAD_START_SLICES, MEAN_BLOCK_SLICES, OUTLINE_COPIES, STRIPE_RATIO};
+use crate::limits::{
+    HEAD_START_SLICES, MEAN_BLOCK_SLICES, OUTLINE_COPIES, SMALL_BLOCK_SLICES, STRIPE_RATIO,
+};
 use crate::outbox::Outbox;
 use crate::{Form, Message, SliceSet};
 
@@ -29,7 +31,7 @@ pub(crate) struct News {
 pub(crate) enum Portion {
     /// A part in proportion to what the relay says that it can send.
     Stripe,
-    /// A few slices to pass on, while the node pulls the others.
+    /// The first slices to pass on, while the node pulls the others.
     HeadStart,
 }
 
@@ -93,6 +95,7 @@ impl Scheduler {
                 let slices = match portion {
                     Portion::Stripe => stripes.take(&self.suppliers[&to]),
                     Portion::HeadStart if stripes.count > 0 => continue,
+                    Portion::HeadStart if count == 1 => SliceSet::first(SMALL_BLOCK_SLICES),
                     Portion::HeadStart => {
                         let first = 0..MEAN_BLOCK_SLICES;
                         first.choose_multiple(&mut out.rng, HEAD_START_SLICES).into_iter().collect()

@@ -10,7 +10,7 @@ use super::ration::BlockRation;
 use super::{Context, Lane, PRIORITY_LANES, UploadEvent, Uploader};
 use crate::limits::{
     FRESH_BLOCKS, PRIORITY_BURST, QUEUED_PUSHES, QUEUED_SLICES, SLICE_BURST, SLICE_CACHE_TIME,
-    SLICE_INTERVAL,
+    SLICE_INTERVAL, SMALL_BLOCK_SLICES,
 };
 use crate::net::peer::Kind;
 use crate::timing::{Alarm, Allowance};
@@ -67,11 +67,19 @@ impl SliceQueues {
     }
 }
 
+/// Whether relays get this block from whoever brings them its header. They then need no news of its slices, but
+/// only `Holds`, which tells them where to turn if that peer fails.
+fn is_pushed_whole(cx: &Context, block: BlockId, all: SliceSet) -> bool {
+    let is_next = block == cx.target.id() && cx.target.iter().nth(1) == Some(&cx.replay.tip);
+    is_next && all.len() <= SMALL_BLOCK_SLICES && !cx.duty.is_provider()
+}
+
 impl Uploader {
     /// The worker now has these of a block's slices.
     pub fn on_gained(&mut self, cx: &mut Context, block: BlockId, all: SliceSet, have: SliceSet) {
         if block.height + FRESH_BLOCKS > cx.target.height() {
-            let (version, ration) = (self.announce_soon(cx), BlockRation::new(cx.out.now, cx.duty));
+            let version = if is_pushed_whole(cx, block, all) { 0 } else { self.announce_soon(cx) };
+            let ration = BlockRation::new(cx.out.now, cx.duty);
             let new = StockedBlock { all, have, version, sent: 0, ration };
             let stocked = self.stock.entry(block).or_insert(new);
             (stocked.have, stocked.version) = (have, version);

@@ -45,11 +45,36 @@ fn no_claim_wins_a_relay_more_than_four_times_the_median_stripe() {
 }
 
 #[test]
-fn a_relay_has_a_few_slices_pushed_by_the_peer_that_brought_the_header_and_by_no_other() {
+fn a_relay_has_the_first_slices_pushed_by_the_peer_that_brought_the_header_and_by_no_other() {
     let mut relay = Leaf::new(Role::Listener { port: 7413 });
     relay.admit_leaf(PeerId::accepted(1));
     (0..2).for_each(|peer| drop(relay.hear_holds(peer, "a0")));
-    assert_eq!([1, 0].map(|peer| stripe(&mut relay, peer).len()), [4, 0]);
+    assert_eq!([1, 0].map(|peer| stripe(&mut relay, peer).len()), [20, 0]);
+}
+
+#[test]
+fn a_relay_announces_a_small_block_only_once_it_has_applied_it_unless_another_follows() {
+    let told = |is_followed: bool| {
+        let mut relay = Leaf::new(Role::Listener { port: 7413 });
+        relay.admit_leaf(PeerId::accepted(1));
+        (0..2).for_each(|peer| drop(relay.hear_holds(peer, "a0")));
+        stripe(&mut relay, 0);
+        is_followed.then(|| relay.hear_new(0, "a2"));
+        let (block, form, bytes) = (relay.blocks["a1"].id(), Form::Plain, bytes::Bytes::new());
+        let mut sent = relay.hear(0, Message::Outline { block, bytes: bytes.clone() });
+        for index in 0..super::SLICES as u8 {
+            sent.extend(relay.run_for(Duration::from_millis(30), Duration::ZERO));
+            sent.extend(relay.hear(0, Message::Slice { block, index, form, bytes: bytes.clone() }));
+        }
+        sent.extend(relay.run_for(Duration::from_millis(400), Duration::ZERO));
+        sent.retain(|(to, _)| *to == relay.relays[1]);
+        let has = |picks: fn(&Message) -> bool| sent.iter().any(|(_, message)| picks(message));
+        [
+            has(|it| matches!(it, Message::Have { .. })),
+            has(|it| matches!(it, Message::Holds { .. })),
+        ]
+    };
+    assert_eq!([false, true].map(told), [[false, true], [true, true]]);
 }
 
 #[test]
