@@ -163,6 +163,8 @@ pub(crate) const COOKIE_PERCENT: u32 = 5;
 pub(crate) const ANSWER_BURST: Duration = ms(20);
 /// With this much of the line's time waiting to be answered, the responder is overloaded.
 pub(crate) const LONGEST_BACKLOG: Duration = ms(100);
+/// On a thin line it takes this many, since chance alone brings a few at once.
+pub(crate) const LEAST_BACKLOG: usize = 12;
 /// The questions that may wait for the full node, from proven addresses and from others: what the line answers in
 /// this time, and no fewer than so many.
 pub(crate) const QUESTION_PLACES_FOR: Duration = secs(1);
@@ -241,8 +243,8 @@ pub(crate) const KEPT_LACKS: usize = 4 * NOTED_LACKS;
 pub(crate) const KEPT_SIDES: usize = 8;
 /// The most seconds that a roster may spread a fleet's polls over. That serves 870,000 nodes.
 pub const MAX_POLL_WINDOW_S: u8 = 60;
-/// The most that providers can ask for by themselves. That serves 200,000.
-pub const LONGEST_SIGNED_WINDOW_S: u8 = 14;
+/// The most that providers can ask for by themselves. That serves 200,000 with 60% of their answers.
+pub const LONGEST_SIGNED_WINDOW_S: u8 = 13;
 /// A provider's count of arrivals fades with this time constant, which is longer than most laptops stay open.
 pub(crate) const ARRIVALS_FADE: Duration = secs(8 * 3_600);
 /// A poll that has failed is repeated after a pause, which doubles up to this.
@@ -359,6 +361,8 @@ pub(crate) const VISITOR_IDLE: Duration = secs(10);
 pub const VISIT_LINGER: Duration = secs(2);
 /// The same during a catch-up, at whose end a wallet that has been paid asks the providers once more.
 pub(crate) const CATCH_UP_LINGER: Duration = secs(8);
+/// The same after a call to a provider's market. At 1,250 orders a second, that fills most of its places for visitors.
+pub const PREVIEW_LINGER: Duration = secs(6);
 pub(crate) const FIRST_RETRY: Duration = secs(1);
 /// The longest wait before a provider is dialled again.
 pub(crate) const LONGEST_RETRY: Duration = secs(30);

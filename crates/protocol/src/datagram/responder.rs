@@ -18,10 +18,10 @@ use super::shares::{CookieKey, GroupAllowances};
 use super::{Answer, Datagram, Invitees, Question, QuestionHash, Remarks, Signed, Tag};
 use crate::limits::{
     ANSWER_BURST, ANSWERS_PER_INVITATION, COOKIE_PERCENT, DATAGRAM_BYTES, DATAGRAM_FRAMING_BYTES,
-    INVITATION_INTERVAL, LEAST_INVITATION_BURST, LEAST_QUESTION_PLACES, LONGEST_BACKLOG,
-    PROVEN_GROUP_PARTS, PROVIDER_MEMBERS, PROVIDER_REFERRALS, QUESTION_BYTES, QUESTION_PLACES_FOR,
-    REGISTRATIONS_PER_TALLY, SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST, UNPROVEN_INTERVAL,
-    USUAL_ANSWER_BYTES,
+    INVITATION_INTERVAL, LEAST_BACKLOG, LEAST_INVITATION_BURST, LEAST_QUESTION_PLACES,
+    LONGEST_BACKLOG, PROVEN_GROUP_PARTS, PROVIDER_MEMBERS, PROVIDER_REFERRALS, QUESTION_BYTES,
+    QUESTION_PLACES_FOR, REGISTRATIONS_PER_TALLY, SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST,
+    UNPROVEN_INTERVAL, USUAL_ANSWER_BYTES,
 };
 use crate::{Allowance, Claim, OutageReport, Rules};
 
@@ -234,7 +234,7 @@ impl Responder {
         let each = self.time_to_send(USUAL_ANSWER_BYTES);
         let fitting = |time: Duration| time.div_duration_f32(each) as usize;
         let places = fitting(QUESTION_PLACES_FOR).max(LEAST_QUESTION_PLACES);
-        let backlog = fitting(LONGEST_BACKLOG).max(1);
+        let backlog = fitting(LONGEST_BACKLOG).max(LEAST_BACKLOG);
         let answer_size = self.answer_size();
         let (proven, unproven) = (&mut self.proven, &mut self.unproven);
         if is_proven {

@@ -10,7 +10,7 @@ use super::dialler::{self, Gate, Priority};
 use super::peer::{Errand, Phase};
 use super::peers::Peers;
 use super::uplink::with_framing;
-use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS, SLOWEST_LINE};
+use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS, PREVIEW_LINGER, SLOWEST_LINE};
 use crate::outbox::Outbox;
 use crate::{Callee, Event, Machine, Message, PeerId, ProviderId, Service, Target};
 
@@ -21,6 +21,7 @@ const LARGE_BODY_BYTES: usize = 1_200;
 
 struct Call {
     peer: PeerId,
+    service: Service,
     deadline: Duration,
     /// The question, until its connection is up and the peer has room for it.
     unsent: Option<Message>,
@@ -48,9 +49,9 @@ impl Calls {
         self.open.values().any(|call| call.peer == peer)
     }
 
-    fn open(&mut self, now: Duration, call: u64, peer: PeerId, question: Message) {
-        let (deadline, unsent) = (now + CALL_TIMEOUT, Some(question));
-        self.open.insert(call, Call { peer, deadline, unsent, held_until: None });
+    fn open(&mut self, now: Duration, call: u64, peer: PeerId, service: Service, body: Bytes) {
+        let (deadline, unsent) = (now + CALL_TIMEOUT, Some(Message::Ask { call, service, body }));
+        self.open.insert(call, Call { peer, service, deadline, unsent, held_until: None });
     }
 
     /// Holds a question back, so that those which are held together fill no uplink. A wallet sends its
@@ -71,9 +72,9 @@ impl Calls {
         calls.filter_map(|call| call.unsent.take()).take(room).for_each(|it| out.send(peer, it));
     }
 
-    /// Ends the call, and returns whether this peer owed it.
-    fn end(&mut self, peer: PeerId, call: u64) -> bool {
-        self.open.extract_if(call..=call, |_, open| open.peer == peer).count() > 0
+    /// Ends the call, and returns its service if this peer owed it.
+    fn end(&mut self, peer: PeerId, call: u64) -> Option<Service> {
+        Some(self.open.extract_if(call..=call, |_, open| open.peer == peer).next()?.1.service)
     }
 
     /// An answer shows that a round trip has passed, and with it the first requests for blocks.
@@ -138,7 +139,7 @@ impl Machine {
     fn begin_call(&mut self, call: u64, peer: Option<PeerId>, service: Service, body: Bytes) {
         let Some(peer) = peer else { return self.out.event(Event::Answered { call, body: None }) };
         let bytes = body.len();
-        self.calls.open(self.out.now, call, peer, Message::Ask { call, service, body });
+        self.calls.open(self.out.now, call, peer, service, body);
         if bytes >= LARGE_BODY_BYTES && self.is_a_little_behind() {
             self.calls.pace(self.out.now, call, bytes);
         }
@@ -200,10 +201,16 @@ impl Machine {
     }
 
     pub(crate) fn on_answer(&mut self, peer: PeerId, call: u64, body: Option<Bytes>) {
-        if self.calls.end(peer, call) {
+        if let Some(service) = self.calls.end(peer, call) {
             self.calls.release(self.out.now);
             self.calls.send(&mut self.out, peer);
             self.linger(peer);
+            // An order that follows its preview then needs no second handshake.
+            if service == Service::Market
+                && self.peers.get(&peer).is_some_and(|it| it.provider().is_some())
+            {
+                self.linger_for(peer, PREVIEW_LINGER);
+            }
             self.out.event(Event::Answered { call, body });
         }
     }

@@ -102,7 +102,7 @@ mod tests {
             census.window_s(Duration::from_secs(3_600 * hours))
         };
         let by_size = [10_000, 100_000, 200_000, 2_000_000].map(|it| window_s(CAP, it, 0));
-        assert_eq!(by_size, [0, 7, 14, 14]);
+        assert_eq!(by_size, [0, 7, 13, 13]);
         assert_eq!(window_s(CAP / 10, 10_000, 0), 7);
         assert_eq!([8, 48].map(|hours| window_s(CAP, 200_000, hours)), [5, 0]);
     }

@@ -377,9 +377,12 @@ impl Machine {
 
     /// Keeps a visit open a little, in case another request follows.
     pub(crate) fn linger(&mut self, id: PeerId) {
-        if self.peers.get(&id).is_some_and(|peer| peer.phase == Phase::Visitor) {
-            let linger = if self.is_far_behind() { CATCH_UP_LINGER } else { VISIT_LINGER };
-            self.peers.keep_until(id, self.out.now + linger);
+        self.linger_for(id, if self.is_far_behind() { CATCH_UP_LINGER } else { VISIT_LINGER });
+    }
+
+    pub(super) fn linger_for(&mut self, id: PeerId, time: Duration) {
+        if let Some(peer) = self.peers.get(&id).filter(|peer| peer.phase == Phase::Visitor) {
+            self.peers.keep_until(id, peer.kept_until.max(self.out.now + time));
         }
     }
 

@@ -195,6 +195,10 @@ impl Stocker {
         if self.task.is_some() {
             return;
         }
+        // Callers can have the bundles meanwhile.
+        if out.lateness.is_overloaded() && self.turns.is_none() {
+            return self.look_soon(out);
+        }
         let Some(((extent, proven), step)) =
             self.next_interim(&view).or_else(|| self.next_task(&view))
         else {

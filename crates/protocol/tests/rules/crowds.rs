@@ -237,6 +237,24 @@ fn a_question_just_after_a_nap_needs_no_second_visit() {
 }
 
 #[test]
+fn an_order_that_follows_its_preview_by_five_seconds_needs_no_second_visit() {
+    for (service, dials) in [(Service::Market, 1), (Service::Wallet, 2)] {
+        let mut bench = Bench::new(8);
+        bench.providers[0].full = true;
+        bench.meet_relay();
+        bench.wait(3);
+        for call in 0..2 {
+            let (to, body) = (Callee::Provider(0), Default::default());
+            bench.give(Input::Command(Command::Ask { call, to, service, body }));
+            bench.relay(0, Message::Answer { call, body: None });
+            bench.wait(5);
+        }
+        let calls = bench.machine.call_counts().by_reason().find(|it| it.0 == "service");
+        assert_eq!(calls, Some(("service", dials)));
+    }
+}
+
+#[test]
 fn a_provider_signs_at_once_that_it_is_busy_and_again_when_the_crowd_has_gone() {
     let mut provider = Provider::one_of(1);
     // The line carries 55,000 questions a second.
@@ -263,7 +281,7 @@ fn a_provider_asks_for_a_longer_poll_window_the_more_nodes_have_arrived() {
         provider.wait(limits::HEARTBEAT.as_secs() + 1);
         provider.window_s
     });
-    assert_eq!(windows, [0, 7, 14]);
+    assert_eq!(windows, [0, 7, 13]);
 }
 
 #[test]

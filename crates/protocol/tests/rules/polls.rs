@@ -99,8 +99,8 @@ fn a_fleet_spreads_its_polls_of_one_survivor_over_the_window() {
 }
 
 #[test]
-fn most_providers_can_ask_for_a_window_of_up_to_14_s_and_a_restart_does_not_undo_that() {
-    for (asked, latest) in [([0, 0, 200], 0), ([14, 14, 0], 13), ([200, 200, 200], 13)] {
+fn most_providers_can_ask_for_a_window_of_up_to_13_s_and_a_restart_does_not_undo_that() {
+    for (asked, latest) in [([0, 0, 200], 0), ([13, 13, 0], 12), ([200, 200, 200], 12)] {
         let second_of_poll = |seed| {
             let mut bench = Bench::new(3);
             bench.blocks.seed = seed;
