@@ -768,7 +768,7 @@ pub(crate) const GUESTS_PER_BLOCK: u8 = 3;
 /// Replies shorter than this skip the upload queue.
 pub(crate) const SMALL_REPLY_BYTES: usize = 4_000;
 /// Answers to a member's wallet go before slices for this many kilobytes at once, and then for one in
-/// each interval. That covers the filters of a reorganisation, and takes a quarter of a place at most.
+/// each interval. That covers the tables of a reorganisation, and takes a quarter of a place at most.
 pub(crate) const URGENT_KILOBYTES: u32 = 128;
 pub(crate) const URGENT_INTERVAL: Duration = ms(100);
 /// Slices that have been read stay ready to send for up to this long.

@@ -236,7 +236,7 @@ impl Machine {
         let body = body.filter(|body| body.len() <= MAX_BODY_BYTES);
         let answer = Message::Answer { call, body };
         match service {
-            // A new block's filter is such an answer, and the wallet is not ready without it.
+            // A new block's table is such an answer, and the wallet is not ready without it.
             Some(Service::Wallet) => {
                 self.door.on_answer(id, answer.wire_len());
                 self.serve(|it, cx| it.send_urgent_reply(cx, id, answer));

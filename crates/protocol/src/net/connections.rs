@@ -13,7 +13,7 @@ use super::directory::{Action, Probe};
 use super::door::Reception;
 use super::downlink::Downlink;
 use super::peer::{Errand, Kind, Peer, Phase};
-use super::sendings::Purpose;
+use super::sendings::{Purpose, Way};
 use super::uplink::Meter;
 use crate::check::table;
 use crate::limits::{
@@ -116,8 +116,18 @@ impl Machine {
                             && !self.check.roster[*it].is_heard(now)
                     };
                     let down = asked.iter().filter(is_down).collect();
+                    // Only a first answer is a yes, so hurrying a backer that answers datagrams gains nothing.
+                    let is_backer = |it: &ProviderId| {
+                        let watch = &self.check.roster[*it];
+                        turns.are_taken()
+                            && purpose == Purpose::Block
+                            && self.sendings.way(*it) == Some(Way::Datagram)
+                            && watch.is_heard(now)
+                            && watch.tip.as_ref() == Some(&self.target)
+                    };
+                    let backers = asked.iter().filter(is_backer).collect();
                     self.sendings.begin(&mut self.out, purpose, asked, dialled);
-                    self.sendings.spare(down);
+                    self.sendings.spare(down, backers);
                     // A round's dial needs all of its time, whatever the provider says.
                     if purpose == Purpose::Probe {
                         self.sendings.expect_crowds(&mut self.out, busy, turns.gap);

@@ -292,10 +292,12 @@ impl Sendings {
         }
     }
 
-    /// Gives these providers only one repeat of the sending that has just begun. A large fleet's questions take half
-    /// of what a provider can answer, so more would only keep one that is overloaded from being heard.
-    pub fn spare(&mut self, providers: ProviderSet) {
-        self.open.values_mut().next_back().into_iter().for_each(|it| it.spared = providers);
+    /// Gives these providers only one repeat of the sending that has just begun, and puts off the dials to the
+    /// `backers`. A large fleet's questions take over half of what a provider can answer, so more would only keep
+    /// one that is overloaded from being heard.
+    pub fn spare(&mut self, down: ProviderSet, backers: ProviderSet) {
+        let Some(sending) = self.open.values_mut().next_back() else { return };
+        (sending.spared, sending.crowded) = (down.with(backers), backers);
     }
 
     fn ask(

@@ -119,6 +119,24 @@ fn most_providers_can_ask_for_a_window_of_up_to_13_s_and_a_restart_does_not_undo
 }
 
 #[test]
+fn a_large_fleet_does_not_hurry_a_backer_that_is_slow_to_answer_its_poll() {
+    let mut bench = Bench::new(3);
+    bench.blocks.poll_window = Duration::from_secs(2);
+    bench.restart();
+    let mut bench = in_an_outage(bench, 1);
+    bench.providers[0].answer_takes = Duration::from_secs(3);
+    bench.reach(0..1, "a2");
+    // The test of the line, which dials it for want of a relay, comes later.
+    bench.wait(6);
+    let asked =
+        bench.udp.asked.iter().filter(|it| it.to == kestrel_protocol::Listed::Provider(0)).count();
+    let dials = bench.dialled.iter().filter(|it| it.1 == 0).count();
+    assert!(!crate::HAS_UDP || (asked, dials) == (1, 0), "{asked} {dials}");
+    bench.wait(9);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
 fn small_rosters_need_a_majority_or_a_poll() {
     for (roster, backers, seconds) in [(1, 1, 0), (2, 2, 0), (2, 1, 10), (3, 2, 0), (3, 1, 10)] {
         let mut bench = in_an_outage(Bench::new(roster), backers);

@@ -282,9 +282,16 @@ impl Fetcher {
     }
 }
 
-/// The providers for whose blocks the figures wait only so long.
+/// The providers for whose blocks the figures wait only so long. One that has vouched for all of its own has no time
+/// running, and a fleet whose relays are slow would all come to it at each block.
 fn timed<'a>(turn: &Turn<'a>) -> impl Iterator<Item = &'a Provider> + use<'a> {
-    turn.providers().filter(|it| it.stuck_at.is_some() && it.heard_at.is_some())
+    let is_awaited = |it: &Provider, stuck_at| {
+        let progress = turn.progress();
+        progress.cursor(&it.key) < stuck_at || progress.awaited_for_older.contains(&it.key)
+    };
+    let is_timed =
+        |it: &&Provider| it.heard_at.is_some() && it.stuck_at.is_some_and(|at| is_awaited(it, at));
+    Vec::from_iter(turn.providers().filter(is_timed)).into_iter()
 }
 
 /// Those of the `providers` that a call may reach, or all if there are none.
