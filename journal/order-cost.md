@@ -31,7 +31,7 @@ A liar can name the true rows and sit on them. Asking the next provider after ea
 So each overdue fetch lets one more be asked at once, which doubles their number with each wait.
 
 The first version waited up to 3 s for every current provider's swaps, since quick liars could hide the prices that a slow honest one has. One provider that was 6 s slow then took the modelled median of a purchase from 0.24 to 3.23 s.
-A preview now gives the rest 250 ms once most have answered, and says so if it goes without one. That gives up something: if most providers lie and the honest ones are slower, `--yes` prints that warning where it would have refused a far price.
+A preview now gives the rest 250 ms once most have answered, and says so if it goes without one. That gives up something: if most providers lie and the honest ones are slower, the preview can't warn of a far price. So `--yes` [repeats such a preview](bugs/yes-signs-on-hurried-preview.md).
 It concerns only a node that has fewer than 25 swaps in its own blocks, and anyone can already [move that median](bugs/N26.md) for a few fees.
 
 | Rejected on paper | Why |
@@ -40,6 +40,36 @@ It concerns only a node that has fewer than 25 swaps in its own blocks, and anyo
 | Have one provider send its listings whole at once | It costs 6 KB although the node mostly has them, and four times in 14 that provider is bad |
 | Ask for recent swaps during every catch-up | Each start would dial all providers, whether or not it trades |
 | Keep the connections open while a trader reads | A provider would hold 12,500 idle callers at 1,250 orders a second. So an order that comes over 2 s after its preview costs a second handshake |
+
+## From synced to sent
+
+Traces of real nodes after a nap showed what a purchase still waited for once its node was synced. A round trip from a mobile line to a provider takes 0.14 s.
+
+| The wait | The change |
+|---|---|
+| A handshake with each provider | An order that is refused during a catch-up shows that the node will trade. The node opens the connections once the headers have come |
+| The recent swaps, and the 250 ms for any provider whose packet was lost | They are asked for at that moment too |
+| The same again, because providers that lacked the blocks refused, and a refusal is asked again | They now say that they lack them |
+| The listings of the drawn offers, which lay beyond the 64 best rows that the node had | With no crowd and no lost race, the draw stays among the best 48 |
+
+These are single runs of a development build, with 44 or 50 real nodes on three cores of a loaded machine. Four lines in ten were mobile, and 26 or 30 nodes woke from a nap and bought. [A patch](attempts/head-start-switches.patch) has the switches and the trace.
+
+| Seconds from synced until the swap leaves | Mobile: median, slowest | Others: median, slowest |
+|---|---|---|
+| With none of the changes | 0.37, 0.43 | 0.20, 0.26 |
+| **With all** | **0.20, 0.22** | **0.13, 0.16** |
+| Without the head start | 0.47, 0.63 | 0.17, 0.31 |
+| With its connections, but not its swaps | 0.39, 0.48 | 0.17, 0.44 |
+| Without the providers' word that they lack the blocks | 0.37, 0.50 | 0.16, 0.40 |
+| Without the shallow draw | 0.34, 0.37 | 0.20, 0.24 |
+
+The waits run side by side, so each change gains little until the others are there. What is left is one round trip for the shortlist, and about 50 ms in the lab's polling and a development build.
+In so small a network a waking node visits every provider for relays anyway, so these runs understate what the early connections gain, and what they cost the catch-up. The head start also asks for the best rows. These nodes did that already, so its gain was not measured.
+
+The first version dialled as soon as the order came, which put 14 handshakes in front of the request for headers. A look at the book starts nothing: a human takes longer to type than a handshake does, and a reorganisation would have every open page dial all providers.
+Asking for the shortlist itself beside the catch-up would save the last round trip. It counts for only 1.5 s and nobody knows when a catch-up will end, so it would be asked two or three times. That was not built.
+
+The same traces showed that the nap itself had a round trip too many. Since a wake begins with datagrams, the headers were asked for only after a relay's welcome. That request now follows the `Hello`.
 
 ## Notes of taken offers
 

@@ -169,6 +169,9 @@ pub(crate) const REMEMBERED_REPLIES: usize = 256;
 
 // Orders
 
+/// How long a node that is catching up expects an order again that it has refused. The connections
+/// that it opens for that last about as long.
+pub(crate) const HEAD_START_TIME: Duration = ms(6_000);
 /// An order starts no further swap after this long, or after passing over this many rows.
 pub(crate) const ORDER_TIME: Duration = ms(15_000);
 pub(crate) const MAX_SKIPPED: usize = 24;
@@ -204,6 +207,9 @@ pub(crate) const CROWD_STEPS: u64 = 20;
 /// The offers that a draw gives, and the most that it is made among.
 pub(crate) const DRAWN_ROWS: usize = 4;
 pub(crate) const DRAW_DEPTH: usize = 2_048;
+/// The same with no crowd and no lost race. The buyer has so many with its peers' best rows, and so need
+/// not fetch what it draws.
+pub(crate) const CALM_DRAW_DEPTH: usize = BEST_LISTINGS * 3 / 4;
 /// In a crowd, a shortlist ends after this many rows of a useful size. The drawn ones come on top.
 pub(crate) const CROWDED_SHORTLIST_ROWS: usize = 6;
 /// How long providers have to say whether coins are unspent, and to weigh ancestors that the first could not.

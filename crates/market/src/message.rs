@@ -84,7 +84,7 @@ pub enum Call {
     /// Trader to provider, if no peer shows it the book. The answer is a [`Note::Best`].
     Best,
     /// Trader to provider, if it lacks the blocks below this height. The answer has the ids of the proofs of
-    /// those of the latest swaps that are in them.
+    /// those of the latest swaps that are in them, or none if the provider knows of no swap and lacks blocks too.
     Swaps(u32),
     /// Trader to provider. The answer has the `SpendProof`s with these ids, as far as it still holds them.
     Proofs(Vec<Id>),

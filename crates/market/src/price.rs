@@ -28,7 +28,7 @@ pub(crate) struct Prices {
 pub(crate) enum Extent {
     #[default]
     Whole,
-    /// Most providers have given no answer, and the others prove no swap. Waiting would bring no more.
+    /// Most providers are silent or lack the blocks, and the others prove no swap. Waiting would bring no more.
     Unheard,
     /// More may yet come.
     Provisional,

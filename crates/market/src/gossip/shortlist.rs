@@ -10,10 +10,9 @@ use kestrel_wallet::{Ledger, Side, Terms};
 
 use super::Gossip;
 use crate::book::Held;
-use crate::draw::Reach;
 use crate::limits::{
-    CROWD_STEP, CROWDED_SHORTLIST_ROWS, DRAW_DEPTH, DRAWN_ROWS, FULL_NOTE_BYTES, MAX_FILLS,
-    SHORTLIST_ROWS,
+    CALM_DRAW_DEPTH, CROWD_STEP, CROWDED_SHORTLIST_ROWS, DRAW_DEPTH, DRAWN_ROWS, FULL_NOTE_BYTES,
+    MAX_FILLS, SHORTLIST_ROWS,
 };
 use crate::message::Shortlist;
 use crate::{Draw, Id, Listing};
@@ -65,7 +64,7 @@ impl Gossip {
         // A preview shows the very best row, which need not be drawn.
         let mut likely = self.book.best(Side::Sell, 1, tokens, now).0;
         if let Some(cut) = cut.filter(|_| is_contested) {
-            likely.extend(self.drawn(tokens, draw, draw.reach(crowd), cut));
+            likely.extend(self.drawn(tokens, draw, crowd, cut));
         }
         named.extend(&likely);
         let likely = likely.iter().filter_map(|lot| match self.book.standing(lot)? {
@@ -91,8 +90,11 @@ impl Gossip {
     }
 
     /// The reach counts from the cut, since any row before it may be the best that suits the buyer.
-    fn drawn(&self, tokens: Tokens, draw: Draw, reach: Reach, cut: Terms) -> Vec<OutPoint> {
-        let lots = self.book.rates(Side::Sell).take(DRAW_DEPTH);
+    fn drawn(&self, tokens: Tokens, draw: Draw, crowd: u32, cut: Terms) -> Vec<OutPoint> {
+        let is_calm = crowd < CROWD_STEP && draw.losses == 0;
+        let (reach, depth) =
+            (draw.reach(crowd), if is_calm { CALM_DRAW_DEPTH } else { DRAW_DEPTH });
+        let lots = self.book.rates(Side::Sell).take(depth);
         let lots = lots.filter(|(rate, _)| rate.tokens <= tokens && rate.price > 0).enumerate();
         let near = lots.take_while(|(rank, (rate, _))| reach.covers(cut, *rank, *rate));
         let mut places = Vec::from_iter(

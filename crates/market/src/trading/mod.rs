@@ -15,6 +15,7 @@ mod expiry;
 mod filling;
 mod gathering;
 mod handover;
+mod head_start;
 mod hosts;
 mod inquiries;
 mod limit;
@@ -50,6 +51,7 @@ use self::counter::Counter;
 use self::departure::Departure;
 use self::expiry::Expiry;
 use self::handover::Handover;
+use self::head_start::HeadStart;
 pub use self::order::OrderError;
 use self::order::Orders;
 pub use self::own::find_own;
@@ -126,6 +128,7 @@ pub struct Trading {
     handover: Handover,
     recheck: Recheck,
     departure: Departure,
+    head_start: HeadStart,
     /// Whether the node is catching up after an absence.
     is_returning: bool,
 }
@@ -148,6 +151,7 @@ impl Trading {
             handover: Handover::default(),
             recheck: Recheck::default(),
             departure: Departure::default(),
+            head_start: HeadStart::default(),
             is_returning: false,
         }
     }
@@ -157,6 +161,7 @@ impl Trading {
     /// A limit order is saved, and goes on by itself.
     pub fn order(&mut self, side: Side, order: Order, key: Option<String>) -> u64 {
         self.agenda.wake_now();
+        self.head_start.note_order();
         self.orders.add(side, order, key)
     }
 
@@ -256,6 +261,7 @@ impl Trading {
         let mut older_swaps = std::mem::take(&mut turn.agenda.older_swaps);
         older_swaps.poll(turn);
         turn.agenda.older_swaps = older_swaps;
+        self.head_start.poll(turn);
         self.clearances.poll(turn);
         self.orders.poll(turn);
         // The last order's pings stay open only while they are polled.

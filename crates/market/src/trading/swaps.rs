@@ -35,30 +35,33 @@ pub struct OwnSwaps {
 pub(super) struct SwapsWait {
     call: Option<u64>,
     own: Option<OwnSwaps>,
-    /// Whether it waits for the poll's end. It is set when the providers are asked.
-    is_patient: Option<bool>,
+    /// Whether it waits for the poll's end.
+    is_patient: bool,
 }
 
 impl SwapsWait {
+    /// Reads the node's own swaps, and asks providers for any that it lacks.
+    pub fn begin(&mut self, turn: &mut Turn) -> Poll<()> {
+        if self.own.is_none() {
+            let call = *self.call.get_or_insert_with(|| turn.request(Effect::ReadSwaps));
+            let own = ready!(turn.answer(call)).and_then(|body| decode(&body));
+            let own = own.unwrap_or(OwnSwaps { is_cut_short: true, ..OwnSwaps::default() });
+            let mut older = std::mem::take(&mut turn.agenda.older_swaps);
+            own.lacks.iter().for_each(|lacks| older.ask(turn, lacks.end));
+            self.is_patient = older.hurried_at == Some(turn.height());
+            (self.own, turn.agenda.older_swaps) = (Some(own), older);
+        }
+        Poll::Ready(())
+    }
+
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Prices> {
-        let own = match &self.own {
-            Some(own) => own,
-            None => {
-                let call = *self.call.get_or_insert_with(|| turn.request(Effect::ReadSwaps));
-                let own = ready!(turn.answer(call)).and_then(|body| decode(&body));
-                self.own
-                    .insert(own.unwrap_or(OwnSwaps { is_cut_short: true, ..OwnSwaps::default() }))
-            }
-        };
-        let whole = if own.is_cut_short { Extent::Provisional } else { Extent::Whole };
-        let mut prices = Prices { latest: own.prices.clone(), extent: whole };
+        ready!(self.begin(turn));
+        let own = self.own.as_ref().expect("it has begun");
+        let extent = if own.is_cut_short { Extent::Provisional } else { Extent::Whole };
+        let mut prices = Prices { latest: own.prices.clone(), extent };
         if let Some(lacks) = &own.lacks {
             let mut older = std::mem::take(&mut turn.agenda.older_swaps);
-            let is_patient = *self.is_patient.get_or_insert_with(|| {
-                older.ask(turn, lacks.end);
-                older.hurried_at == Some(turn.height())
-            });
-            let proven = older.prices(turn, lacks, is_patient);
+            let proven = older.prices(turn, lacks, self.is_patient);
             turn.agenda.older_swaps = older;
             let Prices { latest, extent } = ready!(proven);
             prices.latest.extend(latest);
@@ -77,6 +80,8 @@ pub(super) struct OlderSwaps {
     /// The node's tip when it last asked.
     asked_at: u32,
     answered: ProviderSet,
+    /// Those of them that have the blocks themselves.
+    knowing: ProviderSet,
     proofs: Proofs,
     open: Option<Gathering<Proofs>>,
     /// Until when previews wait for the rest of that poll. It is set once most providers have replied,
@@ -110,14 +115,22 @@ impl OlderSwaps {
     pub fn poll(&mut self, turn: &mut Turn) {
         let Some(open) = &mut self.open else { return };
         open.advance(turn);
-        open.poll().answers().for_each(|provider| self.answered.insert(*provider));
-        let awaits_current =
-            open.poll().awaited().iter().any(|provider| turn.situation.current.contains(provider));
+        for &(provider, knows) in open.poll().answers() {
+            self.answered.insert(provider);
+            knows.then(|| self.knowing.insert(provider));
+        }
+        // Until the node is synced, any of them may yet prove current.
+        let awaits_current = !turn.ledger.is_synced()
+            || open
+                .poll()
+                .awaited()
+                .iter()
+                .any(|provider| turn.situation.current.contains(provider));
         let is_of_most = 2 * self.answered.len() > self.subject.1.len();
         if is_of_most && !awaits_current && !open.is_fetching() || open.is_over(turn) {
             self.proofs = self.open.take().map(|open| open.items).unwrap_or_default();
         } else {
-            // Refusals count too. Providers that lack the blocks themselves give one.
+            // Refusals count too.
             if 2 * open.poll().awaited().len() < self.subject.1.len() && !open.is_fetching() {
                 self.grace.get_or_insert(turn.now() + SWAPS_GRACE);
             }
@@ -144,7 +157,9 @@ impl OlderSwaps {
         let latest = Vec::from_iter(BTreeMap::from_iter(trades).into_values().rev());
         let extent = match self.open {
             Some(_) => Extent::Provisional,
-            None if !self.is_of_most() && latest.is_empty() => Extent::Unheard,
+            None if 2 * self.knowing.len() <= self.subject.1.len() && latest.is_empty() => {
+                Extent::Unheard
+            }
             None => Extent::Whole,
         };
         Poll::Ready(Prices { latest, extent })
@@ -156,10 +171,13 @@ impl OlderSwaps {
 struct Proofs(BTreeMap<Id, SpendProof>);
 
 impl Items for Proofs {
-    type Answer = ProviderId;
+    /// The provider, and whether it has the blocks.
+    type Answer = (ProviderId, bool);
 
-    fn read(&self, _: &Turn, from: ProviderId, body: &[u8]) -> Option<(ProviderId, Vec<Id>)> {
-        Some((from, decode(body).filter(|ids: &Vec<Id>| ids.len() <= LATEST_SWAPS)?))
+    fn read(&self, _: &Turn, from: ProviderId, body: &[u8]) -> Option<(Self::Answer, Vec<Id>)> {
+        let ids: Option<Vec<Id>> = decode(body)?;
+        let (knows, ids) = (ids.is_some(), ids.unwrap_or_default());
+        (ids.len() <= LATEST_SWAPS).then_some(((from, knows), ids))
     }
 
     fn has(&mut self, _: &Turn, id: &Id) -> bool {

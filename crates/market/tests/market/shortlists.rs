@@ -6,6 +6,7 @@ use std::time::Duration;
 use bitcoin::consensus::serialize;
 use bitcoin::{OutPoint, Transaction, TxIn};
 use kestrel_market::api::Order;
+use kestrel_market::limits::BEST_LISTINGS;
 use kestrel_market::limits::SHORTLIST_ROWS;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
 use kestrel_market::{Book, Effect, Gossip, Listing, OwnSwaps, Role, Situation, Trading};
@@ -332,4 +333,19 @@ fn an_order_that_the_best_lots_would_finish_takes_no_dearer_one() {
     let lots = [(40, 40_000), (30, 30_100), (30, 30_100), (50, 52_000), (100, 109_000)];
     let mut scene = Scene { has_book: true, ..Scene::with(0, &lots, &[]) };
     assert_eq!(scene.prices(0, &naming(&[])), [100_200]);
+}
+
+#[test]
+fn with_no_crowd_a_first_draw_stays_among_the_rows_that_peers_give_a_buyer() {
+    let lots = Vec::from_iter((0..BEST_LISTINGS as u64 + 16).map(|nth| (10, 100_000 + nth)));
+    let scene = Scene::with(1, &lots, &[]);
+    let further = Vec::from_iter(scene.listings[1 + BEST_LISTINGS..].iter().map(Listing::id));
+    let reaches_further = |losses| {
+        (0..20).any(|seed| {
+            let wanted = (kestrel_ledger::Tokens(10), kestrel_market::Draw { seed, losses });
+            let draft = scene.provider.shortlist(wanted, &scene.world.shown(), Duration::ZERO);
+            draft.unwrap().finish(None).listings.iter().any(|id| further.contains(id))
+        })
+    };
+    assert_eq!([0, 1].map(reaches_further), [false, true]);
 }

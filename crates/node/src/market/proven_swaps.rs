@@ -13,8 +13,8 @@ use super::Market;
 use crate::{Call, blocking};
 
 pub(super) type BundleSource = dyn Fn(BlockId) -> Option<Bundle> + Send + Sync;
-/// None if the provider can't tell that there are no swaps.
-type Proofs = Option<Arc<[(Id, SpendProof)]>>;
+/// With whether the provider lacks blocks that may have more. None if it could not read those that it has.
+type Proofs = Option<(Arc<[(Id, SpendProof)]>, bool)>;
 
 #[derive(Default)]
 pub(super) struct ProvenSwaps {
@@ -37,13 +37,14 @@ impl Market {
     }
 
     pub(super) async fn name_swaps(self, call: Call, below: u32) {
-        let Some(proofs) = self.proofs().await else { return };
-        let older = proofs.iter().filter(|(_, proof)| proof.height < below);
-        call.answer(encode(&Vec::from_iter(older.map(|(id, _)| id))).into());
+        let Some((proofs, lacks_blocks)) = self.proofs().await else { return };
+        let older = proofs.iter().filter(|(_, proof)| proof.height < below).map(|(id, _)| id);
+        let knows = !lacks_blocks || !proofs.is_empty();
+        call.answer(encode(&knows.then(|| Vec::from_iter(older))).into());
     }
 
     pub(super) async fn prove_swaps(self, call: Call, ids: Vec<Id>) {
-        let Some(proofs) = self.proofs().await else { return };
+        let Some((proofs, _)) = self.proofs().await else { return };
         let named = proofs.iter().filter(|(id, _)| ids.contains(id));
         call.answer(encode(&Vec::from_iter(named.map(|(_, proof)| proof))).into());
     }
@@ -70,7 +71,7 @@ impl Market {
                 }
             }
         }
-        (latest.complete && latest.lacks_below.is_none() || !proofs.is_empty())
-            .then(|| proofs.into())
+        (latest.complete || !proofs.is_empty())
+            .then(|| (proofs.into(), latest.lacks_below.is_some()))
     }
 }

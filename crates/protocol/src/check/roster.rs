@@ -218,11 +218,16 @@ impl Roster {
     /// The height that over half of the credible providers say they have reached, with or without
     /// proof. Zero if there are none.
     pub fn median_height(&self, now: Duration) -> u32 {
+        self.median_block(now).map_or(0, |block| block.height)
+    }
+
+    /// A block that one of them names at that height.
+    pub fn median_block(&self, now: Duration) -> Option<BlockId> {
         let credible = self.watches.iter().filter(|watch| watch.is_credible(now));
         let claims = credible.filter_map(|watch| watch.latest.as_ref());
-        let mut heights: Vec<_> = claims.map(|it| it.claim.block.height).collect();
-        heights.sort_unstable();
-        heights.get(heights.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        let mut blocks: Vec<_> = claims.map(|it| it.claim.block).collect();
+        blocks.sort_unstable_by_key(|block| block.height);
+        blocks.get(blocks.len().saturating_sub(1) / 2).copied()
     }
 
     pub(super) fn headers_are_coming(&mut self, now: Duration) {

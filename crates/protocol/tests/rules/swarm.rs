@@ -27,6 +27,8 @@ struct Leaf {
     sent: Vec<(PeerId, Message)>,
     /// Requests for bundles are left to the test.
     by_hand: bool,
+    /// So are requests for headers.
+    withholds_headers: bool,
     /// What its provider grants it.
     admission: Admission,
     /// What its relays grant it. Without it they never answer.
@@ -83,6 +85,7 @@ impl Leaf {
             relays: Vec::new(),
             sent: Vec::new(),
             by_hand: false,
+            withholds_headers: false,
             admission: Admission::Visitor,
             place: Some(Admission::Admitted),
             signed: "a0",
@@ -253,7 +256,9 @@ impl Leaf {
                 };
                 Message::Welcome(Box::new(welcome))
             }
-            Message::GetHeaders { want, locator } => self.blocks.headers(want, &locator),
+            Message::GetHeaders { want, locator } if !self.withholds_headers => {
+                self.blocks.headers(want, &locator)
+            }
             Message::GetBundle { block, .. } if !self.by_hand => {
                 Message::Bundle { block, part: 0, parts: 1, bytes: Bytes::from_static(BUNDLE) }
             }

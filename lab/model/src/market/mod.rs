@@ -393,10 +393,12 @@ impl Marketplace {
                     commands.push((0, self.reply(caller, is_held.then(Vec::new))));
                 }
                 // The blocks that simulated nodes lack have no swaps.
-                Switched::Swaps { caller, .. } | Switched::Proofs { caller, .. } => {
-                    let none = is_provider.then(|| encode(&Vec::<Id>::new()));
+                Switched::Swaps { caller, .. } => {
+                    let none = is_provider.then(|| encode(&Some(Vec::<Id>::new())));
                     commands.push((TURN_TIME, self.reply(caller, none)));
                 }
+                // No provider has named a proof.
+                Switched::Proofs { caller, .. } => commands.push((0, self.reply(caller, None))),
                 // No simulated trader looks at a chart.
                 Switched::Candles { caller, .. } => commands.push((0, self.reply(caller, None))),
                 Switched::Listings { caller, ids } => {

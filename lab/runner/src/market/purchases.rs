@@ -88,8 +88,15 @@ pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) 
     let bought = async {
         // The node's earlier steps, such as its start, come first.
         let _ = member.cue(Cue::Nothing).await;
+        let is_synced = confirmed(&*member.latest.wait_for(Option::is_some).await?).is_some();
+        let desk = Desk::at(&stage, node)?;
+        // The command tries at once, and again when the node is synced.
+        if !is_synced {
+            let order = serde_json::to_string(&Order { dry_run: true, ..Stock::order() })?;
+            let _refused = desk.exchange("POST", "/v1/market/buy", None, &order).await;
+        }
         member.latest.wait_for(|reply| confirmed(reply).is_some()).await?;
-        let (desk, began) = (Desk::at(&stage, node)?, Instant::now());
+        let began = Instant::now();
         loop {
             match preview_and_buy(&desk).await? {
                 Err(refusal) if matches!(refusal.code.as_str(), "unsynced" | "rescanning") => {

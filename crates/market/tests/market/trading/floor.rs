@@ -48,6 +48,10 @@ pub struct Node {
     /// Its ledger has not got beyond this height.
     pub stays_at: Option<u32>,
     pub is_synced: bool,
+    /// The height that it is catching up to.
+    pub target: u32,
+    /// The empty calls with which it has opened connections.
+    pub dials: usize,
     pub current: ProviderSet,
     /// The keys in its roster count up from this one.
     pub first_key: u8,
@@ -67,6 +71,8 @@ pub enum Habit {
     Misweighing(Option<u64>),
     /// A provider that calls every coin spent.
     Denying,
+    /// An honest provider that lacks the older blocks too.
+    Lacking,
     /// An honest provider that takes this long over a question about coins or swaps.
     Slow(Duration),
 }
@@ -143,6 +149,8 @@ impl Floor {
                 delay,
                 stays_at: None,
                 is_synced: true,
+                target: 0,
+                dials: 0,
                 current: ProviderSet::all(MAX_PROVIDERS),
                 first_key: 0,
                 locks_at: None,
@@ -200,6 +208,7 @@ impl Floor {
             dialled,
             stays_at,
             is_synced,
+            target,
             current,
             first_key,
             locks_at,
@@ -218,7 +227,7 @@ impl Floor {
             run: Default::default(),
             current: *current,
             now,
-            target: 0,
+            target: *target,
             roster: (0..providers.len()).map(|it| [it as u8 + *first_key; 32]).collect(),
             dialled: over_ipv6.chain((0..*dialled).map(host)).collect(),
             locks_at: *locks_at,
@@ -279,6 +288,9 @@ impl Floor {
 
     fn carry_out(&mut self, index: usize, effect: Effect) {
         match effect {
+            Effect::Ask { to: Callee::Provider(_), body, .. } if body.is_empty() => {
+                self.nodes[index].dials += 1
+            }
             Effect::Ask { call, to: Callee::Relay(host), .. }
                 if !self.nodes[index].ip_versions[usize::from(host.is_ipv6())] =>
             {
@@ -338,7 +350,8 @@ impl Floor {
                     return self.put_off(delay, index, Effect::Ask { call, to, service, body });
                 }
                 self.asked_for_swaps.iter_mut().for_each(|asked| asked.push(id));
-                let ids = encode(&Vec::from_iter(self.swaps.iter().map(Id::of)));
+                let ids = Vec::from_iter(self.swaps.iter().map(Id::of));
+                let ids = encode(&Some(ids).filter(|_| habit != Habit::Lacking));
                 if habit != Habit::Silent {
                     self.nodes[index]
                         .trading
@@ -406,7 +419,11 @@ impl Floor {
                     (_, Habit::Garbling) => self.nodes[index].trading.answered(call, Some(body)),
                     (
                         _,
-                        Habit::Silent | Habit::Misweighing(_) | Habit::Denying | Habit::Slow(_),
+                        Habit::Silent
+                        | Habit::Misweighing(_)
+                        | Habit::Denying
+                        | Habit::Lacking
+                        | Habit::Slow(_),
                     ) => {}
                 }
             }

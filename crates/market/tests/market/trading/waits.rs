@@ -51,6 +51,40 @@ fn a_silent_provider_holds_no_preview_whose_swaps_the_others_refuse() {
     assert_eq!(preview(&mut floor), (true, vec![0, 1, 2], 1));
 }
 
+#[test]
+fn providers_that_lack_the_blocks_too_are_asked_once() {
+    let mut floor = Floor::new();
+    floor.nodes[TAKER].providers = vec![Habit::Lacking; 3];
+    assert_eq!(preview(&mut floor), (true, vec![0, 1, 2], 0));
+    floor.mine();
+    assert_eq!(preview(&mut floor), (true, vec![], 0));
+}
+
+#[test]
+fn only_an_order_during_a_catch_up_has_providers_dialled_and_asked_beside_it() {
+    for orders in [0, 1, 3] {
+        let mut floor = Floor::new();
+        (floor.asked_for_swaps, floor.nodes[TAKER].is_synced) = (Some(Vec::new()), false);
+        floor.nodes[TAKER].providers = vec![Habit::Honest; 3];
+        let mut reach = |target: u32, orders: usize| {
+            floor.nodes[TAKER].target = target;
+            floor.turn(TAKER);
+            for _ in 0..orders {
+                assert_eq!(
+                    floor.buy(Duration::from_millis(100)),
+                    Some(Err(Error::Unsynced.into()))
+                );
+            }
+            floor.run(Duration::ZERO);
+            floor.nodes[TAKER].dials
+        };
+        assert_eq!(reach(0, orders), 0, "the headers come first");
+        assert_eq!(reach(10, orders), 3 * orders.min(1));
+        floor.nodes[TAKER].is_synced = true;
+        assert_eq!(preview(&mut floor).1.len(), if orders == 0 { 3 } else { 0 });
+    }
+}
+
 /// A swap at 100 is mined in a block that the taker lacks, and the maker now asks ten times that.
 fn with_far_price(providers: &[Habit]) -> Floor {
     let mut floor = Floor::new();

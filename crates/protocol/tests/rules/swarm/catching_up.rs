@@ -215,6 +215,16 @@ fn a_nap_asks_relays_for_blocks_before_their_welcome_and_a_night_does_not() {
 }
 
 #[test]
+fn a_nap_asks_a_relay_for_headers_without_its_welcome() {
+    let unstarted = Leaf::unstarted(Role::Leaf, 2);
+    let mut leaf = Leaf { signed: "a12", place: None, withholds_headers: true, ..unstarted };
+    leaf.give(Input::Tick);
+    let sent = [std::mem::take(&mut leaf.sent), leaf.run_for(Duration::from_millis(500), PROMPT)];
+    let mut asked = sent.iter().flatten().filter(|it| matches!(it.1, Message::GetHeaders { .. }));
+    assert!(asked.any(|(peer, _)| leaf.relays.contains(peer)));
+}
+
+#[test]
 fn relays_that_have_no_place_still_supply_a_nap_and_are_then_left() {
     let unstarted = Leaf::unstarted(Role::Leaf, 2);
     let mut leaf = Leaf { signed: "a12", place: Some(Admission::Visitor), ..unstarted };
