@@ -381,7 +381,9 @@ impl<'a> Facts<'a> {
     pub fn sides(&self, provider: ProviderId) -> Vec<(BlockId, Side)> {
         let row = &self.rows[usize::from(provider)];
         let opposed = self.branches.iter().filter(|it| row.notes.first_on(it, 0).is_some());
-        let sides = opposed.filter_map(|branch| {
+        // A branch that it opposes may have yet to come, and a restart would lose where its own left the shown one.
+        let has_left = row.backs.is_some_and(|it| !self.shown.contains(it.id()));
+        let sides = opposed.chain(has_left.then_some(self.shown)).filter_map(|branch| {
             let (lacked, side) = self.side_in_memory(row, branch).filter(|_| !row.is_unplaced)?;
             // A side that is ahead becomes the ledger's chain, and need not be saved again at each block.
             Some((lacked, Side { work: side.work.min(narrow(branch.work())), ..side }))
@@ -475,12 +477,13 @@ impl<'a> Facts<'a> {
     }
 
     /// The least side of a provider that was noted without the headers of `branch`, and whose proved tip a restart
-    /// has lost since. It starts under the noted block, or for an unproven note where the shown chain ends.
+    /// has lost since. It starts where the shown chain ends, or under the noted block if that is lower.
     fn unsaved_side(&self, row: &Row, branch: &Chain) -> Option<(BlockId, Side)> {
         row.work.filter(|_| row.backs.is_none())?;
-        let unproven = || Some(row.notes.unproven.and(branch.fork_point(self.shown))?.height() + 1);
-        let lacked = row.notes.first_on(branch, 0).map(|it| it.height).or_else(unproven)?;
-        let lacked = branch.ancestor(lacked)?;
+        let noted = row.notes.first_on(branch, 0).map(|it| it.height);
+        let unshown = branch.fork_point(self.shown).map(|it| it.height() + 1);
+        let unshown = unshown.filter(|_| noted.is_some() || row.notes.unproven.is_some());
+        let lacked = branch.ancestor(noted.into_iter().chain(unshown).min()?)?;
         Some((lacked.id(), Side::at(lacked.parent()?)))
     }
 

@@ -147,3 +147,31 @@ fn a_split_just_after_the_answers_to_a_poll_does_not_hide_their_tips() {
         assert_shows_no_invalid_block(&mut bench);
     }
 }
+
+/// The dissent comes without the headers of its branch, so no side is saved with it, and names a block far above the fork.
+#[test]
+fn a_restart_that_loses_a_dissenters_headers_does_not_move_the_fork_up_to_its_dissent() {
+    let mut bench = Bench::synced(3);
+    bench.fork("v", "a1", 30);
+    bench.fork("x", "a1", 200);
+    bench.providers[2].mute = true;
+    bench.change(1..2, |it| (it.tip, it.dissent) = ("v31".into(), Some("x50".into())));
+    bench.providers[1].mute = true;
+    bench.providers[0].tip = "x201".into();
+    bench.restart();
+    assert_shows_no_invalid_block(&mut bench);
+}
+
+#[test]
+fn a_restart_that_loses_a_dissenters_headers_does_not_move_the_fork_up_to_the_shown_block() {
+    let mut bench = Bench::synced(3);
+    bench.fork("v", "a1", 18);
+    bench.fork("x", "a20", 200);
+    bench.reach(0..3, "a20");
+    bench.providers[2].mute = true;
+    bench.change(1..2, |it| (it.tip, it.dissent) = ("v19".into(), Some("x21".into())));
+    bench.providers[1].mute = true;
+    bench.providers[0].tip = "x220".into();
+    bench.resume();
+    assert_shows_no_invalid_block(&mut bench);
+}
