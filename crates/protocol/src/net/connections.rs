@@ -165,7 +165,7 @@ impl Machine {
                 }
                 Action::Rotate => seated(Seat::Relay).chain(seated(Seat::Guest)).min(),
             };
-            unwanted.into_iter().for_each(|id| self.close(id));
+            unwanted.into_iter().for_each(|id| self.unseat(id));
         }
     }
 

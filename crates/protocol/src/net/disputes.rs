@@ -191,7 +191,10 @@ impl Machine {
             self.expel(id);
         } else if self.effort.take(self.out.now, peer, HEADER_READ_EFFORT) {
             let ends = self.out.now + ROUND_DEADLINE;
-            self.peers.update(id, |peer| _ = peer.dispute_ends.get_or_insert(ends));
+            let is_new = !peer.is_unseated && peer.dispute_ends <= Some(self.out.now);
+            self.peers.update(id, |peer| {
+                peer.dispute_ends = peer.dispute_ends.max(is_new.then_some(ends))
+            });
             self.out.job(Job::ReadPast { peer: id, heights });
         } else {
             self.close(id);
@@ -203,6 +206,7 @@ impl Machine {
     pub(crate) fn unseat(&mut self, id: PeerId) {
         let ends = self.peers.get(&id).and_then(|peer| peer.dispute_ends);
         let Some(ends) = ends.filter(|ends| *ends > self.out.now) else { return self.close(id) };
+        self.host.iter_mut().for_each(|members| members.forget(id));
         self.peers.update(id, |peer| peer.is_unseated = true);
         self.peers.review_at(id, ends);
     }

@@ -87,7 +87,7 @@ pub(crate) struct Peer {
     /// When the table of peers next looks whether it has expired.
     pub(super) reviewed_at: Duration,
     pub last_message_at: Duration,
-    /// When its first dispute with this provider runs out.
+    /// When its latest dispute with this provider runs out.
     pub(super) dispute_ends: Option<Duration>,
     /// It has lost its place, and stays only for that dispute.
     pub(super) is_unseated: bool,

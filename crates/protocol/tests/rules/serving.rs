@@ -303,3 +303,24 @@ fn a_provider_returns_a_visitors_echoes() {
         provider.pass(Duration::from_millis(50));
     }
 }
+
+#[test]
+fn a_member_that_loses_its_place_in_a_dispute_stays_until_the_deadline() {
+    let displace = |provider: &mut Provider| {
+        let profile = Profile { relays: true, reach: Reach::Punched, port: None };
+        provider.visit(Hello { join: true, profile, ..Hello::default() });
+    };
+    for earlier_dispute in [false, true] {
+        let mut provider = Provider::new();
+        let question = Message::GetPastHashes(Heights { from: 0, to: 1 });
+        earlier_dispute.then(|| provider.hear(MEMBER, question.clone()));
+        provider.fill();
+        provider.hear(MEMBER, question.clone());
+        displace(&mut provider);
+        provider.wait(9);
+        provider.hear(MEMBER, question);
+        assert_eq!(provider.closed, [], "{earlier_dispute}");
+        provider.wait(1);
+        assert_eq!(provider.closed, [MEMBER]);
+    }
+}
