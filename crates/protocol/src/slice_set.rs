@@ -42,7 +42,7 @@ impl SliceSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        *self == Self::EMPTY
+        self.0[0] | self.0[1] | self.0[2] | self.0[3] == 0
     }
 
     pub fn iter(mut self) -> impl Iterator<Item = u8> + Clone {

@@ -3,6 +3,7 @@
 use kestrel_chain::Chain;
 
 use super::admission::Members;
+use super::download::Scheduler;
 use super::peer::Kind;
 use super::upload::{Context, Duty, UploadEvent, Uploader};
 use crate::limits::RATION_FROM_RELAYS;
@@ -48,7 +49,8 @@ impl Machine {
 
     pub(crate) fn on_ledger_moved(&mut self) {
         self.alarms.replay.ring();
-        self.on_chain_changed();
+        self.fetch(Scheduler::on_ledger_moved);
+        self.serve(Uploader::on_chain_changed);
         self.serve(Uploader::on_ledger_moved);
         self.stocker.on_ledger_moved(&mut self.out, self.replay.tip.height());
     }

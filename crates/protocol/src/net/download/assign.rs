@@ -79,7 +79,8 @@ impl Scheduler {
     }
 
     fn forecast_blocks(&mut self, now: Duration, heights: Range<u32>) {
-        for (_, wanted) in self.wanted.range_mut(heights) {
+        let rows = self.wanted.range_mut(heights).map(|(_, wanted)| wanted);
+        for wanted in rows.filter(|it| !it.requests.is_empty()) {
             let is_offered = wanted.requests.iter().any(|request| request.due.is_none())
                 && self.suppliers.values().any(|it| !wanted.offered_by(it).is_empty());
             let (is_outlined, slice_bytes) = (wanted.all_slices().is_some(), wanted.slice_bytes());
@@ -108,8 +109,10 @@ impl Scheduler {
         let mut peers = self.peers_with_room(out);
         // None of a new branch can be shown without the rest. Taken in order, its last block would
         // leave the providers only once the others had, and would then cross the swarm alone.
-        let (mut heights, mut whole): (Vec<u32>, Vec<u32>) =
-            self.wanted.keys().partition(|height| self.wanted[height].assembly.is_some());
+        let (mut heights, mut whole) = (Vec::new(), Vec::new());
+        for (&height, wanted) in self.rows_not_left_to_runs() {
+            if wanted.assembly.is_some() { &mut heights } else { &mut whole }.push(height);
+        }
         heights.shuffle(&mut out.rng);
         // A span that has no row yet may be about to come as a run, which its bundles would waste.
         let last_span = Span(Span::of(fork + 1).0 + self.runs_ahead() - 1);
@@ -121,7 +124,6 @@ impl Scheduler {
         whole.sort_unstable();
         whole.dedup();
         heights.extend(whole);
-        heights.retain(|height| self.runs.contains_key(height) || !self.is_left_to_run(*height));
 
         // A second copy is wasted bytes while the line is full or there are pieces that nobody has
         // been asked for, unless the download is about to run out of lookahead for want of it.

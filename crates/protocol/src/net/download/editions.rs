@@ -15,16 +15,38 @@ pub(super) struct Editions {
     hoped: SliceSet,
     /// The editions for which that has failed. A liar's must not cost the node the rest of the true one.
     needed_whole: BTreeSet<Edition>,
-    /// Each part, with its sender, in the chunks in which it came.
-    parts: BTreeMap<Edition, BTreeMap<u8, (PeerId, Vec<Bytes>)>>,
+    parts: BTreeMap<Edition, Parts>,
     /// An honest peer sends parts only of a run that it has checked, so each vouches for its edition.
     named: BTreeMap<PeerId, Edition>,
+    /// The edition that most peers have named. Each pass of the scheduler reads it for every row and peer.
+    leading: Option<Edition>,
+}
+
+/// What has come of one edition, with the totals that each pass of the scheduler reads.
+#[derive(Default)]
+struct Parts {
+    /// Each part, with its sender, in the chunks in which it came.
+    by_index: BTreeMap<u8, (PeerId, Vec<Bytes>)>,
+    have: SliceSet,
+    bytes: usize,
+    longest: Option<usize>,
+}
+
+impl Parts {
+    fn insert(&mut self, index: u8, (from, chunks): (PeerId, Vec<Bytes>)) {
+        if !self.have.contains(index) {
+            let bytes = chunks.iter().map(Bytes::len).sum();
+            self.have.insert(index);
+            (self.bytes, self.longest) = (self.bytes + bytes, self.longest.max(Some(bytes)));
+            self.by_index.insert(index, (from, chunks));
+        }
+    }
 }
 
 impl Editions {
     pub fn new(hoped: SliceSet) -> Self {
-        let (needed_whole, parts, named) = Default::default();
-        Self { hoped, needed_whole, parts, named }
+        let (needed_whole, parts, named, leading) = Default::default();
+        Self { hoped, needed_whole, parts, named, leading }
     }
 
     pub fn need_whole(&mut self, edition: Edition) {
@@ -40,36 +62,40 @@ impl Editions {
     pub fn add(&mut self, from: PeerId, edition: Edition, index: u8, chunks: Vec<Bytes>) -> bool {
         let is_consistent = *self.named.entry(from).or_insert(edition) == edition;
         if is_consistent {
-            self.parts.entry(edition).or_default().entry(index).or_insert((from, chunks));
+            self.parts.entry(edition).or_default().insert(index, (from, chunks));
+            self.count_votes();
         }
         is_consistent
     }
 
-    /// The edition that most peers have named.
-    pub fn leading(&self) -> Option<Edition> {
+    fn count_votes(&mut self) {
         let votes = |edition: &Edition| self.named.values().filter(|it| *it == edition).count();
-        self.parts
-            .iter()
-            .max_by_key(|(edition, parts)| (votes(edition), parts.len()))
-            .map(|it| *it.0)
+        let editions = self.parts.iter();
+        let leading = editions.max_by_key(|(edition, parts)| (votes(edition), parts.have.len()));
+        self.leading = leading.map(|(edition, _)| *edition);
+    }
+
+    pub fn leading(&self) -> Option<Edition> {
+        self.leading
     }
 
     /// The edition that this peer has named, or else is likeliest to.
     pub fn of(&self, peer: PeerId) -> Option<Edition> {
-        self.named.get(&peer).copied().or_else(|| self.leading())
+        self.named.get(&peer).copied().or(self.leading)
     }
 
     /// The parts that must still come before this edition can be checked.
     pub fn missing(&self, edition: Option<Edition>) -> SliceSet {
-        self.needed(edition) - self.have(edition)
+        self.needed(edition) - self.held(edition).map_or(SliceSet::EMPTY, |it| it.have)
     }
 
-    fn have(&self, edition: Option<Edition>) -> SliceSet {
-        edition
-            .and_then(|it| self.parts.get(&it))
-            .into_iter()
-            .flat_map(|it| it.keys().copied())
-            .collect()
+    /// The same, if no peer has named another edition than the leading one.
+    pub fn missing_of_all(&self) -> Option<SliceSet> {
+        (self.parts.len() <= 1).then(|| self.missing(self.leading))
+    }
+
+    fn held(&self, edition: Option<Edition>) -> Option<&Parts> {
+        self.parts.get(&edition?)
     }
 
     /// An edition that misses no part.
@@ -80,51 +106,51 @@ impl Editions {
     /// The needed parts. A peer may have been asked for others before it named its edition.
     pub fn parts(&self, edition: Edition) -> Vec<(u8, Vec<Bytes>)> {
         let needed = self.needed(Some(edition));
-        let parts = self.parts.get(&edition).into_iter().flatten();
+        let parts = self.parts.get(&edition).into_iter().flat_map(|it| &it.by_index);
         let parts = parts.filter(|(index, _)| needed.contains(**index));
         parts.map(|(index, (_, chunks))| (*index, chunks.clone())).collect()
     }
 
     /// The bytes that are held of each edition.
     pub fn sizes(&self) -> impl Iterator<Item = (Edition, usize)> {
-        self.parts.iter().map(|(edition, parts)| {
-            (*edition, parts.values().flat_map(|(_, chunks)| chunks).map(Bytes::len).sum())
-        })
+        self.parts.iter().map(|(edition, parts)| (*edition, parts.bytes))
     }
 
     pub fn leading_bytes(&self) -> usize {
-        self.leading_part_sizes().sum()
-    }
-
-    fn leading_part_sizes(&self) -> impl Iterator<Item = usize> {
-        let parts = self.leading().into_iter().flat_map(|edition| self.parts[&edition].values());
-        parts.map(|(_, chunks)| chunks.iter().map(Bytes::len).sum())
+        self.held(self.leading).map_or(0, |it| it.bytes)
     }
 
     /// The size of the leading edition's longest part. Its first parts have proofs, and can be far shorter.
     pub fn part_bytes(&self) -> Option<usize> {
-        self.leading_part_sizes().max()
+        self.held(self.leading)?.longest
     }
 
     /// Drops these parts of an edition, and returns their senders.
     pub fn drop_parts(&mut self, edition: Edition, indices: SliceSet) -> Vec<PeerId> {
         let Some(parts) = self.parts.get_mut(&edition) else { return Vec::new() };
-        indices.iter().filter_map(|index| Some(parts.remove(&index)?.0)).collect()
+        let mut kept = std::mem::take(parts).by_index;
+        let senders = indices.iter().filter_map(|index| Some(kept.remove(&index)?.0)).collect();
+        kept.into_iter().for_each(|(index, part)| parts.insert(index, part));
+        self.count_votes();
+        senders
     }
 
     /// Drops an edition, and returns the peers that vouched for it.
     pub fn drop_edition(&mut self, edition: Edition) -> Vec<PeerId> {
         self.parts.remove(&edition);
-        self.named.extract_if(.., |_, named| *named == edition).map(|(peer, _)| peer).collect()
+        let vouchers = self.named.extract_if(.., |_, named| *named == edition);
+        let vouchers = vouchers.map(|(peer, _)| peer).collect();
+        self.count_votes();
+        vouchers
     }
 
     /// An edition that nobody is left to complete is dropped, unless it is the only one.
     pub fn on_closed(&mut self, peer: PeerId) {
         self.named.remove(&peer);
-        let leading = self.leading();
-        let Self { parts, named, needed_whole, .. } = self;
+        self.count_votes();
+        let Self { parts, named, needed_whole, leading, .. } = self;
         parts.retain(|edition, _| {
-            Some(*edition) == leading || named.values().any(|it| it == edition)
+            Some(*edition) == *leading || named.values().any(|it| it == edition)
         });
         needed_whole.retain(|edition| parts.contains_key(edition));
     }

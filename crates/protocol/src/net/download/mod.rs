@@ -29,8 +29,8 @@ pub(crate) use self::supplier::Supplier;
 use self::wanted::Wanted;
 use self::wanted_run::WantedRun;
 use crate::limits::{
-    AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FRESH_BLOCKS, GLOSSARY_PARTS, MAX_STRIKES,
-    OVERLOADED_PATIENCE, POOL_BLOCKS, POOL_TIME, RUN_PARTS, USUAL_BUNDLE_BYTES,
+    AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FAR_BEHIND_BLOCKS, FRESH_BLOCKS, GLOSSARY_PARTS,
+    MAX_STRIKES, OVERLOADED_PATIENCE, POOL_BLOCKS, POOL_TIME, RUN_PARTS, USUAL_BUNDLE_BYTES,
     USUAL_RUN_PART_BYTES,
 };
 use crate::outbox::Outbox;
@@ -85,6 +85,8 @@ pub(crate) struct Scheduler {
     suppliers: Suppliers,
     /// The target against which the suppliers' offers were measured.
     target: Option<BlockId>,
+    /// The ledger's height when the table was last made to match.
+    matched_at: u32,
     /// Running means, of a bundle, of what is fetched of a run, and of one of its parts.
     bundle_bytes: usize,
     run_bytes: usize,
@@ -196,8 +198,13 @@ impl Scheduler {
     }
 
     pub fn on_have(&mut self, view: &View, id: PeerId, block: BlockId, slices: SliceSet) {
-        let Some(supplier) = self.supplier_mut(id).filter(|it| !it.gives_only_runs) else { return };
+        let supplier = self.suppliers.get_mut(&id).filter(|it| !it.gives_only_runs);
+        let Some(supplier) = supplier else { return };
         supplier.on_have(block, slices, &view.replay.tip);
+        // Every peer announces every slice, so most announcements are of slices that are here.
+        if self.wanted.get(&block.height).is_some_and(|it| it.may_gain_by(slices)) {
+            self.alarm.ring();
+        }
     }
 
     pub fn on_new_blocks(&mut self, id: PeerId, news: News) {
@@ -206,10 +213,24 @@ impl Scheduler {
         supplier.into_iter().for_each(|supplier| supplier.news = Some(news));
     }
 
+    /// A ledger that has a run in hand moves thousands of times a second. The table follows it in strides of an
+    /// eighth of the lookahead, and as soon as it would have to wait.
+    pub fn on_ledger_moved(&mut self, view: &View, out: &mut Outbox) {
+        let height = view.replay.tip.height();
+        let stride = self.matched_at + 1..self.matched_at + self.lookahead() / 8;
+        let may_lag = stride.contains(&height)
+            && height + FAR_BEHIND_BLOCKS < view.target.height()
+            && view.target.ancestor(height + 1).is_some_and(|next| view.replay.has(next.id()));
+        if !may_lag {
+            self.on_chain_changed(view, out);
+        }
+    }
+
     /// The target, the ledger or what the worker holds has changed. The table is made to match.
     pub fn on_chain_changed(&mut self, view: &View, out: &mut Outbox) {
         let View { target, replay, .. } = view;
         self.alarm.ring();
+        self.matched_at = replay.tip.height();
         let is_retargeted = self.target.replace(target.id()) != Some(target.id());
         if is_retargeted {
             self.suppliers.values_mut().for_each(|supplier| supplier.measure_reach(view));

@@ -22,7 +22,7 @@ impl Pieces {
     }
 
     pub fn is_empty(self) -> bool {
-        self == Self::NONE
+        !self.bundle && !self.outline && self.slices.is_empty()
     }
 }
 

@@ -56,6 +56,9 @@ impl Scheduler {
             return false;
         };
         let Some(proven) = row.favoured else { return false };
+        if !row.attempt(proven).has_use_for_peers(may_race) {
+            return false;
+        }
         let (now, run, is_stocked) = (out.now, row.id(proven), row.lacking.is_empty());
         let bytes = row.attempt(proven).editions.part_bytes().unwrap_or(0).max(self.part_bytes);
         let owed: usize = self.suppliers.values().map(|it| it.backlog.bytes).sum();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain, Extent, NAME_LEAD_BLOCKS, RUN_BLOCKS, Span};
 
 use super::supplier::Supplier;
+use super::wanted::Wanted;
 use super::wanted_run::{Check, WantedRun};
 use super::{DownloadEvent, Scheduler, View};
 use crate::limits::{
@@ -210,6 +211,9 @@ impl Scheduler {
     /// Favours, for each span, the form that its suppliers together would deliver soonest. The others
     /// must promise to be twice as quick as a proven run, because the node's own line may be the limit.
     pub(super) fn choose_run_forms(&mut self, view: &View, now: Duration) {
+        if self.runs.is_empty() {
+            return;
+        }
         // A processor that cannot keep up with the proofs is given bundles as well.
         let plain_takes = self.downlink.time_for(self.bundle_bytes * RUN_BLOCKS as usize);
         let is_overdue =
@@ -217,15 +221,21 @@ impl Scheduler {
         let is_checking_slowly = self.runs.values().filter_map(|row| row.check).any(is_overdue);
 
         let takes_proofs_to = self.takes_proofs_to(view);
+        let usable = self.suppliers.values().filter(|it| !it.is_on_standby());
+        let each = |it: &Supplier| 1.0 / it.time_to_deliver(now, PART_BYTES).as_secs_f64();
+        let paces = Vec::from_iter(usable.map(|it| (it.as_ref(), each(it))));
+        let pace = |serves: &dyn Fn(&Supplier) -> bool| -> f64 {
+            paces.iter().filter(|(it, _)| serves(it)).map(|(_, pace)| pace).sum()
+        };
         for row in self.runs.values_mut() {
             if row.is_early && row.has_come() {
                 row.favoured = Some(true);
                 continue;
             }
-            let pace = |serves: &dyn Fn(&Supplier) -> bool| -> f64 {
-                let each = |it: &Supplier| 1.0 / it.time_to_deliver(now, PART_BYTES).as_secs_f64();
-                self.suppliers.values().filter(|it| serves(it)).map(|it| each(it)).sum()
-            };
+            // Nothing is asked for it meanwhile.
+            if row.check.is_some() {
+                continue;
+            }
             let lacking = row.lacking.len() as f64;
             let covers =
                 |it: &Supplier| row.lacking.first().is_some_and(|next| it.covers(next.height));
@@ -250,9 +260,9 @@ impl Scheduler {
             let favoured = (best > 0.0 && best >= plain).then_some(proven >= bare);
             // The suppliers of the run may fall silent, and then no input would come.
             let is_passed_over = |it: &Supplier| {
-                favoured.is_some_and(|proven| !it.offers(row, proven)) && it.backlog.pieces == 0
+                it.backlog.pieces == 0 && favoured.is_some_and(|proven| !it.offers(row, proven))
             };
-            if row.check.is_none() && self.suppliers.values().any(|it| is_passed_over(it)) {
+            if self.suppliers.values().any(|it| is_passed_over(it)) {
                 self.alarm.set(now + LEAST_GAIN);
             }
             row.favoured = favoured;
@@ -266,6 +276,16 @@ impl Scheduler {
             let has_run = |span| self.best_extent(view, span).is_some_and(|it| it.last <= tip);
             tip < next.next().last() && !has_run(next) && !has_run(next.next())
         })
+    }
+
+    /// In a catch-up nearly all rows are, so it steps over them a run at a time.
+    pub(super) fn rows_not_left_to_runs(&self) -> impl Iterator<Item = (&u32, &Wanted)> {
+        let runs = self.runs.values().filter(|row| row.stands_for_bundles());
+        let taken = runs.map(|row| (row.span().first(), row.last.height + 1));
+        let gaps = taken
+            .chain([(u32::MAX, u32::MAX)])
+            .scan(0, |from, (first, next)| Some(std::mem::replace(from, next)..first));
+        gaps.filter(|gap| !gap.is_empty()).flat_map(|gap| self.wanted.range(gap))
     }
 
     /// Whether a run is coming in place of the bundle at this height.

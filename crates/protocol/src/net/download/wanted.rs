@@ -93,6 +93,13 @@ impl Wanted {
         Pieces { outline: !slices.is_empty(), ..slices.into() }
     }
 
+    /// Whether a peer's offer of these slices may change what is asked for, or when a stripe is due.
+    pub fn may_gain_by(&self, slices: SliceSet) -> bool {
+        self.all_slices().is_none()
+            || !(self.missing().slices & slices).is_empty()
+            || self.requests.iter().any(|request| request.due.is_none())
+    }
+
     pub fn is_checking(&self) -> bool {
         let has_work = |it: &Assembly| {
             it.outlines_in_check > 0 || it.all.is_some() && !it.unchecked.is_empty()
@@ -163,9 +170,12 @@ pub(super) fn coming<'a>(
             let Some(left) = time.checked_sub(request.starts_in + request.each) else {
                 continue;
             };
-            let further = left.as_micros() / request.each.as_micros().max(1);
-            let further = (further as usize).min(timely.slices.len().saturating_sub(1));
-            timely.slices = timely.slices.iter().take(1 + further).collect();
+            let further = left.as_micros() as u64 / (request.each.as_micros() as u64).max(1);
+            let others = timely.slices.len().saturating_sub(1);
+            let further = (further as usize).min(others);
+            if further < others {
+                timely.slices = timely.slices.iter().take(1 + further).collect();
+            }
             slack = slack.min(left.saturating_sub(request.each * further as u32));
         }
         outlines += if timely.bundle { OUTLINE_COPIES } else { timely.outline.into() };

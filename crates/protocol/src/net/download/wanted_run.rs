@@ -118,6 +118,13 @@ impl WantedRun {
 }
 
 impl Attempt {
+    /// Whether any peer could be asked for anything. Most rows of a catch-up are whole, or asked for in full.
+    pub fn has_use_for_peers(&self, may_race: bool) -> bool {
+        let Some(missing) = self.editions.missing_of_all() else { return true };
+        let asked = self.requests.iter().fold(SliceSet::EMPTY, |all, it| all | it.pieces.slices);
+        !(missing - asked).is_empty() || may_race && !asked.is_empty()
+    }
+
     /// Withdraws the requests for these parts. If they have `come` in some edition, only the peers of
     /// that edition are let off, and they were slow.
     pub fn cancel(
