@@ -135,9 +135,29 @@ impl Rice {
     #[inline]
     pub fn get(&mut self, bits: &mut BitReader<'_>) -> Option<u64> {
         let gap = bits.unary()?.checked_mul(1 << self.low_bits)? | bits.get(self.low_bits)?;
+        self.advance(gap)
+    }
+
+    #[inline]
+    fn advance(&mut self, gap: u64) -> Option<u64> {
         let value = self.left.start.checked_add(gap).filter(|&value| value < self.left.end)?;
         self.left.start = value + 1;
         Some(value)
+    }
+
+    /// A value, and the number that follows it in the gamma code. That is nearly always 1, which takes one bit, so
+    /// both nearly always lie in one word.
+    #[inline]
+    pub fn get_counted(&mut self, bits: &mut BitReader<'_>) -> Option<(u64, u32)> {
+        let word = bits.peek();
+        let (high, low_bits) = (word.trailing_zeros(), self.low_bits);
+        let length = high + 1 + low_bits;
+        if length >= WORD_BITS || word >> length & 1 == 0 {
+            return Some((self.get(bits)?, bits.gamma()?));
+        }
+        bits.skip(length + 1)?;
+        let gap = u64::from(high) << low_bits | word >> (high + 1) & ((1 << low_bits) - 1);
+        Some((self.advance(gap)?, 1))
     }
 }
 

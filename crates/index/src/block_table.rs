@@ -11,6 +11,8 @@ use crate::{Fingerprint, Hit, Link, Range};
 
 /// The most that a block's counts add up to, since no input or taproot output is under 41 bytes.
 const MAX_ITEMS: usize = MAX_BLOCK_BYTES / 41;
+/// A search looks at so many entries in turn, before it halves the rest.
+const NEAR_ENTRIES: usize = 8;
 const COLUMNS: [std::ops::Range<u64>; 2] = [0..1 << HASH_BITS, 1 << HASH_BITS..2 << HASH_BITS];
 
 /// How many of a block's transactions have each fingerprint.
@@ -74,8 +76,11 @@ impl BlockTable {
         for column in COLUMNS {
             let count = Some(bits.gamma()? as usize - 1).filter(|&count| count <= MAX_ITEMS)?;
             let mut rice = Rice::new(column, count);
+            // No entry is shorter than a byte.
+            entries.reserve_exact(count.min(bytes.len()));
             for _ in 0..count {
-                entries.push((Fingerprint(rice.get(&mut bits)?), bits.gamma()?.try_into().ok()?));
+                let (value, count) = rice.get_counted(&mut bits)?;
+                entries.push((Fingerprint(value), count.try_into().ok()?));
             }
         }
         bits.finish().filter(|()| is_possible(&entries))?;
@@ -108,7 +113,18 @@ impl BlockTable {
 
     pub fn hits(&self, fingerprints: &[Fingerprint]) -> Vec<Hit> {
         let height = self.link.range.first();
-        let hit = |&fingerprint| Hit { height, fingerprint, count: self.count(fingerprint) };
+        // A wallet's are in order and about as many as the entries, so each search starts where the last one ended.
+        let (mut last, mut rest) = (Fingerprint(0), self.entries());
+        let hit = |&fingerprint| {
+            if fingerprint < std::mem::replace(&mut last, fingerprint) {
+                rest = self.entries();
+            }
+            let is_below = |it: &(Fingerprint, u16)| it.0 < fingerprint;
+            let near = rest.iter().take(NEAR_ENTRIES).position(|it| !is_below(it));
+            rest = &rest[near.unwrap_or_else(|| rest.partition_point(is_below))..];
+            let found = rest.first().filter(|it| it.0 == fingerprint);
+            Hit { height, fingerprint, count: found.map_or(0, |it| it.1) }
+        };
         fingerprints.iter().map(hit).filter(|hit| hit.count > 0).collect()
     }
 }

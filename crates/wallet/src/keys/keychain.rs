@@ -7,7 +7,7 @@
 //! A desk also has two chains of [deposit keys](crate::keys::deposits), which are no rings.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
 use bitcoin::key::TapTweak;
@@ -135,6 +135,14 @@ pub(crate) struct Keychain {
     pub has_looked_further: bool,
     /// The keys that were watched when an entry outside the rings last made the search start again.
     pub searched_anew_for: Extent,
+    last_searched: Arc<Mutex<Searched>>,
+}
+
+/// The sorted fingerprints of the keys of an extent. The search reads them several times for each block.
+#[derive(Default)]
+struct Searched {
+    extent: Extent,
+    fingerprints: Arc<[kestrel_index::Fingerprint]>,
 }
 
 impl Keychain {
@@ -156,6 +164,7 @@ impl Keychain {
             is_ring_unsearched: false,
             has_looked_further: false,
             searched_anew_for: Extent::default(),
+            last_searched: Arc::default(),
         }
     }
 
@@ -236,17 +245,25 @@ impl Keychain {
         }))
     }
 
-    /// The keys to search for, beside the deposit keys. All far keys cost providers twenty times what the rings do, so only a
+    /// The keys to search for beside the deposit keys, as sorted fingerprints. All far keys cost providers twenty times what the rings do, so only a
     /// rescan asks for them, and only once the owner has had the wallet look further.
-    pub fn searched(&self, is_rescanning: bool) -> impl Iterator<Item = &OutputKey> {
+    pub fn searched(&self, is_rescanning: bool) -> Arc<[kestrel_index::Fingerprint]> {
         let is_wide = is_rescanning && self.has_looked_further;
-        self.rings().iter().flat_map(move |keys| {
-            keys.derived.iter().take(if is_wide {
-                usize::MAX
-            } else {
-                self.watched_in(keys) as usize
-            })
-        })
+        let mut extent = Extent::default();
+        for (count, keys) in extent.0.iter_mut().zip(self.rings()) {
+            let most = if is_wide { u32::MAX } else { self.watched_in(keys) };
+            *count = most.min(keys.derived.len() as u32);
+        }
+        let mut last = self.last_searched.lock().unwrap_or_else(PoisonError::into_inner);
+        if last.extent != extent {
+            let counted = self.branches.iter().zip(extent.0);
+            let keys = counted.flat_map(|(keys, count)| &keys.derived[..count as usize]);
+            let mut fingerprints = Vec::from_iter(keys.map(kestrel_index::Fingerprint::script));
+            fingerprints.sort_unstable();
+            fingerprints.dedup();
+            *last = Searched { extent, fingerprints: fingerprints.into() };
+        }
+        last.fingerprints.clone()
     }
 
     /// Whether some keys that are to be watched have not even been derived.
@@ -414,7 +431,7 @@ impl Keychain {
     /// Keeps the derived keys in the same memory as `other` does, if they are the same keys.
     pub fn share_with(&mut self, other: &Self) {
         if self.public == other.public && self.extent() == other.extent() {
-            self.owners = other.owners.clone();
+            (self.owners, self.last_searched) = (other.owners.clone(), other.last_searched.clone());
             for (keys, theirs) in self.branches.iter_mut().zip(&other.branches) {
                 keys.derived = theirs.derived.clone();
             }

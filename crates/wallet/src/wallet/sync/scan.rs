@@ -11,7 +11,7 @@ use kestrel_messages::proofs::Proofs;
 use kestrel_search::{Claim, Muster, OlderFindings, Say, Search, Subject, Unsaved};
 
 use crate::base::{Ledger, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES, ProviderKey};
-use crate::keys::{Extent, OutputKey};
+use crate::keys::Extent;
 use crate::storage::Record;
 use crate::wallet::Wallet;
 
@@ -77,10 +77,6 @@ impl Wallet {
             searched.map(Record::Searched),
         ];
         records.into_iter().flatten().for_each(|record| self.record(record));
-    }
-
-    fn searched_keys(&self) -> impl Iterator<Item = &OutputKey> {
-        self.keys.searched(self.search.is_looking_back())
     }
 
     /// Whether a transaction has detached tokens, and the wallet lacks the evidence to recover them.
@@ -297,10 +293,7 @@ impl Subject for Wallet {
     }
 
     fn watched_scripts(&self) -> Vec<Fingerprint> {
-        let mut scripts = Vec::from_iter(self.searched_keys().map(Fingerprint::script));
-        scripts.sort_unstable();
-        scripts.dedup();
-        scripts
+        self.keys.searched(self.search.is_looking_back()).to_vec()
     }
 
     fn watched_deposits(&self) -> Arc<[Fingerprint]> {
