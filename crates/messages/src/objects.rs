@@ -1,7 +1,6 @@
 //! A question for some of the index's objects, and the walk by which every host answers it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_index::{Name, Root};
@@ -39,16 +38,23 @@ pub enum Route {
 #[derive(Clone)]
 pub(crate) struct Checked {
     pub bytes: Bytes,
-    pub links: Arc<[Name]>,
 }
 
 impl Checked {
     pub fn new(name: &Name, bytes: Bytes) -> Option<Self> {
-        Some(Self { links: name.links(&bytes)?.into(), bytes })
+        name.links(&bytes).map(|_| Self { bytes })
     }
 
-    pub fn link_towards(&self, name: &Name) -> Option<Name> {
-        let mut links = self.links.iter().copied();
+    /// They take several times the object's bytes, so they are read again when they are needed.
+    fn links(&self, own: &Name) -> Vec<Name> {
+        match own {
+            Name::BlockTable(_) | Name::Sketch(_) | Name::Block(_) => Vec::new(),
+            _ => own.links(&self.bytes).unwrap_or_default(),
+        }
+    }
+
+    pub fn link_towards(&self, own: &Name, name: &Name) -> Option<Name> {
+        let mut links = self.links(own).into_iter();
         links.clone().find(|it| it == name).or_else(|| links.find(|it| it.leads_to(name)))
     }
 }
@@ -77,11 +83,7 @@ impl Wanted {
 
     /// The answer of a host whose `objects` are all true. None if it has none of those that are asked for.
     pub fn answer(&self, mut objects: impl FnMut(&Name) -> Option<Bytes>) -> Option<Answer> {
-        let Gathered { found, .. } = self.gather(|name| match name {
-            Name::Peaks(_) | Name::Node(_) => Checked::new(name, objects(name)?),
-            // The walk goes no further, so it would be a waste to decode them.
-            _ => Some(Checked { bytes: objects(name)?, links: Arc::default() }),
-        });
+        let Gathered { found, .. } = self.gather(|name| Some(Checked { bytes: objects(name)? }));
         (!found.is_empty()).then_some(Answer::Objects(found))
     }
 
@@ -103,11 +105,13 @@ impl Wanted {
                 promised += usual_bytes(&name);
                 continue;
             };
-            let is_wanted = |link: &&Name| {
-                matches!(link, Name::Node(_) | Name::BlockTable(_))
-                    && self.tables_from.is_some_and(|from| from <= *link.heights().end())
-            };
-            stack.extend(object.links.iter().filter(is_wanted).rev());
+            if let (Some(from), Name::Peaks(_) | Name::Node(_)) = (self.tables_from, name) {
+                let is_wanted = |link: &Name| {
+                    matches!(link, Name::Node(_) | Name::BlockTable(_))
+                        && from <= *link.heights().end()
+                };
+                stack.extend(object.links(&name).into_iter().filter(is_wanted).rev());
+            }
             bytes += object.bytes.len();
             gathered.found.push((name, object.bytes));
         }

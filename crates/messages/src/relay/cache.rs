@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use kestrel_index::Name;
 
 use crate::objects::Checked;
 
-/// What an entry takes beside its bytes and its links.
+/// What an entry takes beside its bytes.
 const ENTRY_BYTES: usize = 256;
 
 /// Objects never change, so only the room limits how long one is kept. The least recently used goes first.
@@ -23,7 +22,7 @@ pub(super) struct Cache {
 }
 
 fn weight(object: &Checked) -> usize {
-    ENTRY_BYTES + object.bytes.len() + size_of_val(&*object.links)
+    ENTRY_BYTES + object.bytes.len()
 }
 
 fn is_block(name: &Name) -> bool {
@@ -43,10 +42,8 @@ impl Cache {
         self.held.keys()
     }
 
-    pub fn keep(&mut self, name: Name, mut object: Checked) {
+    pub fn keep(&mut self, name: Name, object: Checked) {
         if self.get(&name).is_none() {
-            // A slice would keep the whole reply that it came in.
-            object.bytes = Bytes::copy_from_slice(&object.bytes);
             self.bytes += weight(&object);
             self.block_bytes += if is_block(&name) { weight(&object) } else { 0 };
             self.last_use += 1;

@@ -262,7 +262,7 @@ impl Relaying {
     fn next_on_path(&mut self, root: Root, name: Name) -> Option<Name> {
         let mut at = Name::Peaks(root);
         while let Some(object) = self.cache.get(&at) {
-            at = object.link_towards(&name)?;
+            at = object.link_towards(&at, &name)?;
         }
         Some(at)
     }
