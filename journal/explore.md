@@ -36,3 +36,9 @@ Seven were made in its source, one at a time, and the quick size was run.
 | A silent provider whose no has expired does not force a poll | Not found. No claim covers a provider whose side is dead |
 
 Two of the first model's results were not carried over. One compared the poll with a timed wait that was never built. The other was a further claim of progress, for a minority that outnumbers all who may oppose it.
+
+## A limit on states
+
+Unproven tips made the searches with `Gaps` and `Restarts` far larger. `HL long Gaps Restarts` was stopped after 17 core-minutes and 1.7 GB, and the full size never ended. Each search now stops at a million states, and says so.
+The search is breadth first, so it has then checked every path up to some length. The largest that is known to end has 828,090 states. All planted faults are in the quick size, whose tests have no limit.
+Smaller trees would have lost the lead of a dead side, which those searches are for. Keeping each review's result might be several times faster, and was not tried.

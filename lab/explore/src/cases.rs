@@ -57,7 +57,7 @@ impl Case {
         Self { fault: Some(fault), breaks: Some(claim), ..self }
     }
 
-    fn search(&self) -> Outcome {
+    fn search(&self, most_states: usize) -> Outcome {
         let kind = |letter| match letter {
             'H' => Kind::Honest,
             'F' => Kind::Frozen,
@@ -66,18 +66,18 @@ impl Case {
         };
         let kinds = self.roster.chars().map(kind).collect();
         let rule = Rule::new(Tree::new(self.shape), self.fault);
-        let (Finding { states, broken }, shown_invalid, owed_sync) = if self.shape.name == POLL.name
-        {
-            (search(&Poll { rule, kinds }), 0, 0)
-        } else {
-            let (shown_invalid, owed_sync) = (Cell::new(0), Cell::new(0));
-            let world = World { rule, kinds, extras: self.extras, shown_invalid, owed_sync };
-            (search(&world), world.shown_invalid.get(), world.owed_sync.get())
-        };
+        let (Finding { states, cut_at, broken }, shown_invalid, owed_sync) =
+            if self.shape.name == POLL.name {
+                (search(&Poll { rule, kinds }, most_states), 0, 0)
+            } else {
+                let (shown_invalid, owed_sync) = (Cell::new(0), Cell::new(0));
+                let world = World { rule, kinds, extras: self.extras, shown_invalid, owed_sync };
+                (search(&world, most_states), world.shown_invalid.get(), world.owed_sync.get())
+            };
         let (broken, path) = broken.unzip();
         let (name, as_expected, path) =
             (self.to_string(), broken == self.breaks, path.unwrap_or_default());
-        Outcome { name, as_expected, states, shown_invalid, owed_sync, broken, path }
+        Outcome { name, as_expected, states, cut_at, shown_invalid, owed_sync, broken, path }
     }
 }
 
@@ -159,6 +159,8 @@ pub struct Outcome {
     /// Every claim has held, or the planted fault has broken the one that it should.
     pub as_expected: bool,
     pub states: usize,
+    /// It has stopped at its limit of states, and has checked only those within so many steps of the start.
+    pub cut_at: Option<usize>,
     /// The states in which the node confirmed an invalid block within the claims' limits.
     pub shown_invalid: usize,
     /// The states in which it had to be synced.
@@ -179,12 +181,16 @@ impl fmt::Display for Outcome {
             )?,
             Some(claim) => write!(f, "breaks {claim:?} in {} steps", self.path.len() - 1)?,
         }
+        if let Some(steps) = self.cut_at {
+            write!(f, ", but was cut off after every path of {steps} steps")?;
+        }
         let mut path = self.path.iter().filter(|_| !self.as_expected);
         path.try_for_each(|state| write!(f, "\n    {state}"))
     }
 }
 
 /// Searches the cases side by side, and tells of each as it ends.
-pub fn run(cases: &[Case], tell: impl Fn(&Outcome) + Sync) -> Vec<Outcome> {
-    cases.par_iter().with_max_len(1).map(Case::search).inspect(|outcome| tell(outcome)).collect()
+pub fn run(cases: &[Case], most_states: usize, tell: impl Fn(&Outcome) + Sync) -> Vec<Outcome> {
+    let outcomes = cases.par_iter().with_max_len(1).map(|case| case.search(most_states));
+    outcomes.inspect(|outcome| tell(outcome)).collect()
 }

@@ -3,7 +3,7 @@
 use kestrel_explore::{Case, Outcome, QUICK, run};
 
 fn expect(cases: impl Iterator<Item = Case>) -> Vec<Outcome> {
-    let outcomes = run(&Vec::from_iter(cases), |outcome| println!("{outcome}"));
+    let outcomes = run(&Vec::from_iter(cases), usize::MAX, |outcome| println!("{outcome}"));
     assert!(outcomes.iter().all(|outcome| outcome.as_expected));
     outcomes
 }
