@@ -44,6 +44,38 @@ What remains is spread over the scheduler, the dialler and the search, each of w
 
 **A wrong guess.** A small `home-burst` passed 6 GB, and I took that for a leak in the catch-up. The scenario cuts a provider's power, so each of up to 2,000 nodes gets a real store.
 
+## A second pass, after the index's tables
+
+At 7e3ba128, 10,000 nodes of `storm-reorg` held 7.0 GB, which would be over 120 GB at full size. A heap profile of 250 nodes and CPU profiles of 300 and 1,000 named these causes. All the changes are in the product.
+Each gain is that part's share of one profile. The machine was crowded, so the changes were not timed one by one.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The cache of objects copied each one, which undid the model's sharing | A decoded reply already owns its bytes | 194 KB a node | None |
+| It kept each object's links, at several times its size | They are read again when needed | 76 KB a node | None |
+| The search hashed and sorted all of a wallet's keys several times a block | The key chain keeps the list | 7.7% of `storm-reorg` | Under 0.5% |
+| A block's table is decoded three times, and each key was sought in all of it | One word gives an entry, and each search starts where the last ended | 8.2% of `storm-reorg` | About 3.3% |
+| The scheduler matched its table after each of a run's blocks, and counted every run's parts for each peer | It matches in strides, keeps the totals, and skips runs that are asked for in full | 43% of `storm-release` | With the two rows above, the whole run fell from 141 to 90 CPU seconds |
+| It ran at every `Have` | It runs only if the slices are missing | 15% of `storm-reorg`, for the whole scheduler | No gain that a profile shows |
+
+The last row was a wrong guess: a pass is dear only while slices are missing. Stepping over the rows that runs stand for also gained less than the noise.
+Resting the scheduler for 25 ms was not taken, since a prototype made a cable line's catch-up 5% slower. Skipping the dialler after block data needs a flag, and would save about 5%. The search's poll is still a fifth of `storm-reorg`, and has no hot spot.
+
+These are single runs at the small size, with seed 1. Every promise held. The first three came before the two changes to memory.
+
+| Scenario | Nodes | p99, in seconds | CPU a node | Peak memory |
+|---|---|---|---|---|
+| `storm-reorg` | 10,000 | **2.10**, against 2 | 66 ms | 7.0 GB |
+| `all-wake` | 10,000 | 3.90, against 5; a block 0.88 | 48 ms | 5.8 GB |
+| `storm-wake` | 10,000 | **4.7, 5.8, 13.2**, against 2.8, 4.6, 11 | 69 ms | 7.4 GB |
+| `storm-reorg` | 3,000 | 1.94 | 52 ms | 1.6 GB |
+| `home-burst`, shared stores | 2,500 | A nap 2.26, against 4; a block 0.80 | 53 ms | 1.7 GB |
+| `liars` | 3,000 | 0.91 | 15 ms | 1.1 GB |
+| `storm-release` | 1,000 | **21.8, 23.2, 37.6**, against 12, 15, 30 | 220 ms | 3.2 GB |
+
+Events for each node of `storm-reorg` were 6,400 at 1,000 nodes and 6,560 at 10,000, so the work grows as the fleet does. Its wait grew from 1.77 to 2.10 s. A node now takes about 300 KB.
+By calculation, 32 cores need about 9 minutes for `storm-reorg` with 200,000 nodes, 16 for `home-burst` and 50 for `storm-release`, in whose hour the blocks cost as much as the catch-ups. The aims were 5, 9 and 20.
+
 ## Results
 
 No run had a wrong balance or broke a promise. Waits are p99, in seconds. The burst and the wakes ran with `--size full`, so they had the full rates of arrival for a shorter time.
