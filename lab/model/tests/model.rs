@@ -81,13 +81,20 @@ fn a_crowd_that_providers_cannot_greet_at_once_drains() {
 
 #[test]
 fn the_scenarios_that_aim_at_the_cross_check_keep_their_promises_and_limits() {
-    for name in ["stale-wake", "frozen", "long-invalid-branch"] {
-        let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-        let options = Options { mode: Mode::Model, nodes: Some(40), seed: 1, size: None };
-        let timeline = Timeline::load(path.as_ref(), options).unwrap();
-        let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
-        assert!(report.passed() && report.missed.is_empty(), "{report}");
-    }
+    ["stale-wake", "frozen", "long-invalid-branch"].into_iter().for_each(assert_keeps_limits);
+}
+
+#[test]
+fn swaps_end_within_three_blocks_of_a_tenfold_rise_in_fees() {
+    assert_keeps_limits("fee-spike");
+}
+
+fn assert_keeps_limits(name: &str) {
+    let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let options = Options { mode: Mode::Model, nodes: Some(40), seed: 1, size: None };
+    let timeline = Timeline::load(path.as_ref(), options).unwrap();
+    let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
+    assert!(report.passed() && report.missed.is_empty(), "{report}");
 }
 
 #[test]

@@ -25,17 +25,20 @@ export function orderReminder() {
   return orders.length > 0 && h("div.stack", {}, orders.map(reminder));
 }
 
+/** It offers the newest, whose higher fee also pays for the earlier ones that it rests on. */
 export function stuckReminder() {
   const ids = feeds.wallet.value?.stuck ?? [];
-  const reminder = (/** @type {number} */ id) =>
-    note([
-      `Item #${id} is stuck: miners pass it over for its fee. `,
-      button(`Mend item #${id}`, () => mending.run(() => mend(id)), {
-        class: "small",
-        disabled: !canTrade(),
-      }),
-    ]);
-  return ids.length > 0 && h("div.stack", {}, ids.map(reminder), mending.problem());
+  const id = ids.at(-1);
+  if (id === undefined) return false;
+  const others = ids.length > 1 ? ` The history has ${ids.length} such items.` : "";
+  const reminder = note([
+    `Item #${id} is stuck: miners pass it over for its fee.${others} `,
+    button(`Mend item #${id}`, () => mending.run(() => mend(id)), {
+      class: "small",
+      disabled: !canTrade(),
+    }),
+  ]);
+  return h("div.stack", {}, reminder, mending.problem());
 }
 
 /** @param {number} id */
