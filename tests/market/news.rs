@@ -2,10 +2,10 @@
 
 use kestrel_basechain::Order;
 use kestrel_traffic::Payment;
-use kestrel_wallet::api::{Activity, Addresses, Happening, News};
+use kestrel_wallet::api::{Activity, Addresses, News};
 use serde_json::{Value, json};
 
-use crate::bench::{LOAD, eventually};
+use crate::bench::LOAD;
 use crate::floor::{Floor, Trader};
 
 /// Oldest first.
@@ -82,6 +82,10 @@ fn a_fill_of_a_quote_is_news_and_status_warns_of_the_quotes_that_a_restart_has_p
 #[cfg(unix)]
 #[test]
 fn a_program_gets_each_notice_once_with_its_label_as_text_even_if_it_fails() {
+    use kestrel_wallet::api::Happening;
+
+    use crate::bench::eventually;
+
     use std::os::unix::fs::PermissionsExt;
 
     let floor = Floor::new();
