@@ -170,6 +170,7 @@ impl Purse {
         }
         self.with_file(|purse, file| {
             let Shared { parcels, progress, least_fee_rate, .. } = &*purse.0;
+            let before = file.loaded().map(|wallet| wallet.revision());
             let result = purse.with_ledger(|ledger| {
                 file.wallet()?;
                 purse.catch_up(file);
@@ -182,7 +183,8 @@ impl Purse {
             if let Some(wallet) = file.loaded() {
                 let (event, rate) = (wallet.last_event(), wallet.usual_least_fee_rate());
                 least_fee_rate.send_if_modified(|last| std::mem::replace(last, rate) != rate);
-                progress.send_if_modified(|last| last.replace(event) != Some(event));
+                let is_revised = before != Some(wallet.revision());
+                progress.send_if_modified(|last| last.replace(event) != Some(event) || is_revised);
             }
             result
         })
@@ -290,7 +292,7 @@ impl Purse {
         self.0.exists.load(Ordering::Acquire)
     }
 
-    /// The number of the newest saved event, as it changes. None while there is no wallet.
+    /// The number of the newest saved event, which is also marked when a quote changes. None while there is no wallet.
     pub fn progress(&self) -> watch::Receiver<Option<u64>> {
         self.0.progress.subscribe()
     }

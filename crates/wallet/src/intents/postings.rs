@@ -109,6 +109,8 @@ pub(crate) struct Postings {
     pub retraction: Option<Retraction>,
     /// How often a quote has been changed since the file was last [compacted](crate::storage::compaction).
     pub changes: u64,
+    /// How often the owner has posted or changed quotes since the start.
+    pub placings: u64,
     pub session: QuoteSession,
     /// Whether the node was synced when the wallet last looked.
     pub is_synced: bool,

@@ -311,6 +311,10 @@ pub(crate) enum Record {
     RanOut {
         order: u64,
     },
+    /// Compactions have taken this many records of quotes out of the file so far.
+    Compacted {
+        dropped: u64,
+    },
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

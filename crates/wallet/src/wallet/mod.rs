@@ -342,6 +342,7 @@ impl Wallet {
                 self.activities.events.start_after(count, hash);
                 self.postings.changes = 0;
             }
+            Record::Compacted { .. } => self.postings.changes = 0,
             Record::Labelled { subject, text } => self.labels.set(subject, text),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {

@@ -6,9 +6,7 @@ use std::collections::BTreeMap;
 use bitcoin::bip32::Xpub;
 use kestrel_search::{OlderFindings, Search, trail_of};
 
-use crate::base::{
-    COMPACTED_CHANGES, Error, Ledger, MAX_EVENTS, Network, QUOTE_CHANGE_BYTES, Result,
-};
+use crate::base::{COMPACTED_CHANGES, Error, Ledger, Network, QUOTE_CHANGE_BYTES, Result};
 use crate::facts::{Entries, Followed, Graph, Provenance, Verdicts};
 use crate::history::Memo;
 use crate::intents::{Activities, Batches, Endings, Labels, LimitOrders, Postings, Requests};
@@ -24,8 +22,7 @@ impl Wallet {
     /// Whether a compaction would take a good part off a file of this size. So all compactions together
     /// cost no more than a few times what was written.
     pub fn wants_compaction(&self, file_bytes: u64) -> bool {
-        let old = self.postings.changes.saturating_sub(MAX_EVENTS as u64);
-        old >= COMPACTED_CHANGES.max(file_bytes / 3 / QUOTE_CHANGE_BYTES)
+        self.postings.changes >= COMPACTED_CHANGES.max(file_bytes / 3 / QUOTE_CHANGE_BYTES)
     }
 
     /// A wallet that is unlocked, and yet to be saved. `vault` holds the seed of `signer`.

@@ -43,17 +43,17 @@ fn sending_all_is_refused_if_that_is_less_than_its_preview_showed() {
 }
 
 #[test]
-fn a_change_keeps_the_least_part_and_is_always_announced() {
+fn a_change_keeps_the_least_part_and_always_makes_a_new_revision() {
     let (world, mut maker, _) = market();
     let shown = world.shown();
     let quote = maker.wallet.quote(&shown, 0, &Posting::new(ASK, Tokens(100), 60)).unwrap();
     for (change, least) in
         [(to(20), 20), (to(1_000), 100), (Requote { least_fee_rate: Some(9.0), ..to(1_000) }, 100)]
     {
-        let before = maker.wallet.last_event();
+        let before = maker.wallet.revision();
         maker.wallet.requote(&shown, 0, quote, &change).unwrap();
         assert_eq!(maker.wallet.open_quotes(0)[0].least, Tokens(least));
-        assert_eq!(maker.wallet.last_event(), before + 1);
+        assert!(maker.wallet.revision() > before);
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use kestrel_store::{Disk, Journal, MemoryDisk};
-use kestrel_wallet::api::{Ladder, Rung, Units};
+use kestrel_wallet::api::{Change, Event, Ladder, Rung, Units};
 use kestrel_wallet::{Proposal, Quoting, Side, Wallet, compaction};
 use kestrel_worker::wallet::WalletFile;
 
@@ -56,12 +56,22 @@ fn a_compacted_file_opens_as_the_same_wallet_with_the_same_events() {
                 taker.sync(&mut world);
             }
         }
+        // In the last round, some events have been dropped.
+        for _ in 0..50 * round {
+            maker.wallet.withdraw_all();
+            reprice(&world, &mut maker.wallet, 0);
+            reprice(&world, &mut maker.wallet, 1);
+        }
+        for nth in 0..100 {
+            reprice(&world, &mut maker.wallet, nth);
+            maker.save();
+        }
         let compacted = maker.wallet.compact(&maker.writes).unwrap();
         let compacted = Vec::from_iter(compacted.into_iter().map(|write| write.into_owned()));
         assert!(compacted.concat().len() < maker.writes.concat().len());
         let told = |writes| {
             let mut wallet = Wallet::open(world.network, writes).unwrap();
-            let events = wallet.events(wallet.last_event() - 10_000).unwrap();
+            let events = wallet.events(wallet.last_event().saturating_sub(10_000)).unwrap();
             (wallet.history(None, usize::MAX, false), events, wallet.next_serial(0))
         };
         assert!(told(&compacted) == told(&maker.writes));
@@ -72,6 +82,18 @@ fn a_compacted_file_opens_as_the_same_wallet_with_the_same_events() {
         maker.restart(&world);
         maker.sync(&mut world);
     }
+}
+
+#[test]
+fn repricing_makes_no_event_and_a_fill_does() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = reprice(&world, &mut maker.wallet, 0);
+    let cursor = maker.wallet.cursor();
+    (1..200).for_each(|nth| _ = reprice(&world, &mut maker.wallet, nth));
+    assert_eq!(maker.wallet.cursor(), cursor);
+    swap(&mut world, &mut maker, &mut taker, quote, 3);
+    let is_of_quote = |it: &Event| matches!(it.change, Change::Activity { id, .. } if id == quote);
+    assert!(maker.wallet.events_after(cursor).unwrap().iter().any(is_of_quote));
 }
 
 #[test]
@@ -99,7 +121,11 @@ fn repricing_stops_swelling_the_files_and_a_mirror_of_the_folder_opens_the_newes
         }
     }
     let mut restarted = WalletFile::new(Arc::new(disk), world.network);
-    assert_eq!(restarted.wallet().unwrap().cursor(), file.wallet().unwrap().cursor());
+    let told = |wallet: &mut Wallet| {
+        let quotes = wallet.items(wallet.quote_items()).unwrap();
+        (wallet.cursor(), Vec::from_iter(quotes.iter().map(|quote| quote.coin)))
+    };
+    assert_eq!(told(restarted.wallet().unwrap()), told(file.wallet().unwrap()));
     let mut copy = WalletFile::new(Arc::new(mirror), world.network);
     assert!(copy.read().unwrap() == file.read().unwrap());
 }
@@ -122,16 +148,21 @@ fn a_fault_at_any_step_of_a_compaction_loses_nothing_that_was_saved() {
     for operations in 0..90 {
         let disk = before.fork();
         let mut file = WalletFile::new(Arc::new(disk.clone()), world.network);
-        let (writes, mut saved) = (file.read().unwrap().len(), file.wallet().unwrap().cursor());
+        let told = |wallet: &mut Wallet| {
+            (wallet.cursor(), wallet.items(wallet.quote_items()).unwrap()[0].coin)
+        };
+        let (writes, mut saved) = (file.read().unwrap().len(), told(file.wallet().unwrap()));
         disk.fail_after(operations);
         for nth in calls..calls + 10 {
             reprice(&world, file.wallet().unwrap(), nth);
             let Ok(wallet) = file.save() else { break };
-            saved = wallet.cursor();
+            saved = told(wallet);
         }
         disk.lose_power(operations);
         let mut file = WalletFile::new(Arc::new(disk), world.network);
-        file.wallet().unwrap().events_after(saved).unwrap();
+        file.wallet().unwrap().events_after(saved.0).unwrap();
+        // Each call raises the price.
+        assert!(told(file.wallet().unwrap()).1 >= saved.1);
         has_compacted |= file.read().unwrap().len() < writes;
     }
     assert!(has_compacted);

@@ -451,7 +451,7 @@ impl Marketplace {
         };
         let Self { gossip, trading, was_synced, .. } = self;
         let work = |wallet: &mut Wallet| {
-            let before = wallet.last_event();
+            let before = wallet.revision();
             // What was sent before a sleep or an outage may have reached nobody.
             if !std::mem::replace(was_synced, ledger.is_synced()) && ledger.is_synced() {
                 wallet.resend();
@@ -459,7 +459,7 @@ impl Marketplace {
             wallet.take_verdicts(verdicts);
             client.act(Desk { wallet, ledger, gossip, trading, now }, context);
             trading.turn(wallet, ledger, gossip, situation);
-            has_written = wallet.last_event() > before;
+            has_written = wallet.revision() > before;
             Ok(())
         };
         let saved = file.run(ledger, work, |parcel| parcels.push(parcel));

@@ -232,7 +232,7 @@ impl Floor {
             dialled: over_ipv6.chain((0..*dialled).map(host)).collect(),
             locks_at: *locks_at,
         };
-        let before = trader.wallet.last_event();
+        let before = trader.wallet.revision();
         // The node's one peer has no better rows than it has been given.
         gossip.prefetch(self.now);
         let shown = stays_at.map_or_else(|| self.world.shown(), |it| self.world.shown_at(it));
@@ -244,7 +244,7 @@ impl Floor {
         }
         trading.turn(&mut trader.wallet, &shown, gossip, &situation);
         let mut saved = Ok(());
-        if trader.wallet.last_event() > before && std::mem::take(is_disk_full) {
+        if trader.wallet.revision() > before && std::mem::take(is_disk_full) {
             saved = Err(Error::Storage("full".into()));
             trader.restart(&self.world);
         }

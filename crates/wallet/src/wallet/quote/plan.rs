@@ -99,7 +99,8 @@ impl QuotePlan {
         let mut dropped = wallet.running_quotes();
         dropped.retain(|&quote| self.replaces(&listings, quote) && !self.changes(quote));
         dropped.iter().for_each(|&quote| wallet.close_quote(quote));
-        let (mut id, before) = (dropped.pop().unwrap_or(0), wallet.last_event());
+        let mut id = dropped.pop().unwrap_or(0);
+        wallet.postings.placings += 1;
         for (quote, settings) in self.quotes {
             let kind = Some(settings.quoted.rate.kind());
             id = quote.unwrap_or_else(|| wallet.open_activity(kind, time, None));
@@ -115,13 +116,7 @@ impl QuotePlan {
             }
         }
         wallet.restate();
-        if is_change {
-            id = wallet.postings.posted(id)?.item;
-            if wallet.last_event() == before {
-                wallet.announce_again(id);
-            }
-        }
-        Ok(id)
+        Ok(if is_change { wallet.postings.posted(id)?.item } else { id })
     }
 }
 

@@ -124,8 +124,12 @@ impl Wallet {
             let negotiation = Negotiation { terms, quoted: Some(settings.quoted) };
             let shown = self.activities.get(id).ok().and_then(|it| it.negotiation.as_deref());
             if shown != Some(&negotiation) {
+                // Its owner knows of a change of terms, and a bot's would push all else out of the events.
+                let is_news = shown.is_none_or(|shown| shown.quoted == negotiation.quoted);
                 self.record(Record::Agreed { id, negotiation });
-                self.announce_again(id);
+                if is_news {
+                    self.announce_again(id);
+                }
             }
         }
     }

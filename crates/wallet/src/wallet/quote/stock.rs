@@ -22,9 +22,14 @@ use crate::storage::Record;
 use crate::wallet::{Maker, Wallet};
 
 impl Wallet {
+    /// Rises with each event, and with each change of a quote.
+    pub fn revision(&self) -> u64 {
+        self.last_event() + self.postings.placings
+    }
+
     /// Changes with what decides the stock between blocks. Providers' verdicts cause no event.
     pub fn stock_version(&self) -> u64 {
-        self.last_event() + self.verdicts.changes
+        self.revision() + self.verdicts.changes
     }
 
     /// The standing offers that buyers can take once their openings are mined.
