@@ -107,7 +107,7 @@ pub fn stop(context: &Context) -> anyhow::Result<()> {
     let (mut undelivered, mut quotes) = (Vec::new(), Vec::new());
     if stopped {
         let client = context.client()?;
-        client.get_text("/v1/status")?;
+        client.get_text("/v1/status", &[])?;
         quotes = news::open_quotes(context);
         // Only a refusal counts, since a node may end before it has replied.
         let reply = client.post::<crate::node::Stopping>("/v1/stop", &json!({}));

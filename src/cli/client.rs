@@ -167,8 +167,9 @@ impl Client {
         self.decode(request.send_json(body))
     }
 
-    pub fn get_text(&self, path: &str) -> anyhow::Result<String> {
-        Ok(String::from_utf8(self.bytes(self.authorised(self.agent.get(self.url(path))).call())?)?)
+    pub fn get_text(&self, path: &str, query: &[(&str, &str)]) -> anyhow::Result<String> {
+        let request = self.agent.get(self.url(path)).query_pairs(query.iter().copied());
+        Ok(String::from_utf8(self.bytes(self.authorised(request).call())?)?)
     }
 
     pub fn page_link(&self) -> anyhow::Result<String> {

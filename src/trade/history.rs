@@ -15,6 +15,18 @@ pub struct Args {
     /// Print the whole history as CSV
     #[arg(long, conflicts_with_all = ["open", "limit", "before", "json"])]
     csv: bool,
+    /// Print what was sent, received and paid in fees, as CSV for tax tools
+    #[arg(long, conflicts_with_all = ["id", "csv", "open", "parts", "limit", "before", "json"])]
+    tax: bool,
+    /// The first day of that, such as 2026-01-01, in UTC
+    #[arg(long, value_name = "DAY", requires = "tax", conflicts_with_all = ["id", "csv"])]
+    from: Option<String>,
+    /// Its last day
+    #[arg(long, value_name = "DAY", requires = "tax", conflicts_with_all = ["id", "csv"])]
+    to: Option<String>,
+    /// Take the claim where an amount of KST can't be proved, as after a restore
+    #[arg(long, requires = "tax", conflicts_with_all = ["id", "csv"])]
+    claims: bool,
     /// Only what is not yet final, conflicted or cancelled
     #[arg(long)]
     open: bool,
@@ -32,7 +44,14 @@ pub struct Args {
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let client = context.client()?;
     if args.csv {
-        return cli::print(client.get_text("/v1/wallet/history.csv")?.trim_end());
+        return cli::print(client.get_text("/v1/wallet/history.csv", &[])?.trim_end());
+    }
+    if args.tax {
+        let claims = Some(args.claims.to_string());
+        let query = [("from", &args.from), ("to", &args.to), ("claims", &claims)];
+        let query =
+            Vec::from_iter(query.into_iter().filter_map(|(name, it)| Some((name, it.as_deref()?))));
+        return cli::print(client.get_text("/v1/wallet/tax.csv", &query)?.trim_end());
     }
     if let Some(id) = args.id {
         return context.show(&client.get(&format!("/v1/wallet/history/{id}"), &[])?, text::item);

@@ -48,7 +48,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
                 }
             })
         }
-        Command::Export => match client.get_text("/v1/wallet/labels.jsonl")?.trim_end() {
+        Command::Export => match client.get_text("/v1/wallet/labels.jsonl", &[])?.trim_end() {
             "" => Ok(()),
             lines => cli::print(lines),
         },

@@ -25,7 +25,7 @@ pub struct Args {
 pub fn run(args: &Args, context: &Context) -> anyhow::Result<()> {
     let client = context.client()?;
     // This waits a moment for the search, which the news does not.
-    client.get_text("/v1/wallet/history?limit=1")?;
+    client.get_text("/v1/wallet/history", &[("limit", "1")])?;
     let news: News = client.get("/v1/wallet/news", &[])?;
     context.show(&news, describe)?;
     if !args.keep {

@@ -9,16 +9,21 @@ use kestrel_os::text;
 use zeroize::Zeroizing;
 
 pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
+pub const NEW_PASSPHRASE_VARIABLE: &str = "KESTREL_NEW_PASSPHRASE";
 const EXTENSION_VARIABLE: &str = "KESTREL_EXTENSION";
 
 /// The wallet's passphrase, from the environment or the keyboard.
 pub fn passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
-    match std::env::var(PASSPHRASE_VARIABLE) {
+    passphrase_in(PASSPHRASE_VARIABLE, prompt)
+}
+
+fn passphrase_in(variable: &str, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
+    match std::env::var(variable) {
         Ok(passphrase) => Ok(passphrase.into()),
         Err(_) if stdin().is_terminal() => hidden(prompt),
-        Err(_) => bail!(
-            "this needs the wallet's passphrase: run it in a terminal, or set {PASSPHRASE_VARIABLE}"
-        ),
+        Err(_) => {
+            bail!("this needs the wallet's passphrase: run it in a terminal, or set {variable}")
+        }
     }
 }
 
@@ -76,16 +81,23 @@ pub struct Protection {
 
 impl Protection {
     pub fn new_passphrase(&self) -> anyhow::Result<Zeroizing<String>> {
+        self.passphrase_in(PASSPHRASE_VARIABLE)
+    }
+
+    pub fn passphrase_in(&self, variable: &str) -> anyhow::Result<Zeroizing<String>> {
         if self.no_passphrase {
             return Ok(Zeroizing::default());
         }
-        let first = passphrase("New passphrase: ")
+        let first = passphrase_in(variable, "New passphrase: ")
             .map_err(|error| anyhow!("{error:#}, or choose --no-passphrase"))?;
         ensure!(
             !first.is_empty(),
             "the passphrase is empty; to go without, choose --no-passphrase"
         );
-        ensure!(first == passphrase("The same again: ")?, "the two passphrases differ");
+        ensure!(
+            first == passphrase_in(variable, "The same again: ")?,
+            "the two passphrases differ"
+        );
         Ok(first)
     }
 }

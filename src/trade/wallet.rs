@@ -8,7 +8,8 @@ use anyhow::{Context as _, ensure};
 use kestrel_ledger::trim_paste;
 use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{
-    Backup, Create, Created, History, Info, Rescan, Restore, Reveal, Texts, Unlock, Watch,
+    Backup, ChangePassphrase, Create, Created, History, Info, Rescan, Restore, Reveal, Texts,
+    Unlock, Watch,
 };
 use kestrel_wallet::{Error, Seed, backup, typed};
 use serde_json::json;
@@ -49,6 +50,8 @@ pub enum Command {
         #[arg(long, conflicts_with = "file")]
         words: bool,
     },
+    /// Change the passphrase. Without a terminal, the new one is in KESTREL_NEW_PASSPHRASE
+    Passphrase(Protection),
     /// Search the chain again
     Rescan {
         #[command(flatten)]
@@ -155,6 +158,14 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let (passphrase, extension) = (own_passphrase(&client)?, secret::extension()?);
             let body = json!({ "passphrase": passphrase, "extension": extension });
             await_restore(client.post("/v1/wallet/extension", &body)?, &waiting, &client)?
+        }
+        Command::Passphrase(protection) => {
+            let passphrase = own_passphrase(&client)?;
+            let new_passphrase = protection.passphrase_in(secret::NEW_PASSPHRASE_VARIABLE)?;
+            let change = ChangePassphrase { passphrase, new_passphrase, kdf_memory_mib: None };
+            let info = client.post("/v1/wallet/passphrase", &change)?;
+            eprintln!("Earlier backups and copies of the data folder still open as they did.");
+            info
         }
         Command::OnlyCopy => client.post("/v1/wallet/only-copy", &())?,
         Command::Info => client.get("/v1/wallet", &[])?,

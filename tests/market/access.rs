@@ -40,7 +40,7 @@ fn each_scope_reaches_just_its_own_routes() {
     let watching = "get/wallet/deposits get/wallet/unmined post/wallet/link";
     let reading = "get/wallet get/wallet/balance get/wallet/outputs get/wallet/history get/wallet/history/{id} \
         get/wallet/history.csv get/wallet/events get/wallet/labels get/wallet/labels.jsonl get/wallet/orders \
-        get/wallet/metrics get/wallet/news";
+        get/wallet/metrics get/wallet/news get/wallet/tax.csv";
     let trading = "post/wallet/sell post/wallet/take post/wallet/history/{id}/cancel post/market/buy \
         post/market/sell post/market/quotes post/market/quotes/ladder post/market/quotes/{id}/change \
         post/market/quotes/withdraw post/market/quotes/{id}/withdraw";

@@ -14,6 +14,33 @@ const OTHER_WORDS: &str =
     "legal winner thank year wave sausage worth useful legal winner thank yellow";
 
 #[test]
+fn a_passphrase_is_set_changed_and_removed() {
+    let floor = Floor::new();
+    let [mut owner] = floor.traders(["owner"]);
+    let run = |owner: &crate::floor::Trader, line: &str, old: &str, new: &str| {
+        let mut command = owner.command(&format!("{line} --json"));
+        command.env("KESTREL_PASSPHRASE", old).env("KESTREL_NEW_PASSPHRASE", new);
+        programs::json(command.output().unwrap())
+    };
+    let change = |old, new| run(&owner, "wallet passphrase", old, new);
+    assert_eq!(change("", "first").unwrap()["locked"], true);
+    assert!(change("wrong", "second").is_err() && change("first", "").is_err());
+    assert_eq!(change("first", "second").unwrap()["locked"], true);
+    owner.stop();
+    owner.start();
+    assert_eq!(owner.holdings(), (TOKENS, COIN));
+    let payment = format!("send {} 1 --yes", owner.run::<Addresses>("receive").token_address);
+    assert!(run(&owner, &payment, "first", "").is_err());
+    run(&owner, &payment, "second", "").unwrap();
+    run(&owner, "wallet passphrase --no-passphrase", "second", "").unwrap();
+    owner.run::<Activity>(&payment);
+
+    let rows = owner.text("history --tax --from 2000-01-01 --to 2999-12-31").unwrap();
+    assert!(rows.starts_with("Date,Sent Amount,") && rows.contains(" UTC,,,1000,KST,"), "{rows}");
+    assert_eq!(owner.text("history --tax --to 2000-01-01").unwrap().lines().count(), 1);
+}
+
+#[test]
 fn what_wallet_create_prints_restores_the_wallet() {
     let floor = Floor::new();
     for (names, option) in [(["first", "second"], ""), (["third", "fourth"], "--json")] {

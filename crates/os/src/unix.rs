@@ -67,15 +67,29 @@ pub fn sync(file: &File) -> io::Result<()> {
 /// On macOS the standard library asks for `F_FULLFSYNC`, which shares and FUSE lack. No other
 /// failure may be tried again, since a second sync can succeed although the bytes are lost.
 fn sync_plainly(file: &File, refusal: io::Error) -> io::Result<()> {
-    match Errno::from_io_error(&refusal) {
-        Some(Errno::NOTSUP | Errno::INVAL | Errno::NOTTY) => Ok(rustix::fs::fsync(file)?),
-        _ => Err(refusal),
-    }
+    if is_unsupported(&refusal) { Ok(rustix::fs::fsync(file)?) } else { Err(refusal) }
 }
 
-/// Makes the names in a folder survive a power cut.
+/// Makes the names in a folder survive a power cut. Some shares have no such call, and leave that to
+/// their server.
 pub fn sync_folder(path: &Path) -> io::Result<()> {
-    sync(&File::open(path)?)
+    sync(&File::open(path)?).or_else(|refusal| pass_over(path, refusal))
+}
+
+fn pass_over(folder: &Path, refusal: io::Error) -> io::Result<()> {
+    static WARNING: std::sync::Once = std::sync::Once::new();
+    is_unsupported(&refusal).then_some(()).ok_or(refusal)?;
+    WARNING.call_once(|| {
+        tracing::warn!(
+            ?folder,
+            "this drive can't sync a folder, so a power cut may lose its newest files"
+        );
+    });
+    Ok(())
+}
+
+fn is_unsupported(refusal: &io::Error) -> bool {
+    matches!(Errno::from_io_error(refusal), Some(Errno::NOTSUP | Errno::INVAL | Errno::NOTTY))
 }
 
 /// A number that a file keeps through renames and restarts, and that no copy of it has. FAT and
@@ -207,5 +221,16 @@ mod tests {
         let refusals = [Errno::NOTSUP, Errno::INVAL, Errno::IO, Errno::NOSPC];
         let synced = refusals.map(|refusal| sync_plainly(&file, refusal.into()).is_ok());
         assert_eq!(synced, [true, true, false, false]);
+    }
+
+    /// Linux has no sync for the folders of `/proc`, and refuses it as some shares do.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_folder_that_has_no_sync_is_passed_over_and_one_whose_sync_failed_is_not() {
+        let folder = Path::new("/proc/self");
+        let refusal = File::open(folder).unwrap().sync_all().unwrap_err();
+        assert_eq!(Errno::from_io_error(&refusal), Some(Errno::INVAL));
+        sync_folder(folder).unwrap();
+        assert!(pass_over(folder, Errno::IO.into()).is_err());
     }
 }

@@ -55,6 +55,8 @@ pub struct Journal {
     /// When they were copied, in Unix nanoseconds. That is only a guess if they have no marker.
     copied_at: Option<u128>,
     is_in_doubt: bool,
+    /// The first records of older files that say nothing which the present one does not.
+    restated: Vec<Bytes>,
 }
 
 /// The segment being written.
@@ -70,18 +72,20 @@ impl Journal {
     /// Opens the journal called `name` and returns its records, oldest first. That needs no write
     /// to succeed. A journal that does not exist is empty, and leaves no file until it is written.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(Journal, Vec<Vec<u8>>)> {
-        Self::open_choosing(disk, name, |_, _| false, |_| Ok(true))
+        Self::open_choosing(disk, name, |_, _| false, |_| Ok(true), |_, _| false)
     }
 
     /// The same, for a folder that may hold two journals since a copy was put back over it. The copy
     /// is opened. If the markers don't show which that is, neither opens, unless the one with the
     /// earlier segments `is_superseded`. Two journals are one if the later records `continue` the earlier
-    /// ones, as they may after a [compaction](Journal::compact).
+    /// ones, as they may after a [compaction](Journal::compact). Where the first record `restates` that of older
+    /// files, which a crash in a [rewrite](Journal::rewrite) leaves, those are removed and not set aside.
     pub fn open_choosing(
         disk: Arc<dyn Disk>,
         name: &str,
         continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
         is_superseded: impl Fn(&[Bytes]) -> io::Result<bool>,
+        restates: impl Fn(&[u8], &[u8]) -> bool,
     ) -> Result<(Journal, Vec<Vec<u8>>)> {
         let markers = Marker::list(&*disk, name).during("list the folder of", name)?;
         let mut segments = segment::read_all(&*disk, name)?;
@@ -106,8 +110,14 @@ impl Journal {
         litter.iter().flat_map(|it| &it.files).for_each(|file| discard(&*disk, &file.name));
         // A number that is left out would later look like a lost segment.
         let has_hole = kept.windows(2).any(|pair| pair[0].number + 1 != pair[1].number);
-        let wants_fold =
-            chain.is_fragile || kept.len() > MAX_SEGMENTS || (has_hole && !litter.is_empty());
+        let is_restated = |old: &&Bytes| {
+            chain.records.first().is_some_and(|first| first != *old && restates(first, old))
+        };
+        let restated = Vec::from_iter(first_records(&segments).filter(is_restated).cloned());
+        let wants_fold = chain.is_fragile
+            || kept.len() > MAX_SEGMENTS
+            || (has_hole && !litter.is_empty())
+            || !restated.is_empty();
         drop(segments);
 
         let mut journal = Journal {
@@ -123,6 +133,7 @@ impl Journal {
             is_copy,
             copied_at,
             is_in_doubt: false,
+            restated,
         };
         if wants_fold
             && !journal.was_put_back()
@@ -137,9 +148,7 @@ impl Journal {
     /// The first record of a journal that may be too damaged to open, unless its files disagree.
     pub fn first_record(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
         let segments = segment::read_all(disk, name).ok()?;
-        let batches = segments.iter().flat_map(|segment| segment.batches.values());
-        let bases = batches.filter(|(batch, _)| batch.is_base);
-        let mut firsts: BTreeSet<_> = bases.filter_map(|(it, _)| it.records.first()).collect();
+        let mut firsts = BTreeSet::from_iter(first_records(&segments));
         firsts.pop_first().filter(|_| firsts.is_empty()).map(|record| record.to_vec())
     }
 
@@ -244,7 +253,8 @@ impl Journal {
         let id = self.write_batch(records, true)?;
         self.unmoved.extend(&self.orphans);
         self.mark(id);
-        let replaced = old.iter().map(|record| &record[..]).collect();
+        let restated = std::mem::take(&mut self.restated);
+        let replaced = old.iter().chain(&restated).map(|record| &record[..]).collect();
         if self.unmoved.is_empty()
             && let Err(error) = self.retire(&replaced)
         {
@@ -379,6 +389,11 @@ impl Journal {
         let remove = |_: &io::Error| names.iter().for_each(|name| discard(&*self.disk, name));
         create().inspect_err(remove).during("create", &self.name)
     }
+}
+
+fn first_records(segments: &[Segment]) -> impl Iterator<Item = &Bytes> {
+    let batches = segments.iter().flat_map(|segment| segment.batches.values());
+    batches.filter(|(batch, _)| batch.is_base).filter_map(|(batch, _)| batch.records.first())
 }
 
 fn copied(records: Vec<Bytes>) -> Vec<Vec<u8>> {

@@ -231,8 +231,14 @@ fn a_first_write_that_failed_and_stayed_is_not_taken_for_a_copy() {
         doubts += u32::from(journal.is_in_doubt());
         disk.fail_after(1000);
         add(&mut journal, "ab");
-        let (journal, found) =
-            Journal::open_choosing(Arc::new(disk), "wallet", |_, _| false, |_| Ok(false)).unwrap();
+        let (journal, found) = Journal::open_choosing(
+            Arc::new(disk),
+            "wallet",
+            |_, _| false,
+            |_| Ok(false),
+            |_, _| false,
+        )
+        .unwrap();
         assert_eq!((found.concat(), journal.was_put_back()), (b"ab".to_vec(), false));
     }
     assert!(doubts > 0);
@@ -257,9 +263,14 @@ fn a_copy_that_is_put_back_over_a_replaced_journal_is_noticed() {
     open(&disk).unwrap().0.rewrite(&[b"y"]).unwrap();
     copy(&saved, &disk, "");
     assert_goes_back(&disk.fork(), "ab");
-    let (mut journal, found) =
-        Journal::open_choosing(Arc::new(disk.clone()), "wallet", |_, _| false, |_| Ok(false))
-            .unwrap();
+    let (mut journal, found) = Journal::open_choosing(
+        Arc::new(disk.clone()),
+        "wallet",
+        |_, _| false,
+        |_| Ok(false),
+        |_, _| false,
+    )
+    .unwrap();
     assert_eq!((found.concat(), journal.was_put_back()), (b"ab".to_vec(), true));
     journal.secure().unwrap();
     assert_eq!(open(&disk).unwrap().1, "ab");

@@ -40,7 +40,7 @@ impl Owner {
 }
 
 fn open(disk: &MemoryDisk) -> Result<(Journal, Records)> {
-    Journal::open_choosing(Arc::new(disk.clone()), "wallet", continues, |_| Ok(false))
+    Journal::open_choosing(Arc::new(disk.clone()), "wallet", continues, |_| Ok(false), |_, _| false)
 }
 
 /// What a compaction keeps: every record with an even number, and the first.
@@ -258,7 +258,8 @@ fn a_mirror_from_the_last_release_does_not_bring_back_the_journal_that_was_repla
     copy_in_place(&disk, &mirror);
     copy_in_place(&mirror, &disk);
     let was_replaced = |records: &[Bytes]| Ok(records == replaced);
-    let opened = Journal::open_choosing(Arc::new(disk), "wallet", |_, _| false, was_replaced);
+    let opened =
+        Journal::open_choosing(Arc::new(disk), "wallet", |_, _| false, was_replaced, |_, _| false);
     assert!(matches!(opened, Err(Error::TwoJournals { .. })));
 }
 
@@ -285,7 +286,15 @@ fn a_folders_own_mirror_does_not_bring_back_the_journal_that_was_replaced() {
         copy_in_place(&mirror, &disk);
         let was_replaced = |records: &[Bytes]| Ok(records == replaced);
         assert_eq!(
-            Journal::open_choosing(Arc::new(disk), "wallet", |_, _| false, was_replaced).unwrap().1,
+            Journal::open_choosing(
+                Arc::new(disk),
+                "wallet",
+                |_, _| false,
+                was_replaced,
+                |_, _| false
+            )
+            .unwrap()
+            .1,
             present
         );
     }

@@ -10,7 +10,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use kestrel_market::limits::SWAP_TIME;
 use kestrel_wallet::api::{
-    Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Unlock, Watch,
+    Backup, ChangePassphrase, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal,
+    Unlock, Watch,
 };
 use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, SEARCH_GRACE};
 use kestrel_wallet::{Error, Ledger, Network, Origin, Seed, Signer, Vault, Wallet, backup};
@@ -39,6 +40,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         .routes(routes!(info, create))
         .routes(routes!(watch))
         .routes(routes!(extension))
+        .routes(routes!(change_passphrase))
         .routes(routes!(export))
         .routes(routes!(words))
         .routes(routes!(words_backed_up))
@@ -334,6 +336,39 @@ async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> R
         })
     });
     replaced.await?;
+    purse.info().await
+}
+
+/// Puts the seed under another passphrase. Earlier backups keep the old one.
+///
+/// A wallet that had no passphrase is then locked. Any other stays as it was.
+#[utoipa::path(post, path = "/v1/wallet/passphrase", tag = "wallet", request_body = ChangePassphrase, security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn change_passphrase(
+    State(purse): State<Purse>,
+    Body(body): Body<ChangePassphrase>,
+) -> Reply<Info> {
+    let changed = purse.stretch(move |purse| {
+        let old = purse.use_file(|file| file.wallet()?.vault().cloned())?;
+        let seed = old.open(&body.passphrase)?;
+        let memory_mib = body.kdf_memory_mib.or(old.memory_mib()).unwrap_or(DEFAULT_KDF_MEMORY_MIB);
+        let vault = Vault::seal(&seed, &body.new_passphrase, memory_mib, random()?)?;
+        purse.use_file(|file| {
+            let is_encrypted = vault.is_encrypted();
+            file.reseal(vault, Signer::new(&seed, purse.0.network.coin_type))?;
+            if is_encrypted != old.is_encrypted() {
+                purse.0.unlocking.send_replace(Default::default());
+            }
+            if is_encrypted && !old.is_encrypted() {
+                // It locks as one does whose unlocking had no end.
+                purse.grant(None, None);
+                purse.keep_for_swaps(file);
+                purse.grant(None, Some(0));
+            }
+            Ok::<_, Error>(())
+        })
+    });
+    changed.await?;
     purse.info().await
 }
 

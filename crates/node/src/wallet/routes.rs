@@ -5,9 +5,9 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive};
+use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive, TaxPeriod};
 use kestrel_wallet::limits::SEARCH_GRACE;
-use kestrel_wallet::{Error, ProviderKey, Selection};
+use kestrel_wallet::{Error, Ledger, ProviderKey, Selection, Wallet};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
@@ -26,6 +26,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         .routes(routes!(outputs))
         .routes(routes!(history))
         .routes(routes!(history_csv))
+        .routes(routes!(tax_csv))
         .routes(routes!(item))
 }
 
@@ -123,11 +124,30 @@ async fn history(
 #[utoipa::path(get, path = "/v1/wallet/history.csv", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
 async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
+    export(purse, Wallet::current_csv).await
+}
+
+/// What was sent, received and paid in fees on some days, for tax tools. It is refused as the history's CSV is.
+#[utoipa::path(get, path = "/v1/wallet/tax.csv", tag = "wallet", params(TaxPeriod), security(("token" = [])),
+    responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
+async fn tax_csv(
+    State(purse): State<Purse>,
+    period: Result<Query<TaxPeriod>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let Query(period) = period.map_err(bad_request)?;
+    export(purse, move |wallet, ledger| period.csv(wallet, ledger)).await
+}
+
+async fn export(
+    purse: Purse,
+    write: impl Fn(&Wallet, &dyn Ledger) -> Result<String, Error> + Clone + Send + 'static,
+) -> Result<Response, ApiError> {
     // A block may come between the wait and the reading, and a slow provider may be about to answer.
     let deadline = Instant::now() + SEARCH_GRACE;
     let csv = loop {
         purse.let_search_finish(BALANCE_PATIENCE).await;
-        match purse.serve(|wallet, ledger| wallet.current_csv(ledger)).await {
+        let write = write.clone();
+        match purse.serve(move |wallet, ledger| write(wallet, ledger)).await {
             Err(Error::Rescanning(_)) if Instant::now() < deadline => sleep(CSV_RETRY).await,
             csv => break csv.map_err(|error| purse.refusal(error))?,
         }

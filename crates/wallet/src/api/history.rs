@@ -297,3 +297,17 @@ pub struct KeyedOrder {
     /// The number under which the order waits for an outside signer.
     pub unsigned: Option<u64>,
 }
+
+/// Which rows the CSV for tax tools has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct TaxPeriod {
+    /// The first day, such as 2026-01-01, in UTC.
+    pub from: Option<String>,
+    /// The last day.
+    pub to: Option<String>,
+    /// Takes the claim where an amount of KST can't be proved. The export is otherwise refused.
+    #[serde(default)]
+    pub claims: bool,
+}

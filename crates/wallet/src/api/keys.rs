@@ -41,6 +41,19 @@ pub struct Reveal {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct ChangePassphrase {
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+    /// The empty string leaves the seed unencrypted.
+    #[schema(value_type = String)]
+    pub new_passphrase: Zeroizing<String>,
+    /// Memory for Argon2id. The default is what the wallet has, or else 64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kdf_memory_mib: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Watch {
     /// The five `descriptors` of `GET /v1/wallet`, in any order.
     pub descriptors: Texts,
@@ -134,7 +147,7 @@ pub struct Info {
     /// The newest block that the wallet has followed.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,
-    /// The height up to which filters have been searched.
+    /// The height up to which blocks have been searched.
     pub scanned: u32,
     /// Where a restore or rescan began, while it is under way.
     pub rescanning_from: Option<u32>,

@@ -104,6 +104,10 @@ impl Network {
         if self.prefix.as_str().ends_with("ltc") { "litecoin" } else { "bitcoin" }
     }
 
+    pub(crate) fn coin_symbol(&self) -> &'static str {
+        if self.coin_scheme() == "litecoin" { "LTC" } else { "BTC" }
+    }
+
     pub(crate) fn coin_address(&self, taproot: &Script) -> String {
         self.address_of(taproot).expect("a witness program")
     }

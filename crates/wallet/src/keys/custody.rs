@@ -21,6 +21,12 @@ impl Custody {
         self.vault.as_ref().ok_or(Error::WatchOnly)
     }
 
+    /// A seed with no passphrase is always unlocked.
+    pub fn reseal(&mut self, vault: Vault, signer: Signer) {
+        let is_locked = self.is_locked() && vault.is_encrypted();
+        (self.vault, self.signer) = (Some(vault), (!is_locked).then_some(signer));
+    }
+
     pub fn is_encrypted(&self) -> bool {
         self.vault().is_ok_and(Vault::is_encrypted)
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::api::State;
 use crate::base::{Error, Result};
 use crate::intents::{Negotiation, Part};
-use crate::storage::{Record, decode_write, encode_write};
+use crate::storage::{Record, decode_write, encode_write, without_seed};
 
 /// What a record says that the next record on the same topic says anew.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,12 +116,12 @@ pub(crate) fn compact(
     Ok(kept)
 }
 
-/// Whether the `later` writes have all that the `earlier` ones say, but for quotes' old prices. A copy of
+/// Whether the `later` writes have all that the `earlier` ones say, but for quotes' old prices and an old passphrase. A copy of
 /// the data folder that is brought up to date now and then holds both.
 pub fn continues(later: &[impl AsRef<[u8]>], earlier: &[impl AsRef<[u8]>]) -> bool {
     let is_start = || {
         let ((later, age), (earlier, earlier_age)) = (lasting(later)?, lasting(earlier)?);
-        Some(later.starts_with(&earlier) && age > earlier_age)
+        Some(later.starts_with(&earlier) && (age, later.len()) > (earlier_age, earlier.len()))
     };
     is_start() == Some(true)
 }
@@ -137,6 +137,10 @@ fn lasting(writes: &[impl AsRef<[u8]>]) -> Option<(Vec<u8>, (u64, u64))> {
                 Record::Changed { state: State::Negotiating, .. } | Record::Logged { .. } => {}
                 Record::Compacted { dropped } => on_topics += dropped,
                 _ if topic(&record).is_some() => on_topics += 1,
+                // A watch-only wallet of the same keys has no seed, and so continues none that has one.
+                Record::Born(_) => {
+                    bytes.extend(encode_write(&[Record::Resealed, without_seed(record)]))
+                }
                 _ => bytes.extend(encode_write(&[record])),
             }
         }

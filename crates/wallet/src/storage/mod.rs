@@ -4,6 +4,8 @@ pub mod backup;
 pub mod compaction;
 mod convert;
 mod record;
+mod resealing;
 
 pub(crate) use self::convert::*;
 pub(crate) use self::record::*;
+pub use self::resealing::*;

@@ -315,6 +315,8 @@ pub(crate) enum Record {
     Compacted {
         dropped: u64,
     },
+    /// The first record's seed has been put under another passphrase. It tells the newer of two such files.
+    Resealed,
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

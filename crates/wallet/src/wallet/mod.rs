@@ -240,7 +240,7 @@ impl Wallet {
             Record::Searched(change) => self.search.load_searched(change),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::SearchedOlder(findings) => self.older = findings,
-            Record::Read { .. } => {}
+            Record::Read { .. } | Record::Resealed => {}
             Record::Held(change) => self.entries.load(change),
             Record::Dated { id, time } => self.activities.fill(id, time)?,
             Record::Purposed { id, purpose, raises } => {

@@ -15,7 +15,7 @@ use crate::keys::{
 };
 use crate::plans::Waiting;
 use crate::storage::compaction::compact;
-use crate::storage::{Birth, Record, decode_write};
+use crate::storage::{Birth, Record, decode_write, resealed};
 use crate::wallet::{Copies, Desk, Origin, Outbox, Wallet};
 
 impl Wallet {
@@ -165,6 +165,23 @@ impl Wallet {
             outbox: Outbox::default(),
             unsaved: Vec::new(),
         }
+    }
+
+    /// Puts the seed under another passphrase. `writes` must be all that the wallet has saved, and `rewrite`
+    /// must replace them in one atomic step. `vault` holds the seed of `signer`.
+    pub fn reseal(
+        &mut self,
+        writes: &[impl AsRef<[u8]>],
+        (vault, signer): (Vault, Signer),
+        rewrite: impl FnOnce(&[Vec<u8>]) -> Result<()>,
+    ) -> Result<()> {
+        assert!(self.unsaved.is_empty(), "a wallet is saved before it is resealed");
+        if !self.keys.belongs_to(&signer) {
+            return Err(Error::BadFile("its seed does not match its public keys".into()));
+        }
+        rewrite(&resealed(writes, vault.clone())?)?;
+        self.custody.reseal(vault, signer);
+        Ok(())
     }
 
     /// Fewer writes that open as the same wallet, events and cursors included. `writes` must be all that

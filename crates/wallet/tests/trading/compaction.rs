@@ -28,7 +28,7 @@ fn reprice(world: &World, wallet: &mut Wallet, nth: i128) -> u64 {
     wallet.running_quotes()[0]
 }
 
-fn file_of(world: &World, maker: &Trader, disk: &MemoryDisk) -> WalletFile {
+pub fn file_of(world: &World, maker: &Trader, disk: &MemoryDisk) -> WalletFile {
     Journal::open(Arc::new(disk.clone()), "wallet").unwrap().0.append_all(&maker.writes).unwrap();
     WalletFile::new(Arc::new(disk.clone()), world.network)
 }

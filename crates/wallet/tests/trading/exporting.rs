@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use kestrel_wallet::Action;
-use kestrel_wallet::api::{Payee, Receive, Units};
+use kestrel_wallet::api::{Payee, Receive, TaxPeriod, Units};
 
 use crate::batches::{exchange, payees};
 use crate::revoked::partly_filled_bid;
 use crate::steps::{deposit, wait};
-use crate::trader::{Trader, market};
+use crate::trader::{Trader, market, send};
 use crate::truth::sums;
+use crate::world::World;
 
 /// Some columns of the rows of one kind, or of all rows.
 fn cells<const N: usize>(
@@ -69,4 +70,87 @@ fn every_item_has_a_row_in_the_order_of_time_and_a_limit_orders_parts_name_it() 
     let parts = rows.iter().filter(|[.., of]| *of == order.id.to_string());
     let parts = Vec::from_iter(parts.map(|[_, id, _]| id.parse::<u64>().unwrap()));
     assert_eq!(parts, order.order.unwrap().parts);
+}
+
+fn tax_rows(world: &World, trader: &Trader, period: TaxPeriod) -> Result<Vec<Vec<String>>, String> {
+    let text = period.csv(&trader.wallet, &world.shown()).map_err(|error| error.to_string())?;
+    Ok(csv::Reader::from_reader(text.as_bytes()).into_deserialize().map(Result::unwrap).collect())
+}
+
+/// What the rows add up to, in KST and in base units.
+fn tax_sums(rows: &[Vec<String>]) -> [i128; 2] {
+    [("KST", 1.0), ("BTC", 1e8)].map(|(currency, scale)| {
+        let cells = rows
+            .iter()
+            .flat_map(|row| [(1, -1), (3, 1), (5, -1)].map(|(at, sign)| (row, at, sign)));
+        let own = cells.filter(|(row, at, _)| row[at + 1] == currency);
+        own.map(|(row, at, sign)| sign * (row[at].parse::<f64>().unwrap() * scale).round() as i128)
+            .sum()
+    })
+}
+
+#[test]
+fn the_tax_rows_sum_to_the_balance_and_each_belongs_to_the_day_of_its_block() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (sold, offer) = seller.list(&mut world, 100, 9_000);
+    let (cancelled, _) = seller.list(&mut world, 50, 9_000);
+    seller
+        .wallet
+        .set_label(kestrel_wallet::api::Label {
+            item: Some(sold),
+            label: "a;=1".into(),
+            address: None,
+        })
+        .unwrap();
+    let opened = tax_rows(&world, &seller, TaxPeriod::default()).unwrap();
+    world.mine_at(world.shown().at.chain.header().time + 86_400, Vec::new());
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer));
+    seller.sync(&mut world);
+    seller.place(&mut world, Action::Cancel(cancelled));
+    wait(&mut world, &mut seller, 1);
+    seller.place(&mut world, send(&buyer.wallet.receive(false).token_address, 7));
+    wait(&mut world, &mut seller, 1);
+    for trader in [&mut seller, &mut buyer] {
+        trader.sync(&mut world);
+        let (rows, balance) =
+            (tax_rows(&world, trader, TaxPeriod::default()).unwrap(), trader.balance(&world));
+        assert_eq!(tax_sums(&rows), [balance.tokens.total.0, balance.coin.total.unwrap().0]);
+    }
+
+    let all = tax_rows(&world, &seller, TaxPeriod::default()).unwrap();
+    let day = |row: Option<&Vec<String>>| Some(row.unwrap()[0][..10].to_owned());
+    let earlier =
+        tax_rows(&world, &seller, TaxPeriod { to: day(opened.last()), ..TaxPeriod::default() });
+    let later =
+        tax_rows(&world, &seller, TaxPeriod { from: day(all.last()), ..TaxPeriod::default() })
+            .unwrap();
+    assert_eq!((earlier.unwrap(), [opened.clone(), later.clone()].concat()), (opened, all));
+    let sale = later.iter().find(|row| row[1] == "100").unwrap();
+    assert_eq!(
+        sale[1..9],
+        ["100", "KST", "0.00009", "BTC", "", "", "", &format!("sell (item {sold}): a;'=1")]
+    );
+    assert_eq!(later.iter().filter(|row| row[7] == "cost").count(), 1);
+    for (from, to) in
+        [("2026-02-30", "2027-01-01"), ("2027-01-02", "2027-01-01"), ("1/2/2026", "2027-01-01")]
+    {
+        let period = TaxPeriod { from: Some(from.into()), to: Some(to.into()), claims: false };
+        assert!(tax_rows(&world, &seller, period).is_err(), "{from}");
+    }
+}
+
+#[test]
+fn the_tax_rows_take_a_claim_only_if_they_are_asked_to() {
+    let (mut world, mut payer, mut payee) = market();
+    payer
+        .place(&mut world, send(&payee.wallet.receive(false).token_address, crate::trader::TOKENS));
+    world.mine(1);
+    let restored = payer.restored(&mut world, 0);
+    assert!(tax_rows(&world, &restored, TaxPeriod::default()).unwrap_err().contains("--claims"));
+    let rows =
+        tax_rows(&world, &restored, TaxPeriod { claims: true, ..TaxPeriod::default() }).unwrap();
+    let is_marked = |row: &Vec<String>| row[8].contains("claimed and not proved");
+    assert!(rows.iter().filter(|row| row.contains(&"KST".into())).all(is_marked));
+    assert_eq!(tax_sums(&rows)[0], 0);
 }

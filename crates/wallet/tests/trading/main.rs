@@ -36,6 +36,7 @@ mod making;
 mod missing;
 mod orders;
 mod outputs;
+mod passphrases;
 mod payments;
 mod preview_keys;
 mod providers;

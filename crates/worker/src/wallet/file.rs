@@ -9,7 +9,7 @@ use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
 use kestrel_wallet::{
     DerivedKeys, Error, Network, Parcel, QuoteSession, Releases, Signer, Vault, Wallet, backup,
-    compaction,
+    compaction, is_same_birth,
 };
 
 use super::Shown;
@@ -151,7 +151,13 @@ impl WalletFile {
 
     fn open_journal(&self) -> kestrel_store::Result<(Journal, Writes)> {
         let continues = |later: &[Bytes], earlier: &[Bytes]| compaction::continues(later, earlier);
-        Journal::open_choosing(self.disk.clone(), NAME, continues, |it| self.was_replaced(it))
+        Journal::open_choosing(
+            self.disk.clone(),
+            NAME,
+            continues,
+            |it| self.was_replaced(it),
+            is_same_birth,
+        )
     }
 
     /// Whether the owner has replaced a wallet that had all these writes. Its files may still lie
@@ -202,6 +208,21 @@ impl WalletFile {
         self.unsaved.clear();
         self.derived = None;
         self.wallet()
+    }
+
+    /// Puts the seed under another passphrase. After a crash exactly one of the two opens it.
+    pub fn reseal(&mut self, vault: Vault, signer: Signer) -> Result<(), Error> {
+        self.saved()?;
+        let (old, mut failure) = (self.map()?, None);
+        let Self { journal: Some(journal), wallet: Some(wallet), .. } = self else {
+            return Err(Error::NoWallet);
+        };
+        let rewrite = |writes: &[Vec<u8>]| {
+            failure = journal.rewrite(writes).err();
+            if failure.is_none() { Ok(()) } else { Err(Error::Storage(String::new())) }
+        };
+        let resealed = wallet.reseal(&old, (vault, signer), rewrite);
+        failure.map_or(resealed, |error| Err(self.refusal(error)))
     }
 
     /// Saves how far the wallet has searched. If that fails, the next start searches some blocks again.

@@ -45,7 +45,8 @@ fn work_of(method: &Method, path: &str) -> Option<Work> {
             "GET",
             Some(
                 "" | "/balance" | "/outputs" | "/history" | "/history/{id}" | "/history.csv"
-                | "/events" | "/labels" | "/labels.jsonl" | "/orders" | "/metrics" | "/news",
+                | "/events" | "/labels" | "/labels.jsonl" | "/orders" | "/metrics" | "/news"
+                | "/tax.csv",
             ),
             _,
         ) => Work::Reading,

@@ -95,13 +95,7 @@ impl Wallet {
     /// and a last row then has the sum of all such amounts. Others take away what no balance counts.
     pub fn csv(&self) -> Result<String> {
         let report = self.report();
-        if let Some((from, why)) = report.incomplete() {
-            let coverage = report.coverage();
-            return Err(match coverage.gap.filter(|_| !coverage.is_rescanning) {
-                Some(_) => Error::WrongState(format!("the history is not whole. {why}")),
-                None => Error::Rescanning(self.scanned().min(from.saturating_sub(1))),
-            });
-        }
+        report.require_whole()?;
         let mut items = self.items(1..=self.activities.last_id())?;
         items.sort_by_key(|item| item.traded_at.unwrap_or(item.time));
         let mut rows = Vec::new();
@@ -131,15 +125,30 @@ impl Wallet {
                 rows.push(Row { tokens, coin, ..Row::without_item(kind) });
             }
         }
-        let mut writer = ::csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-        writer.write_record(COLUMNS).expect("memory takes every write");
-        rows.iter().for_each(|row| writer.serialize(row).expect("a row has every column"));
-        let bytes = writer.into_inner().expect("memory takes every write");
-        Ok(String::from_utf8(bytes).expect("made of strings"))
+        Ok(write_csv(&COLUMNS, &rows))
     }
 }
 
+pub(super) fn write_csv(columns: &[&str], rows: &[impl Serialize]) -> String {
+    let mut writer = ::csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    writer.write_record(columns).expect("memory takes every write");
+    rows.iter().for_each(|row| writer.serialize(row).expect("a row has every column"));
+    let bytes = writer.into_inner().expect("memory takes every write");
+    String::from_utf8(bytes).expect("made of strings")
+}
+
 impl Report<'_> {
+    pub(super) fn require_whole(&self) -> Result<()> {
+        if let Some((from, why)) = self.incomplete() {
+            let coverage = self.coverage();
+            return Err(match coverage.gap.filter(|_| !coverage.is_rescanning) {
+                Some(_) => Error::WrongState(format!("the history is not whole. {why}")),
+                None => Error::Rescanning(self.scanned().min(from.saturating_sub(1))),
+            });
+        }
+        Ok(())
+    }
+
     /// A row for each payee and each deposit, if an item's own row can't say who got how much.
     fn output_rows(&self, item: &Activity) -> Vec<Row> {
         let row = |kind, [tokens, claimed, coin]: [Option<Units>; 3]| Row {
@@ -179,7 +188,7 @@ impl Report<'_> {
 
 /// Puts an apostrophe before what a spreadsheet would take for a formula. In much of Europe
 /// spreadsheets also begin a cell after each semicolon.
-fn as_text(label: &str) -> String {
+pub(super) fn as_text(label: &str) -> String {
     let guard = |part: &str| {
         let start = part.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
         let is_formula = start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);

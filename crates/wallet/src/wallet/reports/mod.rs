@@ -10,6 +10,7 @@ mod monitoring;
 mod news;
 mod orders;
 mod stalled;
+mod taxes;
 mod unmined;
 
 pub use self::history::*;
