@@ -49,13 +49,18 @@ So a preview warns by the median, and `--yes` refuses a trade only if every prov
 |---|---|---|
 | Model, 200 nodes, stuck items reported but the default rate left at 2 | Infinite | 4 of 87, and most others ended only with the spike |
 | Model, 40 nodes, seven seeds | 21.5 to 22.0 s | 0 of 433 |
+| 30 real nodes, which placed 37 bumps and 13 cancellations. Void | 22.3 s | 0 of 64 |
+| Model, 40 nodes, rises to 150 and 200 units | 22.0 s | 0 of 66 |
+| Model, 40 nodes, four providers down or slow, and every trader also quoting, buying and selling | **31.5 s** | 0 of 61 |
 
 The first row was an accident: the model's traders did not hear the providers' rates. It shows that a report alone mends nothing.
+In the last row one trader missed the third block. Its swap was reported in time, but the `bump` was refused for lack of coin: all of that waited in its 15 other stuck swaps.
 
 Beside `litecoind`, with blocks that others had really filled at 20 units, the providers named 21 after one block. Two swaps were stuck after the second, and one default `bump` each had them in the third. One of them rested on another buyer's swap that nobody mended.
 
 ## What remains
 
 - A child takes other parties' parents to pay what the wallet's own chain does. If they pay much less, it needs a second `bump`.
+- A child needs free coin if the swap's own change is too small, and stuck swaps may hold all of it.
 - A live swap that mempools have dropped can only be cancelled. Package relay would bring it back, but Litecoin Core has none.
 - A loser of a race stays `pending` and refused until the winner is mined, however long that is stuck.

@@ -69,7 +69,17 @@ In so small a network a waking node visits every provider for relays anyway, so 
 The first version dialled as soon as the order came, which put 14 handshakes in front of the request for headers. A look at the book starts nothing: a human takes longer to type than a handshake does, and a reorganisation would have every open page dial all providers.
 Asking for the shortlist itself beside the catch-up would save the last round trip. It counts for only 1.5 s and nobody knows when a catch-up will end, so it would be asked two or three times. That was not built.
 
-The same traces showed that the nap itself had a round trip too many. Since a wake begins with datagrams, the headers were asked for only after a relay's welcome. That request now follows the `Hello`.
+The same traces showed that the nap itself had a round trip too many. Since a wake begins with datagrams, the headers were asked for only after a relay's welcome. That request now follows the `Hello`. Its gain was not measured alone.
+
+| Release builds, 40 real nodes: p50 and p99 | 7e3ba128 | Now | Target |
+|---|---|---|---|
+| A nap until ready, on a good day | 1.08, 2.90 s | 1.05, 2.63 s (void) | |
+| A nap until bought, on a good day | 1.29, 3.42 s | 1.19, **2.92 s** (void) | 2.4 s |
+| A nap until ready, with six providers bad | 2.18, 3.42 s (void) | 2.16, 3.51 s | |
+| A nap until bought, with six bad | 2.58, 3.75 s (void) | 2.32, **4.01 s** (void) | 3.6 s |
+
+These are single runs with 16 naps, so each p99 is one node's wait, and only two of the 16 have mobile lines. Both targets are missed, by 1.3 and 2.4 s over the floor of 1.6 s.
+Nearly all of that is before the node is ready. On a good day the slow traces had one bundle that came late over a lossy line. With six providers bad, even cable is ready only after 2.16 s. That is probably the wait for the provider that is 2 s slow, but it was not traced.
 
 ## Notes of taken offers
 
