@@ -81,6 +81,8 @@ The same traces showed that the nap itself had a round trip too many. Since a wa
 These are single runs with 16 naps, so each p99 is one node's wait, and only two of the 16 have mobile lines. Both targets are missed, by 1.3 and 2.4 s over the floor of 1.6 s.
 Nearly all of that is before the node is ready. On a good day the slow traces had one bundle that came late over a lossy line. With six providers bad, even cable is ready only after 2.16 s. That is probably the wait for the provider that is 2 s slow, but it was not traced.
 
+In the model's `lively-market` with 60 nodes, where 130 buyers read a preview for 3 s, each order cost a provider 3.4 KB in and 3.3 KB out, against the same run with no buyers. A fifth of the calls needed no dial, since so small a network has many members.
+
 ## Notes of taken offers
 
 A note is a kind of listing that stands on a place in the roster, so it needs no messages of its own. A subscription through relays would spare nodes that do not look, but some node is always looking, and it would need routes to the providers.
