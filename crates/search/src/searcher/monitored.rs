@@ -45,8 +45,8 @@ impl Searcher {
         let Some(root) = turn.situation.monitors_root.filter(has_next) else { return false };
         let signers = turn.providers().filter(|it| it.roots.contains(&root));
         let signers = Vec::from_iter(signers.map(|it| it.key));
-        // Monitors open no tables.
-        if signers.is_empty() {
+        // Monitors open no tables, and their word adds nothing to a signer's allowance.
+        if signers.iter().all(|key| self.signers[key].rests_until() > turn.now) {
             return false;
         }
         let job = Job { root, side, heights, lowest, signers, is_for_monitors: true };

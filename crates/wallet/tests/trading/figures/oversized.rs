@@ -3,7 +3,7 @@
 use kestrel_index::Fingerprint;
 use kestrel_wallet::query::{Answer, Query};
 
-use super::{ALL, is_current, missed, pass};
+use super::{ALL, giving_no_blocks, is_current, missed, pass};
 use crate::providers::{Line, Provider};
 
 #[test]
@@ -43,22 +43,39 @@ fn padding(salt: u8) -> Provider {
     })
 }
 
+/// Each new index is withdrawn before its last table has come, so the same blocks are searched again.
+fn never_done(salt: u8) -> Provider {
+    let mut liar = padding(salt);
+    let mut answer = liar.behaviour;
+    liar.behaviour = Box::new(move |world, query| {
+        let Answer::Objects(mut objects) = answer(world, query)? else { return None };
+        objects.retain(|(name, _)| name.heights() != (4..=4));
+        Some(Answer::Objects(objects))
+    });
+    liar
+}
+
 #[test]
 fn a_provider_that_pads_its_tables_takes_a_bounded_share_of_the_line() {
     let (world, mut trader) = missed(false, 25);
     let mut line = Line::to([Provider::honest(), Provider::honest(), padding(0)]);
-    // Each new index is withdrawn before its last table has come, so the same blocks are searched again.
     for salt in 1..40 {
-        let mut liar = padding(salt);
-        let mut answer = liar.behaviour;
-        liar.behaviour = Box::new(move |world, query| {
-            let Answer::Objects(mut objects) = answer(world, query)? else { return None };
-            objects.retain(|(name, _)| name.heights() != (4..=4));
-            Some(Answer::Objects(objects))
-        });
-        line.providers[2] = liar;
+        line.providers[2] = never_done(salt);
         pass(&mut line, &world, &mut trader, ALL, 2);
     }
     assert!((20_000_000..27_000_000).contains(&line.bytes), "{}", line.bytes);
     assert_eq!(trader.wallet.scanned(), world.height());
+}
+
+#[test]
+fn lying_monitors_get_a_padded_root_no_larger_share() {
+    let (world, mut trader) = missed(false, 25);
+    let mut line = Line::to([giving_no_blocks(), giving_no_blocks(), padding(0)]).monitored();
+    for salt in 1..25 {
+        let for_monitors = Some(Provider::honest().into());
+        line.providers[2] = Provider { for_monitors, ..never_done(salt) };
+        line.false_monitors_root = (line.providers[2].signs)(&world);
+        pass(&mut line, &world, &mut trader, ALL, 13);
+    }
+    assert!(line.bytes < 27_000_000 + 8_000 * line.now.as_secs() as usize, "{}", line.bytes);
 }
