@@ -145,7 +145,7 @@ pub struct ProviderReport {
     /// If it has fallen silent or failed to keep up, the last of the target's heights that it has signed.
     /// Below the headers in memory this is only an upper bound.
     pub stuck_at: Option<u32>,
-    /// Its latest statement offers wallets its filters.
+    /// Its latest statement has an annex for wallets.
     pub signs_annex: bool,
     /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
     pub seems_dead: bool,

@@ -286,7 +286,7 @@ pub struct SwapEntry {
 pub struct Counters {
     /// Times that the ledger went back, for a reorganisation or to revalidate.
     pub rollbacks: u64,
-    /// All bytes from peers and providers, wallet filters and offers aside.
+    /// All bytes from peers and providers, the wallet's search and offers aside.
     pub bytes_received: u64,
     /// Uncompressed bytes of the bundles applied.
     pub bundle_bytes: u64,

@@ -87,7 +87,7 @@ pub(crate) struct Known {
     pub made: Option<Made>,
     /// The wallet's height when it signed or learnt of it.
     pub signed_at: u32,
-    /// None if only a filter found it, and so no replay has shown its effect.
+    /// None if only a search found it, and so no replay has shown its effect.
     pub moved: Option<Moved>,
     /// The keys that `moved` took into account.
     pub moved_with: Extent,

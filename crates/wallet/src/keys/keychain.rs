@@ -126,7 +126,7 @@ pub(crate) struct Keychain {
     pub deposit_scripts: Arc<[kestrel_index::Fingerprint]>,
     owners: Arc<Table<OutputKey, KeyId>>,
     /// How many far keys each branch has, if it has any. They are looked for in the ledger and in
-    /// transactions, but not in filters, where each would add false matches.
+    /// transactions, but not in the index, where each would add false matches.
     far: u32,
     /// The seed may have been used past the ring before this wallet followed it.
     has_unknown_past: bool,
