@@ -99,7 +99,7 @@ impl Books {
     }
 }
 
-fn open(trader: &mut Trader, count: u32) -> Result<(), Error> {
+pub fn open(trader: &mut Trader, count: u32) -> Result<(), Error> {
     let mut desk = Desk(&mut trader.wallet);
     desk.open(desk.lacking(count)?.derive(|indexes, key| indexes.map(key).collect()))
 }
@@ -118,7 +118,7 @@ fn give(trader: &mut Trader, index: Option<u32>, label: &str) -> Result<Customer
     Ok(given?.customers.remove(0))
 }
 
-fn script(world: &World, address: &str) -> ScriptBuf {
+pub fn script(world: &World, address: &str) -> ScriptBuf {
     match world.network.destination(address).unwrap() {
         Destination::Coin(script) => script,
         Destination::Tokens(owner) => owner.script().into(),

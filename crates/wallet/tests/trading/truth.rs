@@ -1,9 +1,9 @@
 //! What a wallet may say, worked out from the whole chain without its help. Each figure that it
 //! states must be right; it may call any of them unknown, if it says why.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, Txid};
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{Activity, Kind, State, Units};
 use kestrel_wallet::{Asset, Ledger};
@@ -27,12 +27,12 @@ pub fn has_moved(item: &Activity) -> bool {
 
 impl Truth {
     pub fn of(world: &World, trader: &Trader) -> Self {
-        Self::at(world, trader, world.shown().block())
+        Self::at(world, trader.scripts(), world.shown().block())
     }
 
     /// Of the chain that ends at `tip`, which may have been replaced.
-    fn at(world: &World, trader: &Trader, tip: BlockId) -> Self {
-        let (scripts, mut effects) = (trader.scripts(), BTreeMap::new());
+    pub fn at(world: &World, scripts: &BTreeSet<ScriptBuf>, tip: BlockId) -> Self {
+        let mut effects = BTreeMap::new();
         let mut held = BTreeMap::<OutPoint, (i128, i128)>::new();
         for height in 2..=tip.height {
             let hash = world.blocks[&tip.hash].chain.ancestor(height).unwrap().hash();
@@ -107,7 +107,7 @@ impl Truth {
             old_tip.is_none() || coin.block != balance.block && complete < u32::MAX,
             "{context}"
         );
-        let replaced = old_tip.map(|tip| Self::at(world, copy, tip));
+        let replaced = old_tip.map(|tip| Self::at(world, copy.scripts(), tip));
         for item in history.items.iter().filter(|item| has_moved(item)) {
             let effect = &replaced.as_ref().unwrap_or(self).0[&item.txid.unwrap()];
             assert_eq!(item.block.unwrap().height, effect.height, "{context}");

@@ -1,13 +1,16 @@
 //! Drawn liars, outages, forks, absences and restarts. Every total must be the chain's, while the node hears one
 //! honest provider, and the search must end once the faults have.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bitcoin::ScriptBuf;
 use kestrel_index::Fingerprint;
 use kestrel_wallet::api::Units;
-use kestrel_wallet::{Action, Ledger, Subject};
+use kestrel_wallet::{Action, Ledger, Signer, Subject};
 
 use super::{SECOND, failing, hanging, is_current, silent_liar, withholding};
+use crate::desk::{open, script};
 use crate::providers::{Line, Provider};
 use crate::reach::{draws, seed_count};
 use crate::trader::{Trader, market};
@@ -15,6 +18,19 @@ use crate::truth::Truth;
 use crate::world::{Shown, World};
 
 const PROVIDERS: usize = 5;
+/// How many deposit addresses a desk may have. The last of each count is paid, and the most make a wide wallet.
+const CUSTOMERS: [u32; 3] = [1, 60, 2_600];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Variant {
+    Plain,
+    /// The honest provider may also be down, stuck, pruned or reported, and a pin may be false.
+    Excusable,
+    /// Monitors tell the truth, but may be away, behind or on a dead fork.
+    Monitored,
+    /// The same for a wallet with deposit addresses.
+    Desk,
+}
 
 struct Game<D> {
     seed: u32,
@@ -27,8 +43,9 @@ struct Game<D> {
     line: Line,
     honest: usize,
     is_down: [bool; PROVIDERS],
-    /// The honest provider may also be down, stuck, pruned or reported, and a pin may be false.
     is_excusable: bool,
+    /// How many of `CUSTOMERS` the wallet has opened.
+    opened: usize,
 }
 
 impl<D: FnMut(u32) -> u32> Game<D> {
@@ -75,6 +92,7 @@ impl<D: FnMut(u32) -> u32> Game<D> {
 
     fn replace(&mut self, place: usize, provider: Provider) {
         let old = &mut self.line.providers[place];
+        let provider = Provider { for_monitors: old.for_monitors.take(), ..provider };
         // The node still has the roots that it signed before.
         *old =
             Provider { roots: std::mem::take(&mut old.roots), heard_at: old.heard_at, ..provider };
@@ -91,6 +109,42 @@ impl<D: FnMut(u32) -> u32> Game<D> {
                 _ = self.copy.order(&mut self.world, Action::Send { to, amount });
             }
             _ => _ = self.world.pay(&own.coin_script, 50_000, 0),
+        }
+    }
+
+    fn deposit_scripts(&self, counts: &[u32]) -> BTreeSet<ScriptBuf> {
+        let addresses = |count| {
+            let signer = Signer::new(&self.trader.seed(), 1);
+            signer.deposit_addresses(&self.world.network, count - 1).unwrap()
+        };
+        counts.iter().map(|count| script(&self.world, &addresses(count)[1])).collect()
+    }
+
+    fn run_desk(&mut self) {
+        match (self.draw)(4) {
+            0 if self.opened < CUSTOMERS.len() => {
+                open(&mut self.trader, CUSTOMERS[self.opened]).unwrap();
+                self.trader.save();
+                self.opened += 1;
+            }
+            1 => {
+                self.copy.sync(&mut self.world);
+                _ = self.copy.order(&mut self.world, Action::SweepDeposits);
+            }
+            _ => {
+                let count = CUSTOMERS[(self.draw)(3) as usize];
+                let to = self.deposit_scripts(&[count]).pop_first().unwrap();
+                self.world.pay(&to, 40_000, 0);
+            }
+        }
+    }
+
+    fn draw_monitors(&mut self) {
+        match (self.draw)(8) {
+            0 => self.line.has_monitors = false,
+            1 => self.line.false_monitors_root = self.world.root(1),
+            2 | 3 => {}
+            _ => (self.line.has_monitors, self.line.false_monitors_root) = (true, None),
         }
     }
 
@@ -132,6 +186,7 @@ impl<D: FnMut(u32) -> u32> Game<D> {
                 self.trader = self.trader.restored_unsynced(&self.world, 0);
                 self.trader.save();
                 self.line.begin_anew();
+                self.opened = 0;
             }
         }
         // The ledger takes a moment to catch up, and may skip the blocks.
@@ -150,11 +205,19 @@ impl<D: FnMut(u32) -> u32> Game<D> {
         let (truth, shown, seed) =
             (Truth::of(&self.world, &self.trader), self.world.shown(), self.seed);
         let is_excusable = self.is_excusable;
+        let scripts = self.deposit_scripts(&CUSTOMERS[..self.opened]);
+        let deposits = Truth::at(&self.world, &scripts, shown.block());
         for _ in 0..seconds {
             let heard = self.line.providers.iter_mut().zip(self.is_down).filter(|it| !it.1);
             heard.for_each(|(provider, _)| provider.heard_at = Some(self.line.now));
             self.line.run((&self.world, &shown), &mut self.trader.wallet, SECOND, |wallet| {
-                let Ok(coin) = wallet.balance(&shown).map(|it| it.coin) else { return };
+                let Ok(balance) = wallet.balance(&shown) else { return };
+                let (coin, unswept) = (balance.coin, balance.deposits.and_then(|it| it.coin));
+                let deposited = deposits.holdings(coin.block.height).1;
+                assert!(
+                    unswept.is_none_or(|it| it == deposited),
+                    "seed {seed}: {unswept:?}, {deposited:?}"
+                );
                 assert_eq!(shown.contains(coin.block), Some(true), "seed {seed}");
                 let held = truth.holdings(coin.block.height).1;
                 let is_excused = is_excusable && coin.unheard_providers > 0;
@@ -167,16 +230,28 @@ impl<D: FnMut(u32) -> u32> Game<D> {
 
 #[test]
 fn every_total_is_the_chains_among_drawn_liars_outages_forks_and_restarts() {
-    play(false);
+    play(Variant::Plain);
 }
 
 #[test]
 fn every_wrong_total_is_called_unsure_whatever_excuses_the_honest_provider() {
-    play(true);
+    play(Variant::Excusable);
 }
 
-fn play(is_excusable: bool) {
-    for seed in 0..seed_count() {
+#[test]
+fn every_total_is_the_chains_whatever_true_root_the_monitors_report() {
+    play(Variant::Monitored);
+}
+
+#[test]
+fn a_desks_deposits_are_the_chains_among_the_same_faults() {
+    play(Variant::Desk);
+}
+
+fn play(variant: Variant) {
+    let is_excusable = variant == Variant::Excusable;
+    let is_monitored = matches!(variant, Variant::Monitored | Variant::Desk);
+    for seed in 0..seed_count() / if variant == Variant::Desk { 4 } else { 1 } {
         let (mut draw, (world, trader, mut other)) = (draws(seed), market());
         let mut game = Game {
             seed,
@@ -186,6 +261,7 @@ fn play(is_excusable: bool) {
             honest: draw(PROVIDERS as u32) as usize,
             is_down: [false; PROVIDERS],
             is_excusable,
+            opened: 0,
             draw,
             world,
             trader,
@@ -195,7 +271,17 @@ fn play(is_excusable: bool) {
         for place in (0..PROVIDERS).filter(|&place| place != game.honest).collect::<Vec<_>>() {
             game.line.providers[place] = game.liar();
         }
-        (0..30).for_each(|_| game.step());
+        // It opens every root to the monitors, so their word never excuses it.
+        game.line.providers[game.honest].for_monitors =
+            is_monitored.then(|| Provider::honest().into());
+        if variant == Variant::Desk {
+            open(&mut game.copy, CUSTOMERS[2]).unwrap();
+        }
+        for _ in 0..30 {
+            is_monitored.then(|| game.draw_monitors());
+            (variant == Variant::Desk).then(|| game.run_desk());
+            game.step();
+        }
         (game.is_down, game.line.pin) = ([false; PROVIDERS], None);
         (0..PROVIDERS).for_each(|place| game.replace(place, Provider::honest()));
         let has_ended = (0..70).any(|_| {
@@ -205,6 +291,9 @@ fn play(is_excusable: bool) {
             is_current(&game.world, &mut game.trader) && (is_sure || !is_excusable)
         });
         assert!(has_ended, "seed {seed}: {:?}", game.trader.balance(&game.world).coin);
-        Truth::of(&game.world, &game.trader).check_searched(&game.world, &mut game.trader);
+        // A desk's history has its deposits too, which its totals leave out.
+        if variant != Variant::Desk {
+            Truth::of(&game.world, &game.trader).check_searched(&game.world, &mut game.trader);
+        }
     }
 }
