@@ -747,3 +747,20 @@ A model read these in a few minutes, and ran nothing.
 | Each bisection is timed by itself | Weaker in time, and sound |
 | The early poll, and the tests of the pin and of unsure totals | As strict |
 | The lab's rosters have a poll window | It eases the workload, so those gains are the setting's |
+
+## The monitors' root
+
+A model that wrote none of it read these, and ran the wallet's tests with monitors that are behind or on a dead fork.
+
+| Change | Verdict |
+|---|---|
+| `a_provider_that_joins_or_returns_has_no_long_past_read_whole` has monitors after 55 s | **Weaker,** and it hid that [a bug had come back](bugs/newcomer-has-the-chain-read-whole.md). An expected failure has the old check for a provider that joins. For one that returns, it contradicts [another bug's test](bugs/returning-provider-holds-coin-total.md) |
+| Three tests have no monitors for their first 40 or 44 s | Their bounds are the same, but the monitors' root now ends each, so none tries the word *unproved*. `monitors_whose_root_is_of_no_use_…` has that check again |
+| Two tests' liars lie only above the blocks of the set-up | As strict. The block under test is still hidden |
+| `the_blocks_above_the_pin_…` has a swarm that gives no block | As strict. A block that is read needs nobody's word |
+| `outlasts`, and `one_honest_provider_is_enough_…` with the real searcher | Stricter |
+| The harness's relay takes a block from any provider | As the real one does. It spares no check of a total |
+| `monitors_convict_a_false_root_…` times the verdict and not the total | As strict about monitors. The total may rightly come sooner |
+| Three tests went with *lacking* and the hand-over | Sound. `monitored.rs` has their harms |
+| A restore beside a provider that is stuck two eras behind asserts that provider's height | Sound. Every total is still checked |
+| The outside script of an unsure total tells no lie | **Weaker,** since nothing is hidden in it. `every_wrong_total_is_called_unsure_…` has the lie |

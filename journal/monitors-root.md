@@ -22,7 +22,8 @@ The figures are calculated, for one stuck provider and 200,000 wallets that each
 | **Monitors build the index, and report their root** | Three more readers of each block, and about 70 bytes in a report | Chosen |
 
 The earlier entry had dismissed this, since a total would then rest on monitors. But two lying monitors could already end the wait for any provider over a long gap, by calling its root unopened.
-A false root gives them no more: it counts only over a gap of over 16 blocks, only for a provider that has no root or has failed to open one, and only until that provider has vouched. And truthful monitors now let nothing be hidden, which their word *lacking* did.
+A false root counts only over a gap of over 16 blocks, only for a provider that has no root or has failed to open one, and only until that provider has vouched. And truthful monitors now let nothing be hidden, which their word *lacking* did.
+The guess that it gives liars nothing more was wrong in two ways. They [get round an honest third monitor](bugs/two-monitors-outvote-the-third.md), and they [could lift a signer's allowance](bugs/lying-monitors-lift-the-allowance.md).
 
 It says something of the chain and nothing of any provider, so it does not matter what a liar has shown the monitors. That deleted the hand-over with its two messages, and the flag `lacking` from the wire and the search.
 
@@ -33,7 +34,7 @@ A monitor can't start from the release's pin. The tables that later merge across
 
 ## Without monitors
 
-The wallet reads the blocks, as 0.6.0 did. Three outside reproductions pull against each other there. One wants a total within 250 s of a return after 1,100 blocks. Two allow a quarter of 500 or 1,500 blocks in about as long.
+The wallet reads the blocks, as 0.6.0 did, but now also [for a provider that has joined or returned](bugs/newcomer-has-the-chain-read-whole.md). Three outside reproductions pull against each other there. One wants a total within 250 s of a return after 1,100 blocks. Two allow a quarter of 500 or 1,500 blocks in about as long.
 No rule by counts of blocks passes them all, and the harm is in bytes anyway. So the wallet has a ration of 0.25 MB that doubles each minute: a build of four minutes costs it 2 MB, and a night is allowed after about ten.
 
 One provider can start that in every wallet at once, so it must not reach the honest providers:
@@ -51,6 +52,10 @@ One provider can start that in every wallet at once, so it must not reach the ho
 
 With real processes, three providers and no monitors, the return after 1,100 small blocks had its total in 60 s, where 0.6.0 had none after 250 s. The provider that keeps lapsing held it for 59 s. A rebuild of 220 s cost each wallet 2.6 MB of 22.9.
 
+A second run had 4,000 small blocks, three providers, three monitors and twelve wallets, all on loopback, and upgraded the servers from 0.6.0.
+One monitor was stopped three times in mid-build, twice by a kill, and took its blocks from providers. One had a full node, and one a full disk. All three had their index within 21 s, and the last saved it once it had room.
+Beside a provider that had just begun to rebuild, every total was right. It took 5.5 to 6.2 s after an absence of 300 blocks, 0.2 s after a new block, 7.7 s after a fork of 40 and 4.7 s in a restore.
+
 `storm-wake` in the model, with 1,000 nodes and three seeds, has no provider without a root and did not change. Figures are seconds.
 
 | | Before | After |
@@ -62,6 +67,6 @@ With real processes, three providers and no monitors, the return after 1,100 sma
 
 ## What is left
 
-- Without two monitors that have their index, nothing ends the wait for a provider that lacks the blocks before the genesis. Release 0.6.0 read those after 28 hours, at 300 GB.
+- Without two monitors that have their index, [nothing ends the wait](bugs/older-blocks-wait-for-monitors.md) for a provider that lacks the blocks before the genesis. Release 0.6.0 read those after 28 hours, at 300 GB.
 - Relays' budgets give one wallet about 190 MB and then 32 KB/s, so a gap of over a day is slower than 0.6.0 was on an idle network.
 - Monitors open no tables. If no provider has signed their root, as when every honest one is building, the wallet reads the blocks or waits.

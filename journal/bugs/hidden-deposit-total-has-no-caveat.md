@@ -54,3 +54,8 @@ What was reported, a liar's total in the words of a sure one, is fixed. The expe
 
 [The monitors' root](../monitors-root.md) could narrow it, but not close it. Monitors with full nodes would compute a root that the liar has not signed, and a node could then withhold its total.
 Every wallet would have to ask them at each block for as long as any provider is down, and two lying monitors could stop every total. Without a full node they too get their blocks from the liar. That was not built.
+
+## Third reading
+
+The argument holds: this is promise 1's first limit, in the words of 0.6.0, and the total is called unsure. Without monitors the two worlds differ only in a block that the liar may keep back.
+Monitors could narrow the limit for nodes that ask them, since a block that a liar gives them is checked against its hash. But a liar that gives none leaves a monitor with no full node without a root, which looks like a monitor that is down.

@@ -140,6 +140,9 @@ export function oddReplies(world, browser) {
       providers: [{ ...providers[0], version: MARKUP }],
     }));
     await tab.sees(MARKUP, tab.region("Providers"));
+    assert.doesNotMatch(await tab.page.locator("body").innerText(), /still indexing/);
+    await alter("/v1/monitor", () => ({ indexed: null }));
+    await tab.sees("This monitor is still indexing the chain");
   });
 
   it("shows no balance and allows no trade while catching up or in conflict", async () => {

@@ -636,6 +636,20 @@ fn a_root_is_the_monitors_only_if_two_report_it_and_none_another_for_its_block()
 }
 
 #[test]
+#[should_panic(expected = "open bug two-monitors-outvote-the-third")]
+fn two_monitors_do_not_get_round_the_third_by_naming_an_older_block() {
+    let mut bench = Bench::arriving(0..0, hang);
+    let root =
+        |block, hash| Some(Root { first: 1, block: bench.block(block).id(), hash: [hash; 32] });
+    let (true_root, false_root) = (root("a6", 1), root("a5", 2));
+    bench.doubt(&[0]);
+    bench.give_report(0..1, OutageReport { root: true_root, ..bench.bare_report(&[]) });
+    bench.give_report(1..3, OutageReport { root: false_root, ..bench.bare_report(&[]) });
+    let agreed = bench.machine.frontier().monitors_root;
+    assert_eq!(agreed, None, "open bug two-monitors-outvote-the-third");
+}
+
+#[test]
 fn a_monitor_reports_unproved_roots_only_once_its_own_line_has_worked_for_as_long() {
     let mut bench = Bench::monitoring();
     let faults = IndexFaults { unproved: set(&[2]), lacking: set(&[3]) };

@@ -86,3 +86,12 @@ fn a_metered_line_reads_a_night_and_no_longer_gap() {
         assert_eq!((is_done, line.whole_blocks() > 0), (is_read, is_read));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug newcomer-has-the-chain-read-whole")]
+fn a_provider_that_joins_has_no_long_past_read_whole() {
+    let (world, mut trader) = long_past(&mut Line::to([Provider::honest(), Provider::honest()]));
+    let mut line = beside_two_honest(failing());
+    pass(&mut line, &world, &mut trader, ALL, 400);
+    assert_eq!(line.whole_blocks(), 0, "open bug newcomer-has-the-chain-read-whole");
+}

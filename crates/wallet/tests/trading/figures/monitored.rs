@@ -1,5 +1,7 @@
 //! The monitors' own root ends long waits, and lets nothing be hidden while they tell the truth.
 
+use kestrel_index::Root;
+
 use super::{ALL, SECOND, failing, hiding_above, is_current, listen, missed, pass, silent_liar};
 use crate::providers::{Line, Provider};
 use crate::reach::is_coin_right;
@@ -120,4 +122,15 @@ fn a_nap_calls_no_provider_and_no_monitor() {
     pass(&mut line, &world, &mut trader, ALL, 70);
     assert!(is_current(&world, &mut trader) && line.providers.iter().all(|it| !it.is_doubted));
     assert_eq!((line.count(|_| true), line.whole_blocks()), (0, 0));
+}
+
+#[test]
+fn monitors_whose_root_is_of_no_use_end_the_wait_for_an_unopened_one_only_after_45_seconds() {
+    let (world, mut trader) = missed(false, 1_100);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), silent_liar()]).monitored();
+    line.false_monitors_root = world.root(1).map(|root| Root { hash: [0; 32], ..root });
+    pass(&mut line, &world, &mut trader, ALL, 44);
+    assert!(!is_current(&world, &mut trader));
+    pass(&mut line, &world, &mut trader, ALL, 10);
+    assert_eq!((is_current(&world, &mut trader), line.whole_blocks()), (true, 0));
 }

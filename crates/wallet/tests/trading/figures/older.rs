@@ -445,3 +445,12 @@ fn no_total_lacks_older_coin_while_the_only_honest_provider_indexes_those_blocks
     let total = found.balance(&world).coin.total;
     assert!(total.is_none_or(|it| it == Units(50_000)), "{total:?}");
 }
+
+#[test]
+#[should_panic(expected = "open bug older-blocks-wait-for-monitors")]
+fn without_monitors_a_provider_that_never_indexes_the_older_blocks_holds_no_total_for_ever() {
+    let (world, mut found) = restored_after(3);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), without_older_index()]);
+    pass(&mut line, &world, &mut found, ALL, 3_600);
+    assert!(is_current(&world, &mut found), "open bug older-blocks-wait-for-monitors");
+}
