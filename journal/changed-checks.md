@@ -763,4 +763,5 @@ A model that wrote none of it read these, and ran the wallet's tests with monito
 | `monitors_convict_a_false_root_…` times the verdict and not the total | As strict about monitors. The total may rightly come sooner |
 | Three tests went with *lacking* and the hand-over | Sound. `monitored.rs` has their harms |
 | A restore beside a provider that is stuck two eras behind asserts that provider's height | Sound. Every total is still checked |
+| `a_root_is_the_monitors_only_if_…` lets a monitor that is one block behind void the root, and waits 3 s where one does not answer | Changed by this reader with [its fix](bugs/two-monitors-outvote-the-third.md), and read by nobody else. It is stricter about what counts, and slower |
 | The outside script of an unsure total tells no lie | **Weaker,** since nothing is hidden in it. `every_wrong_total_is_called_unsure_…` has the lie |

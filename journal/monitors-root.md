@@ -23,7 +23,7 @@ The figures are calculated, for one stuck provider and 200,000 wallets that each
 
 The earlier entry had dismissed this, since a total would then rest on monitors. But two lying monitors could already end the wait for any provider over a long gap, by calling its root unopened.
 A false root counts only over a gap of over 16 blocks, only for a provider that has no root or has failed to open one, and only until that provider has vouched. And truthful monitors now let nothing be hidden, which their word *lacking* did.
-The guess that it gives liars nothing more was wrong in two ways. They [get round an honest third monitor](bugs/two-monitors-outvote-the-third.md), and they [could lift a signer's allowance](bugs/lying-monitors-lift-the-allowance.md).
+The guess that it gives liars nothing more was wrong in two ways. They [could get round an honest third monitor](bugs/two-monitors-outvote-the-third.md), and they [could lift a signer's allowance](bugs/lying-monitors-lift-the-allowance.md).
 
 It says something of the chain and nothing of any provider, so it does not matter what a liar has shown the monitors. That deleted the hand-over with its two messages, and the flag `lacking` from the wire and the search.
 

@@ -1,17 +1,17 @@
 # two-monitors-outvote-the-third: An honest monitor does not stop two that report a false root
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/monitors.rs::two_monitors_do_not_get_round_the_third_by_naming_an_older_block`
+- **State:** fixed
+- **Test:** `crates/protocol/tests/rules/monitors.rs::two_monitors_do_not_get_round_the_third_by_naming_another_block_or_answering_first`, `crates/protocol/tests/rules/monitors.rs::a_root_is_the_monitors_only_if_two_report_it_and_none_that_keeps_up_another`
 - **Found by:** a model that gave [the monitors' root](../monitors-root.md) a second reading; no release had it
 
-An outage or an unopened root counts only if every monitor that has answered reports it. So one honest monitor that answers undoes two liars.
-Their root is contested only by another for the same block. Two liars can therefore name the block before the honest monitor's, and a lying provider can open that root.
-Over a long gap, they then hide a payment while the honest provider is building its index. The total is called unsure, and is corrected once that provider has its root.
-[The promise](../../docs/promises.md#monitors) assumes that two monitors never do so, but that assumption did not have to hold against a third that answered.
+An outage or an unopened root counts only if every monitor that has answered reports it, so one honest monitor undoes two liars.
+But two liars could name a false root for the block before the honest monitor's, or just answer first. Over a long gap, that hid a payment while the honest provider was building its index.
 
-The same rule lets one lying monitor void the others' root, by naming another for their block. Wallets then wait as if there were no monitors.
+**Cause.** A root was contested only by another for the same block, and counted as soon as two had reported it.
 
-**Cause.** A monitor that is behind or on a fork must void nothing, and a node can't compare roots of different blocks.
+**Fix.** Any other root voids it, unless that monitor is over two blocks behind. It counts only once every monitor has answered, or 3 s have passed.
 
-**What a fix needs.** A root must count only if its block is the ledger's and no monitor has named another at that height or above.
-The wallet must also take back what it has searched under a root that a later answer contests, including a builder's skip, which it saves. Liars could otherwise just answer first.
+**Not chosen.** The wallet could take back its search when a later answer contests the root. That would include a builder's skip, which it saves, and would set totals back whenever honest monitors answered on either side of a new block.
+
+**What it costs.** A dead monitor adds 3 s to a wait that the root ends. An honest one voids nothing if it answers later than that, is behind, or has no index yet.
+One lying monitor can void the others' root, as it can their other reports. Wallets then wait as if there were no monitors.

@@ -8,9 +8,12 @@ use kestrel_index::Root;
 use kestrel_poll::Turns;
 
 use super::{MonitorId, OutageReport};
-use crate::limits::{INQUIRY_PAUSES, INQUIRY_RENEWAL, MONITORS_NEEDED, UNPROVED_FOR};
+use crate::limits::{INQUIRY_PAUSES, INQUIRY_RENEWAL, MAX_LAG, MONITORS_NEEDED, UNPROVED_FOR};
 use crate::timing::Alarm;
 use crate::{Annexed, Event, Machine, ProviderId, ProviderSet};
+
+/// How long from the question two monitors' root waits for the third's answer.
+const LAST_MONITOR_WAIT: Duration = Duration::from_secs(3);
 
 /// What a monitor has found wrong with providers' indexes for 45 s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,6 +40,8 @@ struct Report {
     asked_at: Duration,
     unproved: ProviderSet,
     root: Option<Root>,
+    /// That root was for a block far below the node's best one.
+    is_behind: bool,
 }
 
 #[derive(Default)]
@@ -53,18 +58,34 @@ pub(crate) struct Inquiry {
 }
 
 impl Inquiry {
-    pub fn on_report(&mut self, monitor: MonitorId, asked_at: Duration, report: &OutageReport) {
+    /// `height` is that of the node's best header.
+    pub fn on_report(
+        &mut self,
+        monitor: MonitorId,
+        asked_at: Duration,
+        report: &OutageReport,
+        height: u32,
+    ) {
         self.reports.retain(|report| report.monitor != monitor);
         self.reports.push(Report {
             monitor,
             asked_at,
             unproved: report.unproved,
             root: report.root,
+            is_behind: report
+                .root
+                .is_some_and(|it| it.block.height < height.saturating_sub(MAX_LAG)),
         });
     }
 
     /// Returns whether the monitors' word has changed.
-    fn review(&mut self, now: Duration, online_since: Duration, alarm: &mut Alarm) -> bool {
+    fn review(
+        &mut self,
+        now: Duration,
+        online_since: Duration,
+        monitors: usize,
+        alarm: &mut Alarm,
+    ) -> bool {
         self.reports.retain(|report| {
             report.asked_at >= online_since
                 && (report.unproved.is_empty()
@@ -73,15 +94,27 @@ impl Inquiry {
         let sets = self.reports.iter().map(|report| report.unproved);
         let common = sets.reduce(|a, b| a.without(a.without(b)));
         let unproved = common.filter(|_| self.reports.len() >= MONITORS_NEEDED).unwrap_or_default();
-        let roots = self.reports.iter().filter_map(|report| report.root);
-        let is_agreed = |root: &Root| {
-            let rivals = roots.clone().filter(|it| it.block == root.block);
-            rivals.clone().count() >= MONITORS_NEEDED && rivals.clone().all(|it| it == *root)
-        };
-        let root = roots.clone().find(is_agreed);
+        let root = self.agreed_root(now, monitors, alarm);
         let before = (self.unproved, self.root);
         (self.unproved, self.root) = (unproved, root);
         before != (unproved, root)
+    }
+
+    /// Roots of different blocks can't be compared, so any other root voids one, unless its monitor is behind.
+    /// A search is not taken back, so every monitor gets its time to answer first.
+    fn agreed_root(&self, now: Duration, monitors: usize, alarm: &mut Alarm) -> Option<Root> {
+        let asked_at = self.reports.iter().map(|it| it.asked_at).max()?;
+        let latest = self.reports.iter().filter(|it| it.asked_at + INQUIRY_PAUSES.0 > asked_at);
+        if latest.clone().count() < monitors && !alarm.reached(now, asked_at + LAST_MONITOR_WAIT) {
+            return self.root;
+        }
+        latest.clone().filter_map(|it| it.root).find(|&root| {
+            let is_other = |it: &Report| {
+                it.root.is_some_and(|own| own != root && (!it.is_behind || own.block == root.block))
+            };
+            latest.clone().filter(|it| it.root == Some(root)).count() >= MONITORS_NEEDED
+                && !latest.clone().any(is_other)
+        })
     }
 
     fn awaited(&self) -> ProviderSet {
@@ -131,7 +164,7 @@ impl Machine {
     /// Runs with the review, under that alarm.
     pub(crate) fn review_inquiry(&mut self) {
         let (now, turns, alarm) = (self.out.now, self.turns(), &mut self.alarms.review);
-        if self.inquiry.review(now, self.check.online_since(), alarm) {
+        if self.inquiry.review(now, self.check.online_since(), self.rules.monitors.len(), alarm) {
             self.out.event(Event::ProvidersChanged);
         }
         if self.monitor.is_none() && self.inquiry.ask(now, turns, alarm) {

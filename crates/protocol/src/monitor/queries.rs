@@ -49,7 +49,7 @@ impl Machine {
         asked_at: Duration,
         report: OutageReport,
     ) {
-        self.inquiry.on_report(monitor, asked_at, &report);
+        self.inquiry.on_report(monitor, asked_at, &report, self.target.height());
         self.check.on_report(self.out.now, monitor, asked_at, report);
         self.alarms.review.ring();
     }

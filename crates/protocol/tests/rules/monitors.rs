@@ -610,17 +610,22 @@ fn a_wallet_that_waits_for_a_root_asks_the_monitors_ever_less_often_and_stops_wi
 }
 
 #[test]
-fn a_root_is_the_monitors_only_if_two_report_it_and_none_another_for_its_block() {
+fn a_root_is_the_monitors_only_if_two_report_it_and_none_that_keeps_up_another() {
     let blocks = Bench::arriving(0..0, hang);
     let root =
         |block, hash| Some(Root { first: 1, block: blocks.block(block).id(), hash: [hash; 32] });
     let (own, rival, older) = (root("a6", 1), root("a6", 2), root("a5", 3));
+    let behind = root("a3", 4);
     for (roots, agreed) in [
         (&[own][..], None),
         (&[own, None], None),
         (&[own, older], None),
         (&[own, own], own),
-        (&[older, own, own], own),
+        (&[own, own, None], own),
+        (&[behind, own, own], own),
+        (&[older, own, own], None),
+        (&[own, older, older], None),
+        (&[own, behind, behind], None),
         (&[own, own, rival], None),
     ] {
         let mut bench = Bench::arriving(0..0, hang);
@@ -629,6 +634,9 @@ fn a_root_is_the_monitors_only_if_two_report_it_and_none_another_for_its_block()
             bench
                 .give_report(monitor..monitor + 1, OutageReport { root, ..bench.bare_report(&[]) });
         }
+        if roots.len() < 3 {
+            bench.wait(3);
+        }
         assert_eq!(bench.machine.frontier().monitors_root, agreed, "{roots:?}");
         bench.give(Input::Woke);
         assert_eq!(bench.machine.frontier().monitors_root, None);
@@ -636,17 +644,23 @@ fn a_root_is_the_monitors_only_if_two_report_it_and_none_another_for_its_block()
 }
 
 #[test]
-#[should_panic(expected = "open bug two-monitors-outvote-the-third")]
-fn two_monitors_do_not_get_round_the_third_by_naming_an_older_block() {
+fn two_monitors_do_not_get_round_the_third_by_naming_another_block_or_answering_first() {
     let mut bench = Bench::arriving(0..0, hang);
     let root =
         |block, hash| Some(Root { first: 1, block: bench.block(block).id(), hash: [hash; 32] });
     let (true_root, false_root) = (root("a6", 1), root("a5", 2));
     bench.doubt(&[0]);
-    bench.give_report(0..1, OutageReport { root: true_root, ..bench.bare_report(&[]) });
-    bench.give_report(1..3, OutageReport { root: false_root, ..bench.bare_report(&[]) });
-    let agreed = bench.machine.frontier().monitors_root;
-    assert_eq!(agreed, None, "open bug two-monitors-outvote-the-third");
+    for _ in 0..2 {
+        let asked = bench.reports_asked_of_first_monitor();
+        bench.give_report(1..3, OutageReport { root: false_root, ..bench.bare_report(&[]) });
+        bench.wait(1);
+        assert_eq!(bench.machine.frontier().monitors_root, None);
+        bench.give_report(0..1, OutageReport { root: true_root, ..bench.bare_report(&[]) });
+        while bench.reports_asked_of_first_monitor() == asked {
+            assert_eq!(bench.machine.frontier().monitors_root, None);
+            bench.wait(1);
+        }
+    }
 }
 
 #[test]
