@@ -151,6 +151,7 @@ fn post(path: &str, body: Value) -> Vec<u8> {
 fn seeds() -> Vec<Vec<u8>> {
     let (address, network) = (FIXTURE.genesis.allocations[0].owner.to_string(), offline_network());
     let balances = format!("/v1/balances?address={address}&after=0&wait=0.5");
+    let older_trades = format!("/v1/market/trades?limit=5&before=1-{}-0", "0".repeat(64));
     let gets = [
         "/",
         "/metrics",
@@ -159,7 +160,7 @@ fn seeds() -> Vec<Vec<u8>> {
         "/v1/amount?text=1.5&asset=coin",
         &balances,
         "/v1/market/book?limit=5",
-        "/v1/market/trades?limit=5&before=1-00-0",
+        &older_trades,
         "/v1/market/trades?limit=5",
         "/v1/market/ticker",
         "/v1/market/candles?interval=1d&limit=5&before=9",
