@@ -212,6 +212,12 @@ impl Advice {
         self.warnings.insert(0, warning);
         self.warning = Some(self.warnings.join(" "));
     }
+
+    /// Puts a lesser warning after the others.
+    pub fn warn_last(&mut self, warning: String) {
+        self.warnings.push(warning);
+        self.warning = Some(self.warnings.join(" "));
+    }
 }
 
 /// What an order would do.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Requote, State, Units};
+use kestrel_wallet::api::State;
 use kestrel_wallet::limits::EVENTS_AT_ONCE;
 use kestrel_wallet::query::Query;
 use kestrel_wallet::{Action, Mandate, Order, Side, Terms, Ties, count_steps};
@@ -213,12 +213,10 @@ fn limit_orders_on_one_coin_cost_their_number_plus_their_fills() {
 #[test]
 fn a_stream_that_is_far_behind_gets_every_event_a_few_at_a_time() {
     let (world, mut maker, _) = market();
-    let (quote, _) = quoted(&world, &mut maker);
     let start = maker.wallet.cursor();
-    for price in 0..500 {
-        let change =
-            Requote { price: Units(90_000 + price), per: Some(Units(300)), ..Requote::default() };
-        maker.wallet.requote(&world.shown(), 0, quote, &change).unwrap();
+    for _ in 0..250 {
+        quoted(&world, &mut maker);
+        maker.wallet.withdraw_all();
     }
     let (mut cursor, mut read) = (start, Vec::new());
     while cursor != maker.wallet.cursor() {
@@ -227,7 +225,7 @@ fn a_stream_that_is_far_behind_gets_every_event_a_few_at_a_time() {
         cursor = events.last().unwrap().cursor;
         read.extend(events);
     }
-    assert_eq!((read.len(), read), (500, maker.wallet.events(start.number).unwrap()));
+    assert_eq!((read.len(), read), (3 * 250, maker.wallet.events(start.number).unwrap()));
 }
 
 #[test]

@@ -109,7 +109,10 @@ impl<'a> Proposal<'a> {
             wallet.purse().with_key_origins(series.first().checked.psbt().clone()).to_string();
         let mut preview = preview::of_series(wallet, ledger, &action, series);
         let own = wallet.waiting.under(order.key.as_deref()).map(|(number, _)| number);
-        wallet.cautions(&action, series, own).into_iter().for_each(|it| preview.advice.warn(it));
+        wallet
+            .cautions(&action, series, own)
+            .into_iter()
+            .for_each(|it| preview.advice.warn_last(it));
         if let Work::Waiting(number, _) = work {
             preview.advice.warn(format!(
                 "This order already waits for its signature, as unsigned order {number}. To change its fee, discard that first."
