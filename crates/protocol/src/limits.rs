@@ -183,6 +183,10 @@ pub const INVITATION_INTERVAL: Duration = ms(250);
 /// On a thin line it invites one in the time of so many answers, and the burst shrinks to match.
 pub(crate) const ANSWERS_PER_INVITATION: u32 = 100;
 pub(crate) const LEAST_INVITATION_BURST: u32 = 4;
+/// A provider that lists too few relays says so to this many askers at once, and then to one in the time of so many
+/// answers. On 100 Mbit/s, that is about as fast as it can call them back.
+pub const CALLS_FOR_RELAYS_BURST: u32 = CALL_BACKS as u32;
+pub const ANSWERS_PER_CALL_FOR_RELAYS: u32 = 30;
 /// The responder tells the machine of its questions at most this often, and of so many registrations each time.
 pub(crate) const TALLY_INTERVAL: Duration = ms(5);
 pub(crate) const REGISTRATIONS_PER_TALLY: usize = 64;

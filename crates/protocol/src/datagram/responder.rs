@@ -17,11 +17,12 @@ use rand_chacha::ChaCha8Rng;
 use super::shares::{CookieKey, GroupAllowances};
 use super::{Answer, Datagram, Invitees, Question, QuestionHash, Remarks, Signed, Tag};
 use crate::limits::{
-    ANSWER_BURST, ANSWERS_PER_INVITATION, COOKIE_PERCENT, DATAGRAM_BYTES, DATAGRAM_FRAMING_BYTES,
-    INVITATION_INTERVAL, LEAST_BACKLOG, LEAST_INVITATION_BURST, LEAST_QUESTION_PLACES,
-    LONGEST_BACKLOG, PROVEN_GROUP_PARTS, PROVIDER_MEMBERS, PROVIDER_REFERRALS, QUESTION_BYTES,
-    QUESTION_PLACES_FOR, REGISTRATIONS_PER_TALLY, SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST,
-    UNPROVEN_INTERVAL, USUAL_ANSWER_BYTES,
+    ANSWER_BURST, ANSWERS_PER_CALL_FOR_RELAYS, ANSWERS_PER_INVITATION, CALLS_FOR_RELAYS_BURST,
+    COOKIE_PERCENT, DATAGRAM_BYTES, DATAGRAM_FRAMING_BYTES, INVITATION_INTERVAL, LEAST_BACKLOG,
+    LEAST_INVITATION_BURST, LEAST_QUESTION_PLACES, LONGEST_BACKLOG, PROVEN_GROUP_PARTS,
+    PROVIDER_MEMBERS, PROVIDER_REFERRALS, QUESTION_BYTES, QUESTION_PLACES_FOR,
+    REGISTRATIONS_PER_TALLY, SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST, UNPROVEN_INTERVAL,
+    USUAL_ANSWER_BYTES,
 };
 use crate::{Allowance, Claim, OutageReport, Rules};
 
@@ -154,6 +155,7 @@ pub struct Responder {
     cookies: VecDeque<(Asker, Vec<u8>)>,
     cookie_allowance: Allowance,
     invitations: Allowance,
+    calls_for_relays: Allowance,
     referred: usize,
     /// When the line will have sent all the replies so far.
     free_at: Duration,
@@ -175,6 +177,7 @@ impl Responder {
             cookies: VecDeque::new(),
             cookie_allowance: Allowance::default(),
             invitations: Allowance::default(),
+            calls_for_relays: Allowance::default(),
             referred: 0,
             free_at: Duration::ZERO,
             tally: Questioned::default(),
@@ -325,6 +328,10 @@ impl Responder {
         let burst = 2 * PROVIDER_MEMBERS as u32;
         let burst = ((INVITATION_INTERVAL * burst).div_duration_f32(interval) as u32)
             .max(LEAST_INVITATION_BURST);
+        // Each brings a registration and a call back, and a provider that can't dial out stays short for good.
+        let each = self.time_to_send(USUAL_ANSWER_BYTES) * ANSWERS_PER_CALL_FOR_RELAYS;
+        let wants_relays = briefing.wants_relays
+            && self.calls_for_relays.take(now, 1, CALLS_FOR_RELAYS_BURST, each);
         let remarks = Remarks {
             roster_number: rules.roster_number,
             // Rounded down, so that the word never passes for newer than it is.
@@ -335,7 +342,7 @@ impl Responder {
             referrals: usable.take(PROVIDER_REFERRALS).copied().collect(),
             // One free place must not draw a whole crowd.
             invites: briefing.invites.filter(|_| self.invitations.take(now, 1, burst, interval)),
-            wants_relays: briefing.wants_relays,
+            wants_relays,
             unfollowed: briefing.unfollowed,
         };
         Some(Draft { question, remarks, word, rules: rules.clone(), key: self.key.clone() })

@@ -284,3 +284,15 @@ fn only_a_proven_address_is_called_back_and_listed() {
     host.ask(stranger(9, 1), None, true);
     assert_eq!(host.answers()[0].1.remarks.referrals, [(stranger(0, 1).ip(), 7_413).into()]);
 }
+
+#[test]
+fn a_provider_that_lists_no_relays_asks_only_a_part_of_a_crowd_to_register() {
+    let (mut host, mut answers) = (Host::new(), Vec::new());
+    for step in 0..600 {
+        (0..5).for_each(|it| _ = host.ask(stranger(5 * step + it, 1), None, false));
+        answers.extend(host.answers());
+    }
+    let asked = answers.iter().filter(|(_, it)| it.remarks.wants_relays).count();
+    // Its line carries 2,300 answers a second, and this crowd has asked for 3 s.
+    assert!(answers.len() == 3_000 && (700..800).contains(&asked), "{asked} of {}", answers.len());
+}
