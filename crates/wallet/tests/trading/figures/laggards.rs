@@ -152,3 +152,18 @@ fn a_restore_searches_a_stuck_provider_that_is_over_two_eras_behind() {
         (last, last)
     );
 }
+
+#[test]
+fn slow_relays_send_no_wallet_to_a_stuck_provider_that_has_no_time_running() {
+    let (mut world, mut trader) = missed(false, 1);
+    let stuck = Provider { stuck_at: Some(world.height()), ..Provider::honest() };
+    let mut line = Line::to([Provider::honest(), Provider::honest(), stuck]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 10);
+    line.swarm = Some(Provider { delay: 10 * SECOND, ..Provider::honest() });
+    line.providers[2].asked.clear();
+    world.mine(1);
+    trader.observe(&world, &world.shown());
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 30);
+    assert!(is_current(&world, &mut trader));
+    assert_eq!(line.providers[2].asked.len(), 0);
+}
