@@ -69,7 +69,7 @@ The trace did not show which statement was new. A test shows the fault, and the 
 ## What scaled members hid
 
 With tables, an *idle* block took a real scaled fleet 5 s, and drew a million rescues. A provider sends its five members about 38 KB for a block, which takes 3 s at a scaled cap of 13 KB/s and 3 ms on the real line.
-Its invitations were not scaled either, so four a second stood for 3,600. The second is right to mend in the product, for any thin line. For the first, `scale_members = false` gives the members the real line.
+Its invitations were not scaled either, so four a second stood for 3,600. The second is right to mend in the product, for any thin line. For the first, `scale_members = false` gave the members the real line. [The rig now always does](turns.md#what-a-scaled-fleet-must-not-scale).
 
 ## The fleet's targets
 

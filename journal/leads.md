@@ -126,7 +126,6 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 
 None of these has a test yet.
 
-- In `scaled-orders`, 90 of 165 orders bought, in a void run. All did before the tables and the notes of taken offers, and all do with `scale_members = false`.
 - In the model's `storm-wake`, the slowest night on cable took 7 s in two seeds of three, where it took 3.3 to 5.2 s before the tables. The slowest nap of `day-ignoring` takes 5.17 s against its limit of 5, probably from the 3 s wait for a first relay.
 - In an upgrade from 0.6.0, the audit's `key_refusals_are_true` failed 103 times. Its three samples were bare keys refused in a pruned gap, a cause that the rule lacks.
 - Three of 13 faults that were planted in the search survive its tests.
