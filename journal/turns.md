@@ -16,7 +16,7 @@ This is the worst that each reason can cost one of ten live providers when all o
 | `service`, for objects | A further signer each 0.75 to 2 s: 10,000 to 27,000 | 3,100. A lone signer gets 5,100 |
 | `service`, to a stuck provider | Every node, each 3 s: 67,000 | None once it has vouched for its own blocks |
 | `peers` | 20,000 and then fewer | 3,100 |
-| `unheard` | 100,000 a second for 2 s, 1 s after probes that had crowded each other out | Only where a probe and its repeat are both lost |
+| `unheard` | 100,000 a second for 2 s, 1 s after probes that had crowded each other out | The same, by TCP and within the gate. See [below](#probes-take-no-turns) |
 | `datagram_probe` | 100,000 a second for 2 s, and then 12,500 | The same. To spread the first would let relays hide a provider for longer |
 | `datagram_block`, `question` | 14,000, with up to four repeats and a dial each | 15,400, and a backer gets one repeat |
 | `datagram_reports`, to a monitor | 17,000, with four repeats and a QUIC dial of 12,900 bytes that no gate kept | 15,400, with one repeat and a dial by TCP after 8 s |
@@ -37,6 +37,12 @@ The kinds add up, since each may use the same turn. Lookups of buckets and proof
 | **Fixed instants for each node** | Chosen. An unused one is lost, so the rate is the fleet over the gap, whatever happens |
 
 The price is paid by a lone node with bad relays in a large network, which waits up to 6.5 s for each provider that it tries.
+
+## Probes take no turns
+
+At first a lost probe was repeated once within 7 s, and its dial came after 8 s. A second reading showed that this kept a node synced on a stale block for 23 s, where the bound is 20: relays hid the one honest provider, and its probe was lost.
+So the dial again follows after 1 s. If a whole fleet misses one heartbeat, a provider gets 200,000 probes in 2 s and answers about 55,000. By calculation the other 145,000 nodes then dial it once by TCP, which its door sheds.
+Their next probe comes 8 to 16 s later, unless they hear nobody. The runs below had the later dial, and were not repeated. Even on one core, most of their probes went to the two dead providers.
 
 ## What each change gained
 
@@ -93,6 +99,20 @@ Now only lasting connections weigh one. The model still scales members.
 
 Most of that gain is the rig's, and not the product's. A void wait is only too long.
 With seven down, the slowest nodes include those without UDP. The scaled door sheds some callers, and the monitors' soundings take a third of it, as they would not in a real fleet. We did not prove that this is the whole tail.
+
+### Three times the fleet
+
+Nine scenarios ran side by side with each node standing for 2,790, so all their waits are void, and in most a process stood still. Every promise held.
+
+| Trigger | p99 | Afterwards |
+|---|---|---|
+| All wake after 30 blocks | 99 s, against a target of 60. A provider was offered 12 times its line | It recovered |
+| 3,300 wake in each second | 10 s | It recovered |
+| All restart; all stall; half vanish | 60, 51 and 0.9 s | It recovered |
+| Providers restart | 9 s | It recovered |
+| Reorganisations of 6 and 20 blocks | 6.5 and 39 s | It recovered |
+| 3,750 orders a second | 88 of 165 bought nothing. Blocks took 8.7 s | It recovered |
+| Seven are down | 91 s, with a window of 42 s | One wait of 880 had not ended when the run did. It was not traced |
 
 ## A month
 

@@ -202,6 +202,9 @@ pub const DIAL_AFTER: Duration = secs(1);
 pub const MINORITY_DIAL_AFTER: Duration = ROUND_DEADLINE.saturating_sub(DIAL_TIMEOUT);
 /// The same for a host that has sent a cookie.
 pub const CROWDED_DIAL_AFTER: Duration = secs(8);
+/// A large fleet's poll waits as long for a backer that it has heard within this time. That dial still comes no later
+/// than a probe's would have.
+pub(crate) const RECENT_BACKER: Duration = HEARTBEAT;
 /// Answers to one question whose signatures a node checks.
 pub(crate) const ANSWER_TRIES: u8 = 4;
 /// A node opens so many sockets at once, and one more in each interval.

@@ -76,8 +76,8 @@ impl Machine {
         if self.sendings.do_work() && !self.check.wants_monitors_headers() && !monitors.is_empty() {
             let (nobody, turns) = (ProviderSet::default(), self.turns());
             self.sendings.begin(&mut self.out, Purpose::Reports, monitors, nobody);
-            if self.out.now >= turns.free_until {
-                self.sendings.expect_crowds(&mut self.out, nobody, turns.gap);
+            if turns.are_taken() && self.out.now >= turns.free_until {
+                self.sendings.spread(&mut self.out);
             }
             return;
         }

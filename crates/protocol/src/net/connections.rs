@@ -17,8 +17,8 @@ use super::sendings::{Purpose, Way};
 use super::uplink::Meter;
 use crate::check::table;
 use crate::limits::{
-    CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES,
-    VISIT_LINGER,
+    CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, RECENT_BACKER, SLOW_DIAL,
+    VISIT_BYTES, VISIT_LINGER,
 };
 use crate::{
     CloseReason, Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId,
@@ -122,7 +122,7 @@ impl Machine {
                         turns.are_taken()
                             && purpose == Purpose::Block
                             && self.sendings.way(*it) == Some(Way::Datagram)
-                            && watch.is_heard(now)
+                            && watch.heard.is_some_and(|at| now < at + RECENT_BACKER)
                             && watch.tip.as_ref() == Some(&self.target)
                     };
                     let backers = asked.iter().filter(is_backer).collect();
@@ -130,7 +130,7 @@ impl Machine {
                     self.sendings.spare(down, backers);
                     // A round's dial needs all of its time, whatever the provider says.
                     if purpose == Purpose::Probe {
-                        self.sendings.expect_crowds(&mut self.out, busy, turns.gap);
+                        self.sendings.expect_crowds(busy);
                     }
                 }
                 Some(dialler::Action::ForgetSilence) => self.sendings.forget_silence(),

@@ -274,22 +274,19 @@ impl Sendings {
         self.due = Duration::ZERO;
     }
 
-    /// Puts off the dials of the probe, or the question to the monitors, that has just begun to the `busy` hosts.
-    ///
-    /// A fleet whose turns are `gap` apart has such questions at one instant too, and they then crowd each other
-    /// out. So it repeats each once, at a random time, before it dials a host that was not silent.
-    pub fn expect_crowds(&mut self, out: &mut Outbox, busy: ProviderSet, gap: Duration) {
+    /// Puts off the dials of the sending that has just begun to these providers.
+    pub fn expect_crowds(&mut self, providers: ProviderSet) {
+        self.open.values_mut().next_back().into_iter().for_each(|it| it.crowded = providers);
+    }
+
+    /// A large fleet has the question that has just begun at one instant, and its copies crowd each other out. So it
+    /// gets one repeat, at a random time, before any dial. A probe can't wait for that, since a node that lacks the
+    /// one honest provider's word may be showing a stale block.
+    pub fn spread(&mut self, out: &mut Outbox) {
         let Some(sending) = self.open.values_mut().next_back() else { return };
-        let is_silent = |it: &u8| self.providers[usize::from(*it)].is_silent;
-        let were_up = sending.asked.iter();
-        let were_up = were_up.filter(|it| sending.purpose == Purpose::Reports || !is_silent(it));
-        let were_up = ProviderSet::from_iter(were_up.filter(|_| !gap.is_zero()));
-        sending.crowded = busy.with(were_up);
-        if !were_up.is_empty() {
-            let spread = gap.min(CROWDED_DIAL_AFTER - DIAL_AFTER - QUESTION_REPEATS[0]);
-            sending.next_repeat = out.now + DIAL_AFTER + spread.mul_f64(out.rng.random());
-            sending.repeats = 1;
-        }
+        let spread = CROWDED_DIAL_AFTER - DIAL_AFTER - QUESTION_REPEATS[0];
+        sending.next_repeat = out.now + DIAL_AFTER + spread.mul_f64(out.rng.random());
+        (sending.crowded, sending.repeats) = (sending.asked, 1);
     }
 
     /// Gives these providers only one repeat of the sending that has just begun, and puts off the dials to the

@@ -509,19 +509,3 @@ fn a_large_fleet_that_lacks_a_block_visits_one_provider_in_each_turn() {
     // That is two kinds of fallback, for the block and for more relays, and half as much again for chance.
     assert!(seconds.iter().all(|count| *count <= 30), "{seconds:?}");
 }
-
-#[test]
-fn a_large_fleet_repeats_a_lost_probe_and_does_not_dial() {
-    for seed in 0..8 {
-        let mut bench = behind_a_relay(seed, 14);
-        hear(&mut bench, 0..3, 10);
-        (bench.providers[2].lacks_udp, bench.udp.asked) = (true, Vec::new());
-        while asked_of(&bench, 2).is_empty() {
-            hear(&mut bench, 0..2, 1);
-        }
-        bench.providers[2].lacks_udp = false;
-        bench.dialled.clear();
-        hear(&mut bench, 0..2, 8);
-        assert_eq!((asked_of(&bench, 2).len(), dials_of(&bench, 2)), (2, vec![]), "seed {seed}");
-    }
-}
