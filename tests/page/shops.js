@@ -188,4 +188,16 @@ export function shops(world, browser) {
     assert.equal(shown, await usual());
     await tab.close();
   });
+
+  it("says what the totals leave out on deposit addresses", async () => {
+    const node = await world.trader("", 1);
+    await node.call("/v1/wallet/deposits/open", { count: 5 });
+    const { customers } = await node.call("/v1/wallet/deposits/addresses", {
+      customers: [{ index: 3 }],
+    });
+    await world.faucet(customers[0].coin_address);
+    const tab = await Tab.open(await browser, node.link);
+    await tab.sees("leave out 0 KST and 1 coin on deposit addresses", tab.region("Balance"));
+    await tab.close();
+  });
 }

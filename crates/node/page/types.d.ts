@@ -106,6 +106,7 @@ interface Balance {
   };
   offer_reserves: Units;
   outside_ring: number;
+  deposits: { tokens: Units; coin: Units | null } | null;
   counted_from: number;
   not_counted: string | null;
   waiting_for?: string[];

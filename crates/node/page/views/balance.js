@@ -52,6 +52,7 @@ export function balance() {
         {},
         `The total of base coin is unsure. The wallet could not search that far with ${coin.unheard_providers} of the providers${names}, and the others may be hiding a payment or a spend.`,
       ),
+    held.deposits && unswept(held.deposits),
     held.not_counted && h("p.hint", {}, held.not_counted),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),
@@ -80,6 +81,22 @@ function uncertified({ certified }) {
     "Most providers have not signed this block, so only those in reach say that it is valid. Wait before you rely on a large payment",
     certified ? [" that came after ", blockTag(certified), "."] : ".",
   ]);
+}
+
+/** @param {NonNullable<Balance["deposits"]>} held */
+function unswept({ tokens, coin }) {
+  if (tokens === "0" && coin === "0") return null;
+  return h(
+    "p.hint",
+    {},
+    "These totals leave out ",
+    amount(tokens, "token"),
+    " and ",
+    coin === null ? "an unknown amount of base coin" : amount(coin, "coin"),
+    " on deposit addresses. ",
+    h("code", {}, "kestrel deposits sweep"),
+    " moves final deposits in.",
+  );
 }
 
 /**
