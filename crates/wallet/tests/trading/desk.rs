@@ -268,6 +268,19 @@ fn the_cursor_of_a_disk_that_was_put_back_begins_again() {
 }
 
 #[test]
+fn a_copy_with_fewer_deposit_addresses_refuses_the_cursor() {
+    let (_, desk) = desk();
+    let cursor = Deposits::after(&desk.wallet, None, 1).unwrap().cursor;
+    let (_, mut copy, _) = market();
+    for count in [CUSTOMERS - 1, CUSTOMERS] {
+        let refusal = Deposits::after(&copy.wallet, Some(&cursor), 1).unwrap_err();
+        assert!(refusal.to_string().contains(&format!("deposits open {CUSTOMERS}")), "{refusal}");
+        open(&mut copy, count).unwrap();
+    }
+    Deposits::after(&copy.wallet, Some(&cursor), 1).unwrap();
+}
+
+#[test]
 fn one_honest_provider_shows_a_deposit_that_the_others_hide_however_late_it_answers() {
     let ((mut world, mut desk), mut books) = (desk(), Books::default());
     pay(&mut world, &mut desk, 44, 9_000, 0);

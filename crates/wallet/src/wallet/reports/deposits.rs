@@ -65,13 +65,22 @@ impl<'a> Feed<'a> {
     /// None for a cursor that is no place in this wallet's feed.
     fn resume(&self, cursor: &str) -> Result<Option<Place>> {
         let read = || match Vec::from_iter(cursor.splitn(5, '-'))[..] {
-            [moves, height, _, hash] if hash.len() == 16 => {
-                Some(Place { moves: moves.parse().ok()?, height: height.parse().ok()? })
+            [moves, height, count, hash] if hash.len() == 16 => {
+                let place = Place { moves: moves.parse().ok()?, height: height.parse().ok()? };
+                Some((place, count.parse::<u32>().ok()?))
             }
             _ => None,
         };
         let why = || Error::BadRequest("`after` takes the `cursor` of an earlier reply".into());
-        let place = read().ok_or_else(why)?;
+        let (place, count) = read().ok_or_else(why)?;
+        let own = self.report.keys.deposit_count();
+        if count > own {
+            // A feed that began anew would lack the other customers' deposits, and nothing would show it.
+            return Err(Error::WrongState(format!(
+                "that cursor is from a wallet with {count} deposit addresses, and this one has {own}; \
+                 run `kestrel deposits open {count}`"
+            )));
+        }
         Ok(Some(place).filter(|&place| self.cursor(place).as_deref() == Some(cursor)))
     }
 
