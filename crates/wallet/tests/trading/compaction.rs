@@ -43,7 +43,7 @@ fn reprice_file(world: &World, file: &mut WalletFile, calls: std::ops::Range<i12
 #[test]
 fn a_compacted_file_opens_as_the_same_wallet_with_the_same_events() {
     let (mut world, mut maker, mut taker) = market();
-    for round in 0..3 {
+    for round in 0..4 {
         for nth in 0..200 {
             let quote = reprice(&world, &mut maker.wallet, 1_000 * round + nth);
             maker.save();
@@ -56,7 +56,7 @@ fn a_compacted_file_opens_as_the_same_wallet_with_the_same_events() {
                 taker.sync(&mut world);
             }
         }
-        // In the last round, some events have been dropped.
+        // The third round drops events, so the fourth compacts a file that has lost some already.
         for _ in 0..50 * round {
             maker.wallet.withdraw_all();
             reprice(&world, &mut maker.wallet, 0);
@@ -82,6 +82,7 @@ fn a_compacted_file_opens_as_the_same_wallet_with_the_same_events() {
         maker.restart(&world);
         maker.sync(&mut world);
     }
+    assert!(maker.wallet.events(0).is_err(), "no event was dropped");
 }
 
 #[test]
