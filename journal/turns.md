@@ -129,3 +129,15 @@ That is 0.87 TB, with a Monday morning's arrivals all month. It leaves out the f
 
 A provider fetches a block that its full node lacks from the other providers, over connections that bear loss better than TCP. With four of five flooded at one and a half times their lines, 30 nodes had each mean block within 9.4 s.
 At four times no block came, and the nodes stayed two blocks behind. With every line flooded, nobody has the block to give. Nothing was changed.
+
+## What a second reading changed
+
+One node ran on the scripted bench with a window of 13 s, a relay that gave no blocks, and 13 providers that withheld them. The tests are in `crates/protocol/tests/rules/turns.rs`.
+
+| Fault | Before | After |
+|---|---|---|
+| The rescue's own pause grew to 30 s on top of the turns | Up to 145 s for a first block, and 545 s for the next | Mostly 45 to 60 s, and 97 s at worst |
+| A blamed provider ranked last, so one or two visits a turn never reached it | About 510 s, when its blame lapsed | About 50 s |
+| A starved node waited longer before it asked a tip's other signers | 4 s, where promise 3 states 2 s | 2 s |
+
+A fleet that is stuck for over 30 s now makes two visits in every turn. No scaled run has measured that. The provider that gave the last block still goes to the back of the round, and preferring it would save most of the wait.

@@ -56,6 +56,8 @@ pub struct Script {
     pub full: bool,
     /// It offers no blocks.
     pub rations: bool,
+    /// It offers blocks, and answers no request for them.
+    pub withholds: bool,
     /// It answers what it is asked, but its heartbeats and changes never arrive.
     pub is_unrelayed: bool,
     /// It speaks only through [`Bench::tease`], and never gives the header of its tip.
@@ -547,6 +549,7 @@ impl Bench {
             }
             Message::GetHeaders { .. } if script.teases => vec![],
             Message::GetHeaders { want, locator } => vec![self.blocks.headers(want, &locator)],
+            Message::GetBundle { .. } | Message::GetSlices { .. } if script.withholds => vec![],
             Message::GetBundle { block, .. }
                 if tip.contains(block) && block.height >= script.pruned_below =>
             {

@@ -26,6 +26,7 @@ mod rivals;
 mod rounds;
 mod splits;
 mod stale_minority;
+mod turns;
 mod udp;
 mod unproven;
 mod votes;

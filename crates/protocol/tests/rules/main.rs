@@ -33,6 +33,7 @@ mod splits;
 mod stale_minority;
 mod stocking;
 mod swarm;
+mod turns;
 #[allow(dead_code, reason = "the other binary reads the rest")]
 mod udp;
 mod votes;

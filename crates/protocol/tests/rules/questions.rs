@@ -509,3 +509,30 @@ fn a_large_fleet_that_lacks_a_block_visits_one_provider_in_each_turn() {
     // That is two kinds of fallback, for the block and for more relays, and half as much again for chance.
     assert!(seconds.iter().all(|count| *count <= 30), "{seconds:?}");
 }
+
+/// The other two are frozen, and the relay passes on only their word.
+fn leaves_a_stale_block_in_20_s(seed: u8, window_s: u64, is_busy: bool) -> bool {
+    let mut bench = behind_a_relay(seed, window_s);
+    bench.providers[2].busy = is_busy;
+    hear(&mut bench, 0..3, 10);
+    (bench.providers[2].lacks_udp, bench.providers[2].tip) = (true, "a6".into());
+    hear(&mut bench, 0..2, 20);
+    bench.shows() != Ok("a0")
+}
+
+#[test]
+fn a_lost_probe_keeps_no_node_on_a_stale_block_for_20_s() {
+    for window_s in [0, 13] {
+        assert!(
+            (0..8).all(|seed| leaves_a_stale_block_in_20_s(seed, window_s, false)),
+            "{window_s}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug lost-probe-keeps-node-stale")]
+fn a_lost_probe_of_a_busy_provider_keeps_no_node_on_a_stale_block_for_20_s() {
+    let is_in_time = |seed| leaves_a_stale_block_in_20_s(seed, 0, true);
+    assert!((0..8).all(is_in_time), "open bug lost-probe-keeps-node-stale");
+}

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::bench::Bench;
+use crate::bench::{Bench, Script};
 use crate::outages::assert_never_shows;
 
 pub const BACKERS: [u8; 3] = [0, 2, 3];
@@ -395,29 +395,44 @@ fn backers_that_go_on_taking_turns_are_never_believed() {
     }
 }
 
-/// The backers choose how long their dials and their answers take, and the dissenter may be further away than both.
+/// The backers choose how long their dials take, and the dissenter may be further away than both. `buffer` may
+/// hold up what a provider has sent, on the node's side of the split.
+fn are_turns_believed(seed: u64, buffer: fn(&mut Script, &mut ChaCha8Rng)) -> bool {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut bench = far_from_backers([0, 0]);
+    bench.retransmits = true;
+    for script in &mut bench.providers[..3] {
+        script.dial_takes = HEARTBEAT / 100 * rng.random_range(0..30);
+        script.lacks_udp = rng.random_bool(0.8);
+        buffer(script, rng);
+    }
+    bench.providers[..2].iter_mut().for_each(|it| (it.tip, it.mute) = ("a5".into(), true));
+    let (longest, end) = (*[5, 15, 40].choose(rng).unwrap(), bench.now + 24 * HEARTBEAT);
+    [0, 1].into_iter().cycle().any(|backer| {
+        split(&mut bench, &[backer, 2], false);
+        (0..rng.random_range(3..longest)).any(|_| {
+            bench.wait_tenths(1);
+            bench.now >= end || bench.shows() == Ok("a5")
+        })
+    });
+    bench.shows() == Ok("a5")
+}
+
 #[test]
 fn backers_that_take_turns_are_never_believed_however_they_time_their_dials() {
-    let is_believed = |seed: &u64| {
-        let rng = &mut ChaCha8Rng::seed_from_u64(*seed);
-        let mut bench = far_from_backers([0, 0]);
-        bench.retransmits = true;
-        for script in &mut bench.providers[..3] {
-            script.dial_takes = HEARTBEAT / 100 * rng.random_range(0..30);
-            script.lacks_udp = rng.random_bool(0.8);
-        }
-        bench.providers[..2].iter_mut().for_each(|it| (it.tip, it.mute) = ("a5".into(), true));
-        let (longest, end) = (*[5, 15, 40].choose(rng).unwrap(), bench.now + 24 * HEARTBEAT);
-        [0, 1].into_iter().cycle().any(|backer| {
-            split(&mut bench, &[backer, 2], false);
-            (0..rng.random_range(3..longest)).any(|_| {
-                bench.wait_tenths(1);
-                bench.now >= end || bench.shows() == Ok("a5")
-            })
-        });
-        bench.shows() == Ok("a5")
-    };
+    let is_believed = |seed: &u64| are_turns_believed(*seed, |_, _| ());
     assert_eq!(Vec::from_iter((0..150).filter(is_believed)), [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug buffered-echoes-count-together")]
+fn backers_that_take_turns_are_never_believed_behind_a_proxy_that_buffers() {
+    let is_believed = |seed| {
+        are_turns_believed(seed, |it, rng| {
+            it.answer_takes = HEARTBEAT / 100 * rng.random_range(0..15)
+        })
+    };
+    assert!(!(0..150).any(is_believed), "open bug buffered-echoes-count-together");
 }
 
 #[test]

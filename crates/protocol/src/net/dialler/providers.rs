@@ -18,8 +18,8 @@ use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
     ANCHOR_WINDOW, ANSWER_TAKES, ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, FIRST_RETRY,
-    HEADERS_TIMEOUT, KEPT_PROVIDERS, LATE_AFTER, LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR,
-    OUT_OF_TOUCH, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL, TURNS_PER_DIAL,
+    KEPT_PROVIDERS, LATE_AFTER, LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR, OUT_OF_TOUCH,
+    SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::sendings::{Purpose, Way};
@@ -485,10 +485,8 @@ impl ProviderVisits {
     fn wait_for_header(&self, view: &View, provider: ProviderId) -> Duration {
         let is_first =
             !view.asks_by_datagram() || self.cosigners(view, provider).next() == Some(provider);
-        // The first one's answer may be waiting for this node's own processor.
-        let first_takes = view.lateness.stretch(ASK_FOR_HEADER, TURNS_PER_DIAL);
-        let latest = HEADERS_TIMEOUT - ASK_FOR_HEADER;
-        if is_first { ASK_FOR_HEADER } else { latest.min(ASK_FOR_HEADER + first_takes) }
+        // Promise 3 states the longer wait, so it does not grow on a node that is short of processor time.
+        if is_first { ASK_FOR_HEADER } else { 2 * ASK_FOR_HEADER }
     }
 
     fn owes_header_at_once(&self, view: &View, provider: ProviderId) -> bool {
@@ -531,10 +529,12 @@ impl ProviderVisits {
         });
         let reach =
             |tip: &Chain| view.target.fork_point(tip).filter(|_| !is_lookup).map(Chain::height);
+        // A turn takes too few for the last in rank ever to be reached, so a node that is starved goes round them all.
+        let goes_round = is_starved && view.turns.are_taken();
         let rank = |id, watch: &Watch| {
             let rested = Reverse(self.providers[usize::from(id)].turn_at);
-            let reach = watch.tip.as_ref().and_then(reach);
-            (watch.blamed.is_none(), reach, rested, !view.busy.contains(id))
+            let merit = (watch.blamed.is_none(), watch.tip.as_ref().and_then(reach));
+            (Some(merit).filter(|_| !goes_round), rested, !view.busy.contains(id))
         };
         let mut ranked: Vec<_> = usable.map(|(id, watch)| (rank(id, watch), id)).collect();
         ranked.shuffle(plan.rng);

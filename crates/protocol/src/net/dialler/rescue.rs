@@ -164,6 +164,9 @@ impl Rescue {
             Some(_) if view.turns.are_taken() => 1 + usize::from(is_starved),
             Some(_) => 1 << self.rescues.attempts.min(6),
         };
+        // Turns pace the tries already, and a pause on top of them would leave most providers untried for minutes.
+        let longest =
+            if view.turns.are_taken() { longest.min(view.turns.gap / 2) } else { longest };
         self.rescues.attempt(now, plan.rng, longest);
         // One try comes just after the providers may have stopped rationing the block, and one just
         // after they must have.
