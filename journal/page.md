@@ -57,6 +57,9 @@ The demo mines by itself, so a test beside it can't hold a transaction back or c
 So every dialog ignores the pointer until 0.7 s after it opens or after the last ignored press. The keyboard needs no guard, since the
 focus starts on Close or on an empty passphrase. The test stops the page's clock, so it does not depend on the machine's speed.
 
+A form's button is never `disabled`, since Chromium then takes the focus from it. Trading goes off whenever the node is held up for 3 s,
+and someone who had tabbed to Confirm found Enter dead afterwards. The button is `aria-disabled` and cancels its click, which also stops Enter in a field.
+
 ## The words
 
 The reminder is a record in the wallet's journal, because the browser's storage belongs to a port and not to a wallet. A wallet from

@@ -14,4 +14,7 @@ The test failed once in a few full runs, since the new preview never came. That 
 
 **Fix.** The shared helpers deal with each, so it holds for all of the page's tests. A tab and `LiteNode.call` repeat a call that the real node refuses as `unsynced`. `Tab.press` clicks until an enabled button has had the click. `Tab.confirm` waits for the order's own outcome. The page's handling of such a refusal is still tested, with a made-up one. With the same pauses, 77 of 77 rounds passed.
 
-`Tab.enter` repeats a key press in the same way. With the node paused for 3.2 s after every 1.5 to 5.5 s, the sale by keyboard passed 18 of 19 rounds. In the other the passphrase was taken and the order was not placed, and the dialog's text was lost. The step now prints it.
+`Tab.enter` repeats a key press in the same way. With the node paused for 3.2 s after every 1.5 to 5.5 s, the sale by keyboard passed 18 of 19 rounds. In the other the passphrase was taken and the order was not placed.
+
+That last failure was the page's. A pause just after the unlock gave a new preview while trading was off, in 3 of 24 rounds. Its disabled button could not take the focus, so Enter reached Close.
+The button now [keeps the focus](../page.md) while trading is off. `tests/page/consent.js` tests that, in "signs nothing on Enter while trading is off".

@@ -90,7 +90,7 @@ export class Tab {
     const watch = await this.page.evaluateHandle(() => {
       const seen = { press: false };
       const note = (/** @type {Event} */ { target }) =>
-        (seen.press ||= target instanceof Element && target.closest("button:enabled") !== null);
+        (seen.press ||= target instanceof Element && !!target.closest("button:enabled:not(.off)"));
       document.addEventListener("click", note, { capture: true });
       return seen;
     });

@@ -226,6 +226,30 @@ export function consent(world, browser) {
     await tab.titled("A buyer took it first");
   });
 
+  it("signs nothing on Enter while trading is off, and keeps the dialog and the focus", async () => {
+    await previewPayment({ Amount: "1" });
+    await tab.titled("Send KST");
+    await node.call("/v1/wallet/lock", {});
+    const [passphrase, confirm] = [
+      tab.dialog.getByLabel("Passphrase"),
+      tab.button("Confirm and sign"),
+    ];
+    await passphrase.fill(PASSPHRASE);
+    await tab.page.route("**/v1/status*", (route) => route.abort());
+    await tab.sees("Trading is off until", tab.dialog);
+    let posts = 0;
+    tab.page.on("request", (request) => (posts += Number(request.method() === "POST")));
+    await passphrase.press("Enter");
+    await tab.button("Close").focus();
+    await confirm.press("Enter");
+    await tab.page.unrouteAll();
+    await tab.misses("Trading is off until");
+    assert.equal(posts, 0);
+    assert.equal(await confirm.and(tab.page.locator(":focus")).count(), 1);
+    await tab.enter("");
+    await tab.titled("Payment sent");
+  });
+
   it("keeps what became of an order in sight until it is confirmed again", async () => {
     await previewPayment({ Amount: "1" });
     await tab.titled("Send KST");

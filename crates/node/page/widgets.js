@@ -103,9 +103,12 @@ export function button(label, onclick, attributes = {}) {
  * @param {Task} task
  */
 export function submitButton(label, task, enabled = true) {
-  // Staying enabled while busy keeps the keyboard's focus. The task ignores a second press.
-  const attributes = { key: "submit", disabled: !enabled, "aria-disabled": task.busy || !enabled };
-  return h("button.primary", attributes, task.busy ? "Working…" : label);
+  // A `disabled` button would lose the keyboard's focus whenever trading is off for a moment.
+  // Enter in a field also clicks this button, and the task ignores a press while it is busy.
+  const onclick = (/** @type {Event} */ event) => enabled || event.preventDefault();
+  const attributes = { key: "submit", onclick, "aria-disabled": task.busy || !enabled };
+  const selector = enabled ? "button.primary" : "button.primary.off";
+  return h(selector, attributes, task.busy ? "Working…" : label);
 }
 
 /**
