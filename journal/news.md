@@ -17,6 +17,9 @@ The page, the commands and the owner's program all read `Wallet::news`, which co
 
 The owner's own payments and market orders are no news unless they fail or stick. Otherwise the banner would come a minute after every click.
 
+A trial beside `litecoind` changed three notices. "Another transaction has spent the coins of the purchase" read like a theft when a rival had only taken the offer. A stuck cancellation was called a stuck sale, with no remedy.
+And nothing told that a reorganisation had revived a failed purchase, whose owner may have ordered again.
+
 A hidden tab asks for the news every 10 s, and for nothing else. A long poll would be prompter, but a browser has six connections for a host, so six tabs would block the seventh.
 That call does not count as attention, since 200,000 forgotten tabs would keep 200,000 searches prompt.
 

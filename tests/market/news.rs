@@ -2,10 +2,10 @@
 
 use kestrel_basechain::Order;
 use kestrel_traffic::Payment;
-use kestrel_wallet::api::{Activity, Addresses, News};
+use kestrel_wallet::api::{Activity, Addresses, Created, Info, News};
 use serde_json::{Value, json};
 
-use crate::bench::LOAD;
+use crate::bench::{LOAD, eventually};
 use crate::floor::{Floor, Trader};
 
 /// Oldest first.
@@ -60,6 +60,71 @@ fn the_news_has_what_others_did_while_the_node_was_off_once_and_not_the_owners_o
 }
 
 #[test]
+fn a_purchase_that_a_rival_beats_has_failed_until_a_reorganisation_removes_the_rival() {
+    let floor = Floor::new();
+    let [seller, buyer, rival] = floor.traders(["seller", "buyer", "rival"]);
+    let offer = seller.run::<Activity>("sell 100 --for 0.02 --yes").offer.unwrap().text.unwrap();
+    floor.mine(1);
+    told(&buyer);
+    rival.holdings();
+    buyer.run::<Activity>(&format!("offer take {offer} --yes"));
+    floor.await_mempool(1);
+    let Activity { txid, .. } = rival.run(&format!("offer take {offer} --fee-rate 40 --yes"));
+    eventually(|| {
+        let pool: Value = floor.bench.base.client().call("getrawmempool", json!([])).unwrap();
+        (pool == json!([txid])).then_some(()).ok_or(format!("the mempool holds {pool}"))
+    });
+    floor.mine(1);
+    let failed = "The purchase of 100 KST has failed, as another transaction came first";
+    assert_eq!(told(&buyer), [failed]);
+
+    floor.bench.mine(Order { replace: 1, mempool: false, ..Order::extend(2, LOAD) });
+    let revived = "After a reorganisation, the failed purchase of 100 KST may yet be mined";
+    assert_eq!(told(&buyer), [revived]);
+}
+
+#[test]
+fn a_stuck_payment_and_a_stuck_cancellation_are_told_apart_and_with_their_remedy() {
+    let floor = Floor::new();
+    let [seller, payer] = floor.traders(["seller", "payer"]);
+    let offer: Activity = seller.run("sell 100 --for 0.02 --yes");
+    floor.mine(1);
+    let to = seller.run::<Addresses>("receive").token_address;
+    _ = [told(&seller), told(&payer)];
+    seller.run::<Activity>(&format!("cancel {} --yes", offer.id));
+    payer.run::<Activity>(&format!("send {to} 7 --yes"));
+    floor.bench.mine(Order { mempool: false, ..Order::extend(2, LOAD) });
+    assert_eq!(told(&payer), ["The payment of 7 KST is stuck; raise its fee"]);
+    let cancellation = "The cancellation of the sale of 100 KST is stuck; raise its fee";
+    assert_eq!(told(&seller), [cancellation]);
+}
+
+#[test]
+fn a_payment_by_another_copy_is_told_with_its_amount() {
+    let floor = Floor::new();
+    let [payee] = floor.traders(["payee"]);
+    let [owner, copy] = ["owner", "copy"].map(|name| floor.newcomer(name));
+    let created: Created = owner.run("wallet create --no-passphrase");
+    let Addresses { coin_script, token_script, .. } = owner.run("receive");
+    let coin = Payment { script: coin_script, sats: 900_000, tokens: 0 };
+    let tokens = Payment { script: token_script, sats: 546, tokens: 70 };
+    floor.bench.base.client().faucet(&[coin, tokens]).unwrap();
+    floor.mine(1);
+    std::fs::write(copy.folder().join("words.txt"), created.words.as_str()).unwrap();
+    copy.run::<Info>("wallet restore words.txt --no-passphrase");
+    told(&owner);
+
+    let Addresses { coin_address, token_address, .. } = payee.run("receive");
+    for (to, amount, unit) in [(coin_address, "0.002", "coin"), (token_address, "7", "KST")] {
+        copy.holdings();
+        copy.run::<Activity>(&format!("send {to} {amount} --yes"));
+        floor.mine(1);
+        let spender = "Another copy of this wallet, or other software,";
+        assert_eq!(told(&owner), [format!("{spender} has made a payment of {amount} {unit}")]);
+    }
+}
+
+#[test]
 fn a_fill_of_a_quote_is_news_and_status_warns_of_the_quotes_that_a_restart_has_paused() {
     let floor = Floor::new();
     let [mut maker, taker] = floor.traders(["maker", "taker"]);
@@ -83,8 +148,6 @@ fn a_fill_of_a_quote_is_news_and_status_warns_of_the_quotes_that_a_restart_has_p
 #[test]
 fn a_program_gets_each_notice_once_with_its_label_as_text_even_if_it_fails() {
     use kestrel_wallet::api::Happening;
-
-    use crate::bench::eventually;
 
     use std::os::unix::fs::PermissionsExt;
 

@@ -17,7 +17,7 @@ pub enum Happening {
     Spent,
     /// A transaction is mined whose kind can't be told yet. Another notice follows once it can.
     Mined,
-    /// A reorganisation has removed an item's block.
+    /// A reorganisation has removed an item's block, or the block that had made it fail.
     Undone,
     /// Another transaction has spent an item's coins.
     Failed,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::api::{Activity, Change, Cursor, Happening, Kind, News, Notice, State, Units};
+use crate::api::{Activity, Change, Cursor, Happening, Kind, News, Notice, Remedy, State, Units};
 use crate::base::Asset;
 use crate::wallet::Wallet;
 
@@ -73,6 +73,9 @@ impl Wallet {
             is_part || saved.was_quoted || saved.quote.is_some() || !saved.offers.is_empty();
         let is_upkeep = saved.is_restock || saved.purpose.is_some() || saved.merged_into.is_some();
         let is_stuck = self.activities.stuck.as_ref().is_some_and(|it| it.contains_key(&id));
+        // Whoever has heard of a failure may order again, and so must hear that it no longer holds.
+        let had_failed = course.before == Some(State::Conflicted) && !is_part;
+        let is_undone = is_mined(course.before) || had_failed;
         // An item can cost much to read, so what the records can rule out is ruled out first.
         let may_be_news = match course.now? {
             _ if is_upkeep || saved.kind == Some(Kind::Order) => false,
@@ -81,7 +84,7 @@ impl Wallet {
                 (saved.kind.is_none() || is_fill)
                     && (!is_mined(course.before) || course.is_repeated)
             }
-            State::Reorged => is_mined(course.before),
+            State::Reorged => is_undone,
             // A limit order makes up for its own failures.
             State::Conflicted => {
                 course.before != course.now && (!is_part || is_mined(course.before))
@@ -91,7 +94,7 @@ impl Wallet {
         };
         let item = may_be_news.then(|| self.activity(id).ok())??;
         let what = match (course.now?, item.kind) {
-            (State::Reorged, _) if is_mined(course.before) => Happening::Undone,
+            (State::Reorged, _) if is_undone => Happening::Undone,
             _ if is_stuck => Happening::Stuck,
             (State::Conflicted, _) => item.payee_paid_by.is_none().then_some(Happening::Failed)?,
             (State::Cancelled, _) => item.ran_out.then_some(Happening::RanOut)?,
@@ -101,11 +104,11 @@ impl Wallet {
             (_, Kind::Unknown) => Happening::Mined,
             _ => Happening::Spent,
         };
-        Some(Notice { what, text: text(what, &item), item })
+        Some(Notice { what, text: text(what, &item, had_failed), item })
     }
 }
 
-fn text(what: Happening, item: &Activity) -> String {
+fn text(what: Happening, item: &Activity, had_failed: bool) -> String {
     let size = |leg: Option<Units>, asset: Asset| {
         leg.map_or(format!("an unknown amount of {}", asset.name), |it| {
             Units(it.0.abs()).named(asset)
@@ -114,7 +117,11 @@ fn text(what: Happening, item: &Activity) -> String {
     let (id, tokens, coin) =
         (item.id, size(item.tokens, Asset::TOKEN), size(item.coin, Asset::COIN));
     // The coin that only carries tokens is not worth a word.
-    let has_plain_coin = item.received.iter().any(|it| it.tokens == Some(Units(0)));
+    let has_plain_coin = match item.kind {
+        Kind::Send => item.coin.is_none_or(|coin| -coin.0 > item.carriers.0),
+        _ => item.received.iter().any(|it| it.tokens == Some(Units(0))),
+    };
+    let pays_others = item.kind == Kind::Send && [item.tokens, item.coin] != [Some(Units(0)); 2];
     let sum = match item.tokens {
         Some(Units(0)) => coin.clone(),
         _ if has_plain_coin => format!("{tokens} and {coin}"),
@@ -124,6 +131,7 @@ fn text(what: Happening, item: &Activity) -> String {
         Kind::Receive => format!("deposit of {sum}"),
         Kind::Buy => format!("purchase of {tokens}"),
         Kind::Sell => format!("sale of {tokens}"),
+        _ if pays_others => format!("payment of {sum}"),
         _ => "payment".into(),
     };
     let caveat =
@@ -132,15 +140,31 @@ fn text(what: Happening, item: &Activity) -> String {
         Happening::Received => format!("Received {sum}"),
         Happening::Bought => format!("Bought {tokens} for {coin}"),
         Happening::Sold => format!("Sold {tokens} for {coin}"),
+        Happening::Spent if pays_others => {
+            format!("Another copy of this wallet, or other software, has made a {subject}")
+        }
         Happening::Spent => {
             "Another copy of this wallet, or other software, has spent from it".into()
         }
         Happening::Mined => "A transaction is mined whose amounts are not known yet".into(),
+        Happening::Undone if had_failed => {
+            format!("After a reorganisation, the failed {subject} may yet be mined")
+        }
         Happening::Undone => {
             format!("A reorganisation has undone the {subject}, which may be mined again")
         }
-        Happening::Failed => format!("Another transaction has spent the coins of the {subject}"),
-        Happening::Stuck => format!("Miners pass the {subject} over for its fee"),
+        Happening::Failed => format!("The {subject} has failed, as another transaction came first"),
+        Happening::Stuck => {
+            let part = if item.state == State::Cancelling { "cancellation of the " } else { "" };
+            let remedy = match item.stuck.map(|it| (it.remedy, it.item)) {
+                Some((Remedy::Bump, it)) if it == id => "; raise its fee".into(),
+                Some((Remedy::Bump, it)) => format!("; raise the fee of item {it}"),
+                Some((Remedy::Cancel, it)) if it == id => "; cancel it".into(),
+                Some((Remedy::Cancel, it)) => format!("; cancel item {it}"),
+                None => String::new(),
+            };
+            format!("The {part}{subject} is stuck{remedy}")
+        }
         Happening::RanOut => format!("The offer of {tokens} has run out unsold"),
     };
     format!("{clause} (item {id}{caveat}).")
