@@ -29,8 +29,12 @@ impl Reader<'_> {
         let height = self.watched_height();
         let (old, new): (Vec<_>, Vec<_>) =
             own.partition(|(_, known)| known.signed_at + STUCK_BLOCKS <= height);
-        // What a fork has undone begins its wait anew.
-        let forked = || self.activities.events.last_reorganisation().map_or(0, |it| it.height);
+        // What a fork has undone begins its wait anew. The wallet may see the new branch block by
+        // block, and those that only replace the old ones were mined without knowing what they undo.
+        let forked = || {
+            let fork = self.activities.events.last_reorganisation();
+            fork.map_or(0, |(from, to)| to.height.max(from.height + 1))
+        };
         if old.is_empty() || height < forked() + STUCK_BLOCKS {
             return BTreeMap::new();
         }

@@ -59,10 +59,10 @@ impl EventLog {
         (self.base..=MAX_BASE).contains(&base).then(|| self.base = base)
     }
 
-    /// The block to which the newest reorganisation among the events led.
-    pub fn last_reorganisation(&self) -> Option<BlockId> {
+    /// The blocks from and to which the newest reorganisation among the events led.
+    pub fn last_reorganisation(&self) -> Option<(BlockId, BlockId)> {
         self.kept.iter().rev().find_map(|(change, _)| match change {
-            Change::Reorganisation { to, .. } => Some(*to),
+            Change::Reorganisation { from, to } => Some((*from, *to)),
             Change::Activity { .. } => None,
         })
     }

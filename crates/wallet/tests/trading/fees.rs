@@ -218,3 +218,20 @@ fn an_item_that_rests_on_a_dropped_one_names_that_as_the_one_to_bump() {
     (0..2).for_each(|_| skip_block(&mut world, &mut payer));
     assert_eq!([first, second].map(|id| stuck(&payer, id)), [Some((2, Remedy::Bump, first)); 2]);
 }
+
+#[test]
+fn the_blocks_of_a_fork_make_nothing_stuck_even_if_the_wallet_first_steps_back() {
+    let (mut world, mut payer, _) = market();
+    let id = payer.place(&mut world, send(&stranger(1).0, 1_000)).id;
+    let fork = world.height();
+    world.mine(1);
+    payer.sync(&mut world);
+    world.reorganise(1, Vec::new());
+    payer.wallet.follow(&world.shown_at(fork));
+    payer.sync(&mut world);
+    assert_eq!((payer.state(id), stuck(&payer, id)), (State::Reorged, None));
+    skip_block(&mut world, &mut payer);
+    assert_eq!(stuck(&payer, id), None);
+    skip_block(&mut world, &mut payer);
+    assert!(stuck(&payer, id).is_some());
+}

@@ -223,7 +223,7 @@ impl Wallet {
 
     /// The height to which the last reorganisation led, or 0.
     pub fn reorganised_at(&self) -> u32 {
-        self.activities.events.last_reorganisation().map_or(0, |block| block.height)
+        self.activities.events.last_reorganisation().map_or(0, |(_, to)| to.height)
     }
 
     /// As the maker: the swap that it has already signed for this proposal, if any.
