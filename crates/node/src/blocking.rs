@@ -1,9 +1,14 @@
 //! Slow work, kept off the services' thread.
 
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
 
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use tokio::sync::oneshot;
+
+/// Fewer keys than this are not worth starting threads for.
+const LEAST_SHARED_KEYS: usize = 1_000;
 
 /// Runs blocking work, such as a write or a call to a full node, off the services' thread.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -16,6 +21,17 @@ pub async fn finished<T>(result: Result<T, tokio::task::JoinError>) -> T {
         Ok(value) => value,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Gives the keys at some indexes, in order. Its threads end with it, so that a node at rest keeps none.
+pub(crate) fn map_on_all_cores<T: Send>(
+    indexes: Range<u32>,
+    key: &(dyn Fn(u32) -> T + Sync),
+) -> Vec<T> {
+    match (indexes.len() >= LEAST_SHARED_KEYS).then(|| rayon::ThreadPoolBuilder::new().build()) {
+        Some(Ok(pool)) => pool.install(|| indexes.into_par_iter().map(key).collect()),
+        _ => indexes.map(key).collect(),
     }
 }
 
@@ -61,6 +77,13 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+
+    #[test]
+    fn keys_from_all_cores_are_in_order() {
+        for indexes in [7..7, 7..20, 7..5_000] {
+            assert!(map_on_all_cores(indexes.clone(), &|index| index).into_iter().eq(indexes));
+        }
+    }
 
     /// The runtime's drop would hang if the thread outlived its task.
     #[test]

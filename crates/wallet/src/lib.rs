@@ -19,8 +19,8 @@ pub use kestrel_messages::{Archive, Indexed, ProviderKey, Tagged, proofs, query,
 pub use kestrel_search::{Ledger, Subject};
 
 pub use self::base::{
-    Asset, Destination, Error, Network, Posting, PreviewKey, RunId, Side, Terms, count_steps,
-    key_of_fill, limits, typed, utc,
+    Asset, Derivation, Destination, Error, Network, Posting, PreviewKey, RunId, Side, Terms,
+    count_steps, key_of_fill, limits, typed, utc,
 };
 pub use self::facts::Releases;
 pub use self::history::{Quote, Relisting, Stalled, Unplaced};

@@ -5,7 +5,6 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use kestrel_wallet::Desk;
 use kestrel_wallet::api::{DepositAddresses, Deposits, Info, NewCustomers, OpenDeposits};
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -13,6 +12,7 @@ use utoipa_axum::routes;
 
 use super::Purse;
 use super::http::{Body, Refusal, Reply, bad_request};
+use crate::blocking::map_on_all_cores;
 use crate::limits::{BALANCE_PATIENCE, HISTORY_PAGE, LONGEST_HISTORY_PAGE};
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
@@ -53,13 +53,7 @@ async fn open_deposits(
     Body(OpenDeposits { count }): Body<OpenDeposits>,
 ) -> Reply<Info> {
     let Json(lacking) = purse.reply(move |wallet, _| Desk(wallet).lacking(count)).await?;
-    let keys = crate::blocking(move || {
-        lacking.derive(|indexes, key| match rayon::ThreadPoolBuilder::new().build() {
-            Ok(pool) => pool.install(|| indexes.into_par_iter().map(key).collect()),
-            Err(_) => indexes.map(key).collect(),
-        })
-    });
-    let keys = keys.await;
+    let keys = crate::blocking(move || lacking.derive(map_on_all_cores)).await;
     purse.info_after(move |wallet| Desk(wallet).open(keys)).await
 }
 

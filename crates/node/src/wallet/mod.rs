@@ -103,6 +103,7 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
         Network::new(facts.id(), &facts.coin_prefix, facts.mark, facts.genesis.block.height)
             .map_err(crate::Error::service)?;
     network.first_coin_height = facts.chain.first_taproot_height();
+    network.derivation = kestrel_wallet::Derivation(crate::blocking::map_on_all_cores);
     network.genesis_txid = Some(facts.genesis.txid);
     let file = WalletFile::new(setup.disk(), network).with_releases(releases);
     let exists = file.may_exist();

@@ -38,10 +38,31 @@ pub struct Network {
     pub ring_keys: u32,
     /// How many more a wallet knows if its seed may have been used without rings.
     pub far_keys: u32,
+    pub derivation: Derivation,
     prefix: Hrp,
     /// The first bytes of Base58 addresses: for a key hash, for a script hash, and for a script hash
     /// in the older form that Litecoin shares with Bitcoin.
     legacy: [u8; 3],
+}
+
+/// The key at an index of some branch.
+pub type KeyAt<'a> = &'a (dyn Fn(u32) -> [u8; 32] + Sync);
+
+/// Gives the keys at some indexes, in order. Far keys take a core seconds, so a driver may use all of its cores.
+#[derive(Clone, Copy, Debug, Eq)]
+pub struct Derivation(pub fn(std::ops::Range<u32>, KeyAt) -> Vec<[u8; 32]>);
+
+impl Default for Derivation {
+    fn default() -> Self {
+        Self(|indexes, key| indexes.map(key).collect())
+    }
+}
+
+/// They all give the same keys.
+impl PartialEq for Derivation {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// Where a payment goes. The kind of address decides what is paid.
@@ -84,6 +105,7 @@ impl Network {
             dust: kestrel_messages::dust(coin_prefix),
             ring_keys: RING_KEYS,
             far_keys: FAR_KEYS,
+            derivation: Derivation::default(),
             prefix,
             legacy,
         })

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::api::AddressKind;
-use crate::base::{GAP, LOOKAHEAD, SECP, TOKEN_ACCOUNT, Table};
+use crate::base::{Derivation, GAP, LOOKAHEAD, SECP, TOKEN_ACCOUNT, Table};
 use crate::keys::{Ring, Signer};
 
 /// Base coin lives in BIP86's first account, where any taproot wallet finds it. Tokens live in an
@@ -128,6 +128,7 @@ pub(crate) struct Keychain {
     /// How many far keys each branch has, if it has any. They are looked for in the ledger and in
     /// transactions, but not in the index, where each would add false matches.
     far: u32,
+    derivation: Derivation,
     /// The seed may have been used past the ring before this wallet followed it.
     has_unknown_past: bool,
     /// The first release made this wallet, and searched only a lookahead past the last key paid.
@@ -146,7 +147,7 @@ struct Searched {
 }
 
 impl Keychain {
-    pub fn new(public: [Xpub; 5], ring: u32, far: u32) -> Self {
+    pub fn new(public: [Xpub; 5], ring: u32, far: u32, derivation: Derivation) -> Self {
         let keys = |branch: Branch| Keys {
             derived: Arc::default(),
             ring: Ring::new(ring, branch.gap(ring)),
@@ -160,6 +161,7 @@ impl Keychain {
             deposit_scripts: Arc::default(),
             owners: Arc::default(),
             far,
+            derivation,
             has_unknown_past: false,
             is_ring_unsearched: false,
             has_looked_further: false,
@@ -371,7 +373,7 @@ impl Keychain {
     pub fn further(&self, branch: Branch, count: u32) -> Vec<OutputKey> {
         let Some(chain) = self.public.get(branch as usize) else { return Vec::new() };
         let first = self.branches[branch as usize].derived.len() as u32;
-        (first..first + count).map(|index| output_key(chain, index)).collect()
+        self.derivation.0(first..first + count, &|index| output_key(chain, index))
     }
 
     /// None for a deposit chain of a wallet that lacks its accounts' keys.
@@ -489,8 +491,12 @@ mod tests {
     use crate::keys::Seed;
 
     fn keychain() -> Keychain {
-        let mut keychain =
-            Keychain::new(Signer::new(&Seed::from_entropy([0; 16]), 0).public(), 50, 0);
+        let mut keychain = Keychain::new(
+            Signer::new(&Seed::from_entropy([0; 16]), 0).public(),
+            50,
+            0,
+            Derivation::default(),
+        );
         for branch in Branch::RINGS {
             keychain.extend(branch, &keychain.missing(branch));
         }

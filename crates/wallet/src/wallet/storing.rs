@@ -137,7 +137,7 @@ impl Wallet {
         Self {
             network,
             custody: Custody::new(vault),
-            keys: Keychain::new(public, network.ring_keys, network.far_keys),
+            keys: Keychain::new(public, network.ring_keys, network.far_keys, network.derivation),
             handouts: Default::default(),
             customers: Customers::default(),
             graph: Graph::default(),
