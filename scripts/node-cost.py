@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Prints what one real node costs in the home world: CPU, wake-ups, packets, bytes and memory.
 
-`--play blocks` has an idle half minute, blocks, a reorganisation and starts. `--play market` has
-10,000 offers and 20 makers, who are left out of the means. It has no swap, so the lab fails it.
+`--play blocks` has an idle half minute, blocks, a reorganisation and starts. `offers` has a book
+of 10,000. `quotes` has 20 makers, who are left out of the means, and no swap, so the lab fails it.
 Figures are means over the nodes of each role. An event is net of the idle rate, and a start is not.
 CPU and wake-ups include the lab's line shaping and its client's calls. Bytes include IP headers.
 
-Several programs take turns. Each run takes three minutes in a network namespace of its own, whose
+Several programs take turns. Each run takes up to three minutes in a network namespace of its own, whose
 loopback is read to count packets. That needs Linux and root.
 """
 
@@ -67,24 +67,39 @@ homes = {}
             Window("start", 147, 162, 1),
         ],
     ),
-    "market": Play(
+    "offers": Play(
         """
 step = [
   { at_s = 2, do = "mine", repeat = 2, every_s = 10 },
-{ at_s = 82, do = "trade", how = "quote", nodes = "traders", over_s = 2, repeat = 15, every_s = 2 },
-  { at_s = 118, do = "mine", repeat = 2, every_s = 15, event = "mean" },
-  { at_s = 148, do = "start", nodes = "late", over_s = 2, event = "start" },
+  { at_s = 88, do = "mine", repeat = 2, every_s = 15, event = "mean" },
+  { at_s = 118, do = "start", nodes = "late", over_s = 2, event = "start" },
 ]
 run.linger_s = 20
-world = { live_outputs = 200_000, snapshot_age_blocks = 110, offers = 10_000, traders = 20 }
+world = { live_outputs = 200_000, snapshot_age_blocks = 20, offers = 10_000 }
 fleet = [{ name = "laptops" }, { name = "late", share = 0.1, start = "release" }]
 homes = {}
 """,
         [
-            Window("idle minute", 51, 81, 0.5),
-            Window("10 quotes/s, minute", 81, 117, 0.5),
-            Window("mean block", 117, 147, 2, is_net=True),
-            Window("start", 147, 162, 1),
+            Window("idle minute", 57, 87, 0.5),
+            Window("mean block", 87, 117, 2, is_net=True),
+            Window("start", 117, 132, 1),
+        ],
+    ),
+    "quotes": Play(
+        """
+step = [
+{ at_s = 2, do = "mine", repeat = 2, every_s = 10 },
+{ at_s = 58, do = "trade", how = "quote", nodes = "traders", over_s = 2, repeat = 15, every_s = 2 },
+{ at_s = 94, do = "mine", repeat = 2, every_s = 15, event = "mean" },
+]
+run.linger_s = 20
+world = { live_outputs = 200_000, snapshot_age_blocks = 110, traders = 20 }
+homes = {}
+""",
+        [
+            Window("idle minute", 27, 57, 0.5),
+            Window("10 quotes/s, minute", 57, 93, 0.5, is_net=True),
+            Window("mean block", 93, 123, 2, is_net=True),
         ],
         traders=20,
     ),
