@@ -248,6 +248,8 @@ pub const AUDIT_POLL: Duration = Duration::from_secs(1);
 
 /// Peers' notes that wait for the book. More are dropped, and a later comparison makes up for them.
 pub const MARKET_NOTES: usize = 128;
+/// Notes of up to this size together are read on the thread that gets them. They hold about ten signatures.
+pub const INLINE_NOTE_BYTES: usize = 2_000;
 /// Buyers for whom a provider is working out a shortlist at once.
 pub const SHORTLIST_CALLS: usize = 1_024;
 /// Calls to the full node at once for those, and how long a shortlist waits for its own.

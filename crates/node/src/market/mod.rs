@@ -30,7 +30,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::fair::Turns;
-use crate::limits::{MARKET_NOTES, PARALLEL_OFFER_CHECKS};
+use crate::limits::{INLINE_NOTE_BYTES, MARKET_NOTES, PARALLEL_OFFER_CHECKS};
 use crate::wallet::Purse;
 use crate::{Handle, Setup};
 
@@ -102,8 +102,16 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
             .layer(axum::middleware::from_fn(crate::wallet::add_preview_to_refusal))
             .with_state(market.clone()),
     );
-    setup.spawn(exchange::run(market.clone(), mailbox, notes));
-    setup.spawn(market.clone().spread(inbox));
+    let (sorting, spreading) =
+        (exchange::run(market.clone(), mailbox, notes), market.clone().spread(inbox));
+    // A provider's calls are too much work for the thread of its connections.
+    if market.0.handle.config().provider_key.is_some() {
+        setup.spawn(sorting);
+        setup.spawn(spreading);
+    } else {
+        setup.spawn_on_network_thread(sorting);
+        setup.spawn_on_network_thread(spreading);
+    }
     setup.spawn(market.clone().keep_reading_prices());
     setup.spawn(market.clone().keep_prices_saved());
     setup.spawn(trading::run(market.clone(), seed, inputs));
@@ -222,15 +230,7 @@ impl Market {
         work: impl FnOnce(&mut Gossip, &dyn Ledger, Duration) -> T + Send + 'static,
     ) -> T {
         let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
-        crate::blocking(move || {
-            shared.purse.with_ledger(|ledger| {
-                let now = shared.handle.clock().elapsed();
-                shared.inform(&mut gossip);
-                gossip.follow(ledger, now);
-                work(&mut gossip, ledger, now)
-            })
-        })
-        .await
+        crate::blocking(move || shared.read(&mut gossip, work)).await
     }
 
     /// The same for work that changes it.
@@ -317,7 +317,8 @@ impl Market {
                 .map(|(id, peer)| (*id, Role::of_peer(peer.dialled, peer.relays, peer.reach)))
                 .collect();
             let shared = self.0.clone();
-            let turn = self.read(move |gossip, ledger, now| {
+            let bytes: usize = notes.iter().map(|(_, body)| body.len()).sum();
+            let turn = move |gossip: &mut Gossip, ledger: &dyn Ledger, now| {
                 gossip.set_role(shared.role());
                 gossip.set_peers(&roles);
                 for (peer, body) in notes {
@@ -328,9 +329,16 @@ impl Market {
                 let deadline = gossip.advance(ledger, now);
                 shared.carry_out(gossip);
                 (gossip.is_idle(), deadline.map(|at| at.saturating_sub(now)))
+            };
+            // Most turns are a few ids or one listing, which take less time than waking another thread.
+            let light = self.0.gossip.try_lock().ok().filter(|gossip| {
+                bytes <= INLINE_NOTE_BYTES && gossip.block() == Some(seen.block())
             });
             let is_idle;
-            (is_idle, pause) = turn.await;
+            (is_idle, pause) = match light {
+                Some(mut gossip) => self.0.read(&mut gossip, turn),
+                None => self.read(turn).await,
+            };
             view = (!is_idle).then_some(seen);
         }
     }
@@ -341,6 +349,19 @@ impl Market {
 }
 
 impl Shared {
+    fn read<T>(
+        &self,
+        gossip: &mut Gossip,
+        work: impl FnOnce(&mut Gossip, &dyn Ledger, Duration) -> T,
+    ) -> T {
+        self.purse.with_ledger(|ledger| {
+            let now = self.handle.clock().elapsed();
+            self.inform(gossip);
+            gossip.follow(ledger, now);
+            work(gossip, ledger, now)
+        })
+    }
+
     /// Call it after the ledger is taken. A wake is counted before the node reads as synced again.
     fn inform(&self, gossip: &mut Gossip) {
         gossip.set_wakes(self.handle.0.metrics.wakes.get());
