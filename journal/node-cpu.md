@@ -110,3 +110,55 @@ followed an untimed one that touched the machine's memory, which may be part of 
 | e524664, seeds 8101 to 8103 | 0.63-0.66 | 0.90-1.26 | 4.70-4.80 | 9.47-10.2 | 2.11-2.17 | 2.01 | 5.15-5.57 |
 
 In `reorg-storm-full`, private memory fell from 29.6 to 14.5 MB, and the time at 90% CPU or more from 22-25 s to 4-5 s.
+
+## Fewer packets
+
+The aim was half of release 0.6.0's CPU for an idle minute and a mean block, and 0.6 for a start. **All three were missed.** The figures are from `scripts/node-cost.py` and a shorter form of it, with 70 to 150 real nodes on three busy cores.
+Each is one run, beside its rival. [The book](standby.md) has its own page.
+
+The tables, the roots and the record of the votes had made a mean block dearer since that release: 16.3 ms against 12.0. The profile was still flat.
+
+| Milliseconds | Idle minute | Mean block | Start |
+|---|---|---|---|
+| All | 28.1 | 17.8 | 326 |
+| The network's thread | 27.0 | 11.8 | 164 |
+| Of that, statements' signatures | 4.2 | 0.9 | 2 |
+| The wallet and its search | 0.1 | 2.2 | 66 |
+| The ledger | 0.3 | 1.2 | 38 |
+| Saving the votes | 0 | 1.4 | 3 |
+
+| Change | What it gains alone |
+|---|---|
+| A quiet connection sends a keep-alive after 22 s, unless the whole socket is silent | A relay's idle minute has 200 packets in place of 265 to 310, and a dialable one's 590 in place of 840. The gain in CPU is within the noise, except at dialable relays: 60 to 50 ms |
+| An idle turn does not look at each connection's flow | That was 1.3 ms a minute in the profile |
+| A relay has a small block pushed whole, and announces none of its slices | With two places at each provider, a mean block fell from 26.9 to 21.3 ms, and from 585 packets to 390. Its median wait fell from 0.75 to 0.65 s |
+| A clear uplink is pinged every 80 ms while history flows | A modelled wake had 115 pings a node, each three packets of about 2,000. The gain was not measured |
+| A key's entries are sought only if its balance is not zero | That search was 36 ms of a start. A start went from 1.1 times the release's to about 0.9 |
+
+These are modelled waits for a mean block, as p50 and p99 in seconds, with two or four places at each provider:
+
+| | Pulled | Pushed whole |
+|---|---|---|
+| Home world, 2,500 nodes, two places | 0.48, 0.80 | 0.54, 0.84 |
+| The same with four | 0.44, 0.78 | 0.45, 0.82 |
+| Two places, while a fifth withhold | 0.56, 1.09 | 0.58, 1.10 |
+| `mean-block`, 1,000 nodes | 0.58, 0.76 | 0.52, 0.62 |
+| `bad-relays`, 1,000 nodes | 0.67, 1.13 | 0.65, 1.00 |
+
+So pushing is a little slower where one home uplink must carry the block and processors are free, and quicker elsewhere. At 600 nodes, full blocks and reorganisations did not change.
+
+| Not kept | Why |
+|---|---|
+| Announcements every 100 ms, statements every 80 and acknowledgements after 60 | 22% fewer packets but only 6% less CPU, and the median wait rose from 0.72 to 0.90 s |
+| Providers push to their members too | 0.01 s in the model |
+| Two feeds of statements in place of three | No slower in the model, but it was not measured on real nodes, and one more liar would delay a block |
+| A coarser clock for the lab's line | Not built. It would gain nothing for a laptop, and a full host gathers its wake-ups anyway |
+
+An idle minute is still 260 wake-ups of about 80 µs, and 4 ms of signatures. The pulse makes 55 of those, and the lab's line one for each packet that is sent. Halving it needs a longer lease or rarer heartbeats, and promises rest on both.
+
+## A restore, and a busy wallet
+
+A restore from words derives 52,500 keys. On three busy cores, its call fell from 3.3-3.6 s to 1.6-2.5 s once it used them all. The aim of 1 s needs the far keys to be derived after the reply, and uncounted funds to read as unknown until then. That is not built.
+
+A wallet's memory still grows with each swap. For the benchmark's swaps, which have no witnesses, a heap profile gave 2.4 KB each: 790 bytes in the graph's tables, 450 for the transaction, 410 for its item, 390 for its event and 380 for the rest.
+No one part would reach 0.4 KB. That needs final items to leave memory, and the history to be read from the file.

@@ -19,10 +19,13 @@ pub enum Coverage {
 impl Coverage {
     /// As far as `quorum` of some answers reach. Each has the rate of the best row that it left out.
     pub(crate) fn of(cuts: Vec<Option<Terms>>, quorum: usize) -> Self {
-        let mut all: Vec<_> =
-            cuts.into_iter().map(|cut| cut.map_or(Self::Whole, Self::UpTo)).collect();
+        let mut all = Vec::from_iter(cuts.into_iter().map(Self::to));
         all.sort_by(|a, b| b.reach(a));
         all.get(quorum - 1).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn to(cut: Option<Terms>) -> Self {
+        cut.map_or(Self::Whole, Self::UpTo)
     }
 
     /// Whether a peer's cut is a rate that can be compared with those of `side`.
@@ -32,7 +35,7 @@ impl Coverage {
 
     /// The cut of an answer that stops at `cut`, from a node with this coverage. None if it knows nothing.
     pub(crate) fn limit(self, cut: Option<Terms>) -> Option<Option<Terms>> {
-        match std::cmp::min_by(self, cut.map_or(Self::Whole, Self::UpTo), Self::reach) {
+        match std::cmp::min_by(self, Self::to(cut), Self::reach) {
             Self::Unknown => None,
             Self::UpTo(cut) => Some(Some(cut)),
             Self::Whole => Some(None),
@@ -44,7 +47,7 @@ impl Coverage {
     }
 
     /// Greater if this one reaches further.
-    fn reach(&self, other: &Self) -> Ordering {
+    pub(crate) fn reach(&self, other: &Self) -> Ordering {
         let rank = |it: &Self| (*it == Self::Whole, *it != Self::Unknown);
         match (self, other) {
             (Self::UpTo(own), Self::UpTo(its)) => better(*own, *its),

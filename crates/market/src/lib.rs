@@ -41,7 +41,7 @@ pub use clearance::Clearance;
 pub use coverage::Coverage;
 pub use crossing::BestRows;
 pub use draw::Draw;
-pub use gossip::{Gossip, Output, Role, ShortlistDraft};
+pub use gossip::{Gossip, Name, Output, Role, ShortlistDraft};
 pub use host::{Switchboard, Switched};
 pub use kestrel_wallet::{Offer, is_valid_ending};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};

@@ -144,6 +144,9 @@ pub const BOOK_INTEREST: Duration = ms(900_000);
 pub const STANDBY_TIME: Duration = ms(120_000);
 /// A node that still lacks the book asks one more neighbour on standby after so many turns.
 pub(crate) const TURNS_PER_STANDBY: usize = 2;
+/// The most paths that a node on standby names for one answer, and the most nodes in a path.
+pub(crate) const MAX_PATHS: usize = 5;
+pub(crate) const PATH_NODES: usize = 6;
 /// How long a look waits for the rows that it needs.
 pub(crate) const BOOK_LOAD_WAIT: Duration = ms(3_000);
 /// How long the rest of the book waits for an order, if that has begun the node's interest in it.

@@ -47,6 +47,13 @@ pub enum Note {
     /// A leaf asks which of its own listings the book has no room for.
     AskRoom(Vec<Claim>),
     NoRoom(Vec<OutPoint>),
+    /// A node on standby says on whose word its next `Differences`, or else its next `Best`, rests.
+    Paths {
+        is_whole: bool,
+        paths: Vec<Vec<crate::Name>>,
+    },
+    /// Those paths make no quorum, so the node on standby should ask its own neighbours too.
+    Further,
 }
 
 /// What a listing needs of the book.

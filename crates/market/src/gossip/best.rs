@@ -12,6 +12,7 @@ use kestrel_poll::MAX_PROVIDERS;
 use kestrel_protocol::PeerId;
 use kestrel_wallet::{Ledger, Side, Terms};
 
+use super::paths::{Path, independent};
 use super::{Gossip, Output};
 use crate::limits::{
     BEST_ASKED, BEST_BURST_BYTES, BEST_BYTE_INTERVAL, BEST_CALL_BYTES, BEST_FRESH, BEST_LISTINGS,
@@ -31,8 +32,8 @@ pub(super) struct Best {
     answered: BTreeSet<PeerId>,
     /// Listings wait here until the ledger is synced and the node wants them.
     unread: Vec<(PeerId, Vec<Listing>)>,
-    /// The rates at which the carriers that have the whole book stopped, on each side.
-    cuts: BTreeMap<PeerId, [Option<Terms>; 2]>,
+    /// The rates at which the carriers that have the whole book stopped, on each side, and the paths of that.
+    cuts: BTreeMap<PeerId, ([Option<Terms>; 2], Vec<Path>)>,
     /// Whether a provider has given its rows, in place of carriers that gave none.
     has_providers_rows: bool,
 }
@@ -65,12 +66,19 @@ impl Best {
     }
 
     pub fn coverage(&self, side: Side, quorum: usize) -> Coverage {
-        let cuts = self.cuts.values().map(|cuts| cuts[usize::from(side == SIDES[1])]);
-        if self.unread.is_empty() {
-            Coverage::of(cuts.collect(), quorum)
-        } else {
-            Coverage::Unknown
-        }
+        let mut answers = Vec::from_iter(self.answers(side));
+        answers.sort_by(|(_, a, _), (_, b, _)| b.reach(a));
+        let has_quorum =
+            |last: &usize| independent(answers[..=*last].iter().map(|it| it.2)) >= quorum;
+        (0..answers.len()).find(has_quorum).map_or(Coverage::Unknown, |last| answers[last].1)
+    }
+
+    /// How far each sure answer reaches on a side, once all have been read.
+    pub fn answers(&self, side: Side) -> impl Iterator<Item = (PeerId, Coverage, &Vec<Path>)> {
+        let cuts = self.cuts.iter().filter(|_| self.unread.is_empty());
+        cuts.map(move |(&peer, (cuts, paths))| {
+            (peer, Coverage::to(cuts[usize::from(side == SIDES[1])]), paths)
+        })
     }
 }
 
@@ -81,7 +89,7 @@ impl Gossip {
         self.read_best(ledger, now);
         let (quorum, sources) = (self.quorum(), self.sources(usize::MAX));
         let best = self.best.as_mut()?;
-        let is_short = best.cuts.len() < quorum;
+        let is_short = independent(best.cuts.values().map(|(_, paths)| paths)) < quorum;
         let is_late = is_short && best.last_asked + BEST_PATIENCE <= now;
         let wanted = BEST_ASKED.max(best.asked.len() + if is_late { quorum } else { 0 });
         for peer in sources {
@@ -109,7 +117,8 @@ impl Gossip {
         if best.answered.insert(peer) {
             listings.truncate(2 * BEST_LISTINGS + MAX_PROVIDERS);
             best.unread.push((peer, listings));
-            best.cuts.extend(cuts.filter(is_sound).map(|cuts| (peer, cuts)));
+            let paths = self.links[&peer].paths(false);
+            best.cuts.extend(cuts.filter(is_sound).map(|cuts| (peer, (cuts, paths))));
         }
     }
 
@@ -146,6 +155,9 @@ impl Gossip {
         if !link.given.take(now, 2 * COMPARE_COST, LISTING_BURST, LISTING_INTERVAL) {
             return;
         }
+        if !self.carries() {
+            self.tell(peer, Note::Paths { is_whole: false, paths: self.vouched(Side::Sell).1 });
+        }
         self.tell(peer, self.best_note(ledger, now));
     }
 
@@ -177,7 +189,7 @@ impl Gossip {
             listings.extend(notes.into_iter().map(|note| Listing::Taken(note.clone().into())));
         }
         let cuts = [(Side::Sell, ask_cut), (Side::Buy, bid_cut)].map(|(side, cut)| {
-            let known = if self.carries() { Coverage::Whole } else { self.vouched(side) };
+            let known = if self.carries() { Coverage::Whole } else { self.vouched(side).0 };
             known.limit(cut)
         });
         let is_sure = if self.carries() { self.is_sure(ledger) } else { ledger.is_synced() };

@@ -1,11 +1,12 @@
 //! Comparing books with each carrier in turn, so that no few of them can hide a listing for long.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_protocol::PeerId;
 use kestrel_wallet::Ledger;
 
+use super::paths::{Path, independent};
 use super::{Gossip, Output, Role};
 use crate::Id;
 use crate::limits::{
@@ -21,11 +22,26 @@ pub(super) struct Round {
     last_turn: Duration,
     /// The turns that have ended before it had the book.
     vain_turns: usize,
-    /// The carriers from which it has fetched all that they had, up to a quorum.
-    pub drained: BTreeSet<PeerId>,
+    /// The peers from which it has fetched all that they had, each with the paths of that.
+    pub drained: BTreeMap<PeerId, Vec<Path>>,
+    /// How many of them are independent, up to a quorum.
+    pub votes: usize,
 }
 
 impl Round {
+    pub fn note_drained(&mut self, peer: PeerId, paths: Vec<Path>) {
+        if self.drained.get(&peer) != Some(&paths) {
+            self.drained.insert(peer, paths);
+            self.votes = independent(self.drained.values());
+        }
+    }
+
+    pub fn keep_drained(&mut self, keeps: impl Fn(&PeerId) -> bool) {
+        if self.drained.extract_if(.., |peer, _| !keeps(peer)).count() > 0 {
+            self.votes = independent(self.drained.values());
+        }
+    }
+
     pub fn watches(&self, peer: PeerId) -> bool {
         self.watched.contains(&peer)
     }
@@ -128,6 +144,9 @@ impl Gossip {
         }
         let (height, more) = (self.height(), ids.len() == HAVE_IDS);
         self.name_unstaked(peer, now);
+        if self.role == Role::Standby {
+            self.tell(peer, Note::Paths { is_whole: true, paths: self.paths_of_all() });
+        }
         self.tell(peer, Note::Differences { height, ids, more, is_sure });
     }
 
@@ -140,7 +159,15 @@ impl Gossip {
         }
         let is_vain = self.next_turn() <= now && !self.round.watched.is_empty();
         self.round.vain_turns += usize::from(is_vain && !self.has_compared());
-        let carriers = self.sources(QUORUM + self.round.vain_turns / TURNS_PER_STANDBY);
+        let more = self.round.vain_turns / TURNS_PER_STANDBY;
+        // A node on standby whose carriers fail it gives no answer, and so nobody would ask it to go further.
+        self.goes_further |= self.demand.is_some()
+            && self.round.vain_turns > usize::from(COMPARE_TRIES)
+            && !self.vouches_for_all()
+            && !self.links.values().any(|link| link.supply.has_backlog());
+        let has_only_standbys = self.demand.is_some() && self.peers(Role::Carrier).count() == 0;
+        let asks_all = self.goes_further || has_only_standbys;
+        let carriers = self.sources(if asks_all { usize::MAX } else { QUORUM + more });
         // A neighbour that is watched without need would follow the book for good.
         while let Some(at) = self.round.watched.iter().position(|it| !carriers.contains(it)) {
             self.unwatch(at);
@@ -177,6 +204,7 @@ impl Gossip {
     fn turn_to(&mut self, peer: PeerId) {
         self.round.forget(peer);
         self.round.watched.push_back(peer);
+        self.review_paths();
         if let Some(link) = self.links.get_mut(&peer).filter(|_| self.wants) {
             link.comparison.begin(self.role == Role::Carrier);
         }
@@ -200,7 +228,7 @@ impl Gossip {
         {
             (*open, *sure_answers) = (None, 0);
         }
-        self.round.drained.clear();
+        self.round.keep_drained(|_| false);
         self.round.vain_turns = 0;
     }
 }

@@ -94,16 +94,17 @@ impl Gossip {
         let mut free: Vec<_> =
             self.links.iter_mut().filter(|(_, link)| link.supply.asked.is_empty()).collect();
         free.sort_by_key(|(_, link)| link.supply.silences);
+        let mut drained = Vec::new();
         for (&peer, link) in free {
             let supply = &mut link.supply;
             supply.offered.retain(|id| self.book.get(id).is_none() && !refused.contains(id));
             if supply.offered.is_empty() && !link.comparison.is_open() {
-                let (has_more, round) = (std::mem::take(&mut supply.has_more), &mut self.round);
-                let is_needed = round.drained.len() < QUORUM;
-                if link.comparison.has_shown_all(has_more) {
-                    round.drained.extend(Some(peer).filter(|_| is_needed));
-                }
-                let is_awaited = is_needed && round.watches(peer) && !round.drained.contains(&peer);
+                let (has_more, round) = (std::mem::take(&mut supply.has_more), &self.round);
+                let is_needed = round.votes < QUORUM;
+                let has_shown_all = link.comparison.has_shown_all(has_more);
+                drained.extend(has_shown_all.then_some(peer));
+                let is_new = !has_shown_all && !round.drained.contains_key(&peer);
+                let is_awaited = is_needed && round.watches(peer) && is_new;
                 let is_awaited = is_awaited && link.comparison.is_under_way();
                 if has_more && (std::mem::take(&mut supply.was_useful) || is_awaited) {
                     link.comparison.begin(false);
@@ -131,6 +132,9 @@ impl Gossip {
                 (supply.asked, supply.due) = (ids.into_iter().collect(), now + TIMEOUT);
                 self.outputs.push_back(Output::Tell(peer, Note::Want(supply.asked.clone())));
             }
+        }
+        for peer in drained {
+            self.round.note_drained(peer, self.links[&peer].paths(true));
         }
         let busy = self.links.values().map(|link| &link.supply).filter(|supply| supply.is_busy());
         busy.map(|supply| supply.due).filter(|&due| due > now).min()

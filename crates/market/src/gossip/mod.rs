@@ -11,6 +11,7 @@ mod best;
 mod compare;
 mod fetch;
 mod news;
+mod paths;
 mod restake;
 mod room;
 mod shortlist;
@@ -25,13 +26,16 @@ use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::{Ledger, Offer, Side};
 
+pub use self::paths::Name;
+use self::paths::Path;
 pub use self::shortlist::ShortlistDraft;
 pub use self::standby::Role;
 use crate::book::BUCKETS;
 use crate::draw::Crowd;
 use crate::expected::Expected;
 use crate::limits::{
-    AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, ORDER_HEAD_START, QUORUM,
+    AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, MAX_PATHS, ORDER_HEAD_START,
+    PATH_NODES, QUORUM,
 };
 use crate::message::Note;
 use crate::row::better;
@@ -48,6 +52,10 @@ pub enum Output {
 #[derive(Default)]
 struct Link {
     role: Role,
+    /// None unless this node has dialled it.
+    name: Option<Name>,
+    /// The paths that it has last named on standby: for its best rows, and for its whole book.
+    paths: [Vec<Path>; 2],
     /// It has asked for this node's news.
     watches: bool,
     /// Bounds the work that it can ask of this node.
@@ -61,6 +69,15 @@ struct Link {
 }
 
 impl Link {
+    /// The paths of its answers. A neighbour on standby that has no name could be on any other's.
+    fn paths(&self, is_whole: bool) -> Vec<Path> {
+        match (self.role, self.name) {
+            (Role::Carrier, name) => vec![Vec::from_iter(name)],
+            (_, Some(name)) => paths::through(name, self.paths[usize::from(is_whole)].clone()),
+            (_, None) => Vec::new(),
+        }
+    }
+
     fn is_busy(&self) -> bool {
         self.supply.is_busy() || self.comparison.is_open()
     }
@@ -89,7 +106,9 @@ pub struct Gossip {
     interest: Option<Duration>,
     /// A node on standby also wants them until then, because a peer has asked.
     demand: Option<Duration>,
-    /// And while it has listings of its own, which its few carriers could otherwise hide.
+    /// A peer has asked it to turn to its own neighbours, for as long as that lasts.
+    goes_further: bool,
+    /// It also wants them while it has listings of its own, which its few carriers could otherwise hide.
     has_own: bool,
     /// Until then a trader waits for rows that have not come.
     patience: Option<Duration>,
@@ -125,6 +144,7 @@ impl Gossip {
             wants: role == Role::Carrier,
             interest,
             demand,
+            goes_further: false,
             has_own: false,
             patience,
             best,
@@ -166,13 +186,9 @@ impl Gossip {
 
     /// How much it knows of the rows whose makers are on `side`.
     pub fn coverage(&self, side: Side) -> Coverage {
-        self.coverage_by(self.quorum(), side)
-    }
-
-    fn coverage_by(&self, quorum: usize, side: Side) -> Coverage {
         match &self.best {
-            _ if self.round.drained.len() >= quorum => Coverage::Whole,
-            Some(best) => best.coverage(side, quorum),
+            _ if self.has_compared() => Coverage::Whole,
+            Some(best) => best.coverage(side, self.quorum()),
             None => Coverage::Unknown,
         }
     }
@@ -208,7 +224,7 @@ impl Gossip {
 
     /// Whether a quorum of carriers have shown their whole books. News has kept this one up since.
     fn has_compared(&self) -> bool {
-        self.round.drained.len() >= self.quorum()
+        self.round.votes >= self.quorum()
     }
 
     /// Whether a peer may take this node's word for what the book lacks.
@@ -258,9 +274,9 @@ impl Gossip {
             self.round.forget(peer);
             // It may come back under another id, and must not count twice towards a quorum.
             self.best.iter_mut().for_each(|best| best.forget(peer));
-            if !has_compared {
-                self.round.drained.remove(&peer);
-            }
+        }
+        if !has_compared {
+            self.round.keep_drained(|peer| peers.contains_key(peer));
         }
         if self.links.is_empty() {
             // News was missed, as it is during a sleep.
@@ -275,6 +291,13 @@ impl Gossip {
             } else if is_new_carrier {
                 self.offer_own(peer, Duration::ZERO);
             }
+        }
+    }
+
+    /// Takes the names of those peers that it has dialled.
+    pub fn set_names(&mut self, names: impl IntoIterator<Item = (PeerId, Name)>) {
+        for (peer, name) in names {
+            self.links.entry(peer).and_modify(|link| link.name = Some(name));
         }
     }
 
@@ -445,6 +468,16 @@ impl Gossip {
             }
             Note::GetBest if carries => self.on_get_best(peer, ledger, now),
             Note::GetBest if stands_by => self.owe_best(peer, now),
+            Note::Paths { is_whole, mut paths } => {
+                paths.retain(|path| (1..PATH_NODES).contains(&path.len()));
+                paths.truncate(MAX_PATHS);
+                // Its earlier answers did not rest on these.
+                if is_whole && paths != link.paths[1] {
+                    link.comparison.break_off();
+                }
+                link.paths[usize::from(is_whole)] = paths;
+            }
+            Note::Further => self.goes_further = stands_by,
             Note::Best { listings, cuts } => self.on_best(peer, listings, cuts),
             Note::AskRoom(claims) if carries => self.on_ask_room(peer, claims, now),
             Note::NoRoom(outpoints) if !carries => {
@@ -471,6 +504,7 @@ impl Gossip {
         }
         self.interest.take_if(|until| *until <= now);
         self.demand.take_if(|until| *until <= now);
+        self.goes_further &= self.demand.is_some();
         let is_selling = self.role == Role::Standby && self.has_own;
         self.want(self.interest.or(self.demand).is_some() || is_selling);
         let note = self.sign_note(ledger, now);

@@ -134,7 +134,7 @@ fn a_seller_reaches_the_book_past_two_carriers_that_ignore_it() {
 
 #[test]
 fn the_book_passes_both_ways_where_few_relays_have_a_carrier() {
-    let (mut stock, mut swarm) = market(|index| usize::from(index % 10 == 5));
+    let (mut stock, mut swarm) = market(|index| usize::from([5, 14, 23].contains(&index)));
     assert_eq!(followers(&swarm), 0);
     look(&mut swarm, &stock);
     let listing = stock.listing(1_000, 10, 900);
@@ -142,4 +142,45 @@ fn the_book_passes_both_ways_where_few_relays_have_a_carrier() {
     swarm.run(&stock, 5.0);
     assert!(swarm.nodes[..CARRIERS].iter().all(|it| it.gossip.book().get(&listing.id()).is_some()));
     assert!(swarm.now < Duration::from_secs(60));
+}
+
+/// The liars show an empty book to all who ask. Every neighbour of the trader has neighbours with honest carriers.
+/// Liars that are not `sure` give no vote, so the trader then needs a third honest carrier somewhere.
+fn look_past_liars(liars: usize, neighbours_liars: usize, sure: bool) {
+    let (mut stock, mut swarm) = (Stock::new(), Swarm::new(CARRIERS, 0, 3));
+    swarm.add_standbys(STANDBYS.len(), |_| 0);
+    let is_neighbour = |node| [1, 4, 9, 21, 26, 29].contains(&(node - TRADER));
+    for node in STANDBYS {
+        let carriers = match node {
+            TRADER => 0..liars,
+            _ if is_neighbour(node) => 0..neighbours_liars,
+            _ if !sure && node % 2 == 1 => 6..8,
+            _ => 4..6,
+        };
+        carriers.for_each(|carrier| swarm.connect(node, carrier));
+    }
+    swarm.passes = Box::new(move |from, _, note| {
+        match note {
+            _ if from >= liars => {}
+            Note::Best { listings, cuts } => (*listings, *cuts) = (Vec::new(), Some([None; 2])),
+            Note::Differences { ids, more, is_sure, .. } => {
+                (*ids, *more, *is_sure) = (Vec::new(), false, sure)
+            }
+            _ => return false,
+        }
+        true
+    });
+    for number in 0..OFFERS as u32 {
+        swarm.publish(4, stock.listing(number, 10, 1_000 + u64::from(number)), &stock);
+    }
+    swarm.run(&stock, 30.0);
+    look(&mut swarm, &stock);
+}
+
+#[test]
+fn liars_hide_nothing_behind_neighbours_that_have_only_the_same_carriers_or_none() {
+    for (liars, neighbours_liars) in [(2, 2), (1, 1), (2, 0), (1, 0)] {
+        look_past_liars(liars, neighbours_liars, true);
+        look_past_liars(liars, neighbours_liars, false);
+    }
 }

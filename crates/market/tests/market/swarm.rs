@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_market::limits::{BOOK_SLOTS, MAX_NOTE_BYTES};
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Output, Role};
+use kestrel_market::{Book, Gossip, Listing, Name, Output, Role};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::Ledger;
 
@@ -80,6 +80,7 @@ impl Swarm {
             let (role, node) = (self.nodes[other].role, &mut self.nodes[own]);
             node.peers.insert(PeerId(other as u64), role);
             node.gossip.set_peers(&node.peers);
+            node.gossip.set_names([(PeerId(other as u64), Name((other as u64).to_le_bytes()))]);
         }
     }
 

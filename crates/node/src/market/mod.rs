@@ -22,7 +22,9 @@ use std::time::Duration;
 use bitcoin::{OutPoint, TxOut};
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Coverage, Gossip, Listing, Output, Role, WholeBlock, api, find_own};
+use kestrel_market::{
+    Book, Coverage, Gossip, Listing, Name, Output, Role, WholeBlock, api, find_own,
+};
 use kestrel_messages::outspend::{OutspendQuery, Outspends};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::{Error, Ledger, Offer, Side, Wallet};
@@ -313,7 +315,8 @@ impl Market {
                 () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
             }
             let seen = handle.view();
-            let roles = (peers.borrow_and_update().iter())
+            let peers = peers.borrow_and_update().clone();
+            let roles = (peers.iter())
                 .map(|(id, peer)| (*id, Role::of_peer(peer.dialled, peer.relays, peer.reach)))
                 .collect();
             let shared = self.0.clone();
@@ -321,6 +324,9 @@ impl Market {
             let turn = move |gossip: &mut Gossip, ledger: &dyn Ledger, now| {
                 gossip.set_role(shared.role());
                 gossip.set_peers(&roles);
+                gossip.set_names(
+                    peers.iter().filter_map(|(id, it)| Some((*id, Name::of(it.dialled?)?))),
+                );
                 for (peer, body) in notes {
                     if let Some(note) = decode::<Note>(&body) {
                         gossip.receive(peer, note, ledger, now);

@@ -353,6 +353,10 @@ impl Marketplace {
         let before = standing(gossip);
         gossip.set_role(Role::of_lite_node(self.is_relay, self.reach));
         gossip.set_peers(&self.peers.iter().map(|(&peer, &(_, role))| (peer, role)).collect());
+        let dialled = self.peers.iter().filter_map(|(&peer, about)| Some((peer, about.0?)));
+        gossip.set_names(
+            dialled.filter_map(|(peer, at)| Some((peer, kestrel_market::Name::of(at)?))),
+        );
         self.listings.drain(..).for_each(|listing| gossip.publish(listing, ledger, now));
         for (peer, body) in self.notes.drain(..) {
             decode::<message::Note>(&body)
