@@ -6,7 +6,7 @@ of 10,000. `quotes` has 20 makers, who are left out of the means, and no swap, s
 Figures are means over the nodes of each role. An event is net of the idle rate, and a start is not.
 CPU and wake-ups include the lab's line shaping and its client's calls. Bytes include IP headers.
 
-Several programs take turns. Each run takes up to three minutes in a network namespace of its own, whose
+Several programs take turns. A run takes three minutes in a network namespace of its own, whose
 loopback is read to count packets. That needs Linux and root.
 """
 

@@ -117,7 +117,7 @@ impl Gossip {
         if best.answered.insert(peer) {
             listings.truncate(2 * BEST_LISTINGS + MAX_PROVIDERS);
             best.unread.push((peer, listings));
-            let paths = self.links[&peer].paths(false);
+            let paths = self.links[&peer].paths(false, self.role);
             best.cuts.extend(cuts.filter(is_sound).map(|cuts| (peer, (cuts, paths))));
         }
     }

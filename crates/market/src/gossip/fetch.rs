@@ -134,7 +134,7 @@ impl Gossip {
             }
         }
         for peer in drained {
-            self.round.note_drained(peer, self.links[&peer].paths(true));
+            self.round.note_drained(peer, self.links[&peer].paths(true, self.role));
         }
         let busy = self.links.values().map(|link| &link.supply).filter(|supply| supply.is_busy());
         busy.map(|supply| supply.due).filter(|&due| due > now).min()

@@ -69,9 +69,10 @@ struct Link {
 }
 
 impl Link {
-    /// The paths of its answers. A neighbour on standby that has no name could be on any other's.
-    fn paths(&self, is_whole: bool) -> Vec<Path> {
+    /// The paths of its answers. If this node is on standby, a peer with no name could be on any other's.
+    fn paths(&self, is_whole: bool, own_role: Role) -> Vec<Path> {
         match (self.role, self.name) {
+            (_, None) if own_role == Role::Standby => Vec::new(),
             (Role::Carrier, name) => vec![Vec::from_iter(name)],
             (_, Some(name)) => paths::through(name, self.paths[usize::from(is_whole)].clone()),
             (_, None) => Vec::new(),
