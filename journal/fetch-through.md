@@ -53,6 +53,10 @@ A fixed limit on waiting calls let 16 addresses shut out everybody else, so the 
 
 A node that wakes has its roots one round trip after its datagrams, and its relays two or three later. "At once if it has no relay" would have sent every waking wallet to a provider. So a node that is dialling relays gives them 3 s.
 
+`crates/messages/src/limits.rs` has the time that each peer gets. A peer whose last call has timed out, or been overtaken by a later one to another peer, gets the shortest.
+For a root that most providers have not signed, a leaf begins with the relay that brought it. That count leaves out providers whose roots are 16 blocks old or more.
+Signers are asked from a random one on, and for a whole block the other providers follow. The cache drops the least recently used object, but whole blocks go first while they take over half of it.
+
 ## Measured
 
 These are development builds, on three cores of a busy machine.

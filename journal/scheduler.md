@@ -123,3 +123,14 @@ A cold start with 400 nodes, 400 blocks and providers of 7.2 Mbit/s took 58 s at
 
 Each pass of the scheduler visits every open request, so measure its processor time in `reorg-storm-full`. Its waits with real processes and in larger fleets are in
 [home-blocks.md](home-blocks.md#results) and [run-transfer.md](run-transfer.md).
+
+## Refinements
+
+`crates/protocol/src/limits.rs` has the figures for these.
+
+- A peer's window is twice its rate times its round trip. For a second copy, the node prefers a peer that has already delivered part of the block.
+- A relay announces a lone block of up to 20 slices only once it has applied it. In a reorganisation it has four slices of each block pushed.
+- A catch-up takes the interim run that most of its peers offer, and takes bundles if those that it lacks are shorter than the run.
+- A host builds or fetches one run at a time for its log, and stops while it lacks a block.
+- Leaves can reach only providers and dialable relays. So a node claims no wait at those hosts for a run that one of its punched relays offers too.
+- A node that lacks 3 to 32 blocks has a request for the headers follow its `Hello` to the first relay, and asks one provider too if it visits any. [Naps](naps.md) has the rest.
