@@ -25,6 +25,7 @@ ran at about half its usual speed. So CPU times are high, and rates that the pro
 The first version had one signal for "caught up" that cleared all eight handshakes. The model sent one for each handshake, so each let eight more in, and the counting test served nobody. The signal now names its caller.
 
 Charging a visitor's calls to the line as they happen would let 8,192 idle visitors shut the door for 16 s, by asking at once. Later callers pay them off in instalments instead.
+The room adapts: each caller that waits in vain takes a place away, and each that is answered gives one back.
 
 For 90% at ten times the load, a refusal may cost the greeting thread about 1% of a greeting. An `accept` and a `close` cost nearer 10%, so they moved to a thread of their own. Reading the ignored QUIC packets then still took 18% of the
 greeting thread, so the kernel drops them. On one core the target is out of reach.
