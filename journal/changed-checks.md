@@ -765,3 +765,22 @@ A model that wrote none of it read these, and ran the wallet's tests with monito
 | A restore beside a provider that is stuck two eras behind asserts that provider's height | Sound. Every total is still checked |
 | `a_root_is_the_monitors_only_if_…` lets a monitor that is one block behind void the root, and waits 3 s where one does not answer | Changed by this reader with [its fix](bugs/two-monitors-outvote-the-third.md), and read by nobody else. It is stricter about what counts, and slower |
 | The outside script of an unsure total tells no lie | **Weaker,** since nothing is hidden in it. `every_wrong_total_is_called_unsure_…` has the lie |
+
+## Turns, echoes, standby relays and the desk
+
+Three models that wrote none of these read them.
+
+| Change | Verdict |
+|---|---|
+| Echoes in place of dial times | Upheld in 10,000 fresh drawn splits. **Refuted** behind [a proxy that buffers](bugs/buffered-echoes-count-together.md) |
+| Promise 2's rows on a lone provider's restart, and on one more visit without UDP | Upheld, by reading. The first states what was already so. The second is slower, and safer |
+| Turns beside 13 providers that withhold | **Refuted** and fixed: 545 s at worst became 97 s |
+| A later dial after a lost probe | **Refuted** and taken back, [except for a busy provider](bugs/lost-probe-keeps-node-stale.md) |
+| A starved node waits 4 s for a tip's header | **Refuted** by promise 3's 2 s, and taken back |
+| The scaled fleet no longer scales members | True to a provider's line, and **not as strict:** up to a third of its nodes are members, and its backlog is four times the real one |
+| Relays on standby vouch for the book | **Refuted** and [fixed](bugs/standbys-echo-lying-carrier.md). The fix's author changed the reader's test, which is as strict on wrong answers and easier on progress. Its last part has no test |
+| Keep-alives after 22 s | Upheld by reading, for routers that remember for 30 s |
+| `cancel-all` signs while unsynced, and a new price makes no event | Upheld. A follower of events no longer sees another program's re-pricing |
+| The test of compaction after that | **Was weaker,** and has a round in which events are lost again |
+| The test of a stream that is far behind makes 750 events by posting quotes, for 500 by re-pricing | The same assertions. Read by nobody else |
+| The page's test counts an `aria-disabled` button as disabled | Read by nobody else |

@@ -128,4 +128,14 @@ None of these has a test yet.
 
 - In the model's `storm-wake`, the slowest night on cable took 7 s in two seeds of three, where it took 3.3 to 5.2 s before the tables. The slowest nap of `day-ignoring` takes 5.17 s against its limit of 5, probably from the 3 s wait for a first relay.
 - In an upgrade from 0.6.0, the audit's `key_refusals_are_true` failed 103 times. Its three samples were bare keys refused in a pruned gap, a cause that the rule lacks.
-- Three of 13 faults that were planted in the search survive its tests.
+- A node that is short of processor time has half as many turns, so beside 13 providers that withhold blocks it may be unsynced for over 120 s. No random family draws a poll window.
+- Anyone who forges 170,000 questions can raise a small network's poll window to 13 s.
+- An honest provider that loses its index while it owes a bisection is truthfully *unproved* for up to ten minutes. Liars can then hide what it has yet to rebuild, and the total is called unsure.
+- The third monitor voids no false root if it answers after 3 s, is over two blocks behind, or has no index yet.
+- A router that forgets a mapping in 10 to 22 s would drop quiet connections, now that keep-alives are rarer. The lab has no such router.
+- At three times the scaled fleet, 88 of 165 orders failed, and one wait with seven providers down never ended. Those runs were void.
+- In the model's `all-wake` at 10,000 nodes, a provider sent 228 copies of a block.
+- A trade token's `--daily-fees` counts an offer's opening and not its ending, so a thief can waste about 4.4 times the cap on fees. `trading_fees_since` should count open offers' reserves.
+- While the search after `deposits open` runs, `credit.py` can print totals that lack deposits, and only warns. A reader with no cursor gets an empty feed from a restored wallet that has not been opened.
+- An `on_event` that names no program is noticed only in the log, at each notice. `kestrel status` forgets a stuck item once the news is read, and some notices are dated by their order.
+- The help of `--archive` says that a lite node needs it from its first start, which is no longer so.
