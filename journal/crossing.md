@@ -13,3 +13,8 @@ There is now one check, `BestRows::check`. It takes the rows that others can tra
 | Orders that wait for a provider's new statement | Trades and new listings | Payments, whose previews' keys are promised to wait for no provider. Cancellations and prices that back off, which must never be held up |
 
 A quote that is paused is in nobody's book, so nothing is compared with it. If it returns over a newer listing, the book is crossed as it is by any later listing. Its owner is no worse off than without the pause, in which a taker would have had the same price. The wallet's own newer listings are compared with it, also while it is paused, unless it must be resumed, and then the resumption is checked.
+
+## The waits
+
+If the last block has spent the stake of a quote that the price would cross, the comparison waits up to 3 s for that quote to return. It waits as long for peers to show the book, and a standing offer keeps asking the providers for 15 s.
+An offer of the wallet's own counts while providers refuse its cancellation. It does not count once they call it taken, but its buyer can still back out, so a bid above it is paused until the sale is mined.

@@ -101,3 +101,10 @@ The audit's traders met at one standing offer only by chance, so its run `races`
 
 - An order does not go on if it is [outbid after its reply](bugs/outbid-order-stops.md) or if [the node restarts](bugs/restart-ends-order.md).
 - A provider that falsely says that it is busy keeps a node from asking for taken rows until the next block. The book then shows too many rows, and orders don't go by it.
+
+## Smaller rules
+
+- Until the loser has signed again, the wallet's other market orders wait, and everything else spends the lost swap's coins last. If one of those is spent, the order stops, since its next swap could no longer conflict with the lost one.
+- If a block has already ended the lost swap, its item stays `conflicted`, and the new swap gets another.
+- An order draws only among lots of the same size as the best, since another size could leave a rest that no lot fits. It drops that rule if the reach is wider than 0.1% and the best lot would leave a rest too.
+- An order that comes within 1.5 s of its preview goes by the preview's shortlists, and so signs at once.
