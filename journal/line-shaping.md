@@ -89,6 +89,21 @@ saturated machine: the ledger's median for a full block was 0.9 to 1.4 s at 40 n
 
 Before wallets looked up their coins in an index, the same scenario had the ledger ready after 6 to 18 s and the wallet after 21 to 64 s.
 
+## How each fault is made
+
+| Fault | How |
+|---|---|
+| A node that is not `reachable` | It is behind a `random-ports` router. A sent datagram opens a router's way back for 30 s |
+| `partition` | Datagrams are lost. TCP's bytes wait, as they would to be retransmitted, and new connections hang |
+| `kill`, `pause`, `sleep` | `SIGKILL` and `SIGSTOP`. Sleep first shuts every TCP socket, and stops the clock by which the node tells a sleep from a stall |
+| `power-loss` | Each file keeps a random prefix of its unsynced bytes, and the folder a random prefix of its unsynced changes |
+| `fail-rpc` | A proxy in the provider's process answers in the full node's place |
+| `fill-disk`, `clock`, `lie` | Through the node's `Hooks` |
+| A full line at a server, in the home world | Offered R over the last 2 s, a [front](lab-load.md#the-line-in-front-of-a-provider) that carries C loses each packet with chance 1 - C/R. With `--real-delay`, the front adds two round trips to a TCP dial |
+
+A client holds a long poll on each node's `/v1/balances`. Promise 2 judges a reply as of when it reached the client's socket, and a wait ends only when the client has read it.
+In the home world the client then asks for the wallet's balance until both figures are at that block, pausing for 2% of the time so far and at least 20 ms.
+
 ## Limits
 
 These make the lab faster than a real line:
