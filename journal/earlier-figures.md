@@ -1,7 +1,7 @@
 # Earlier figures
 
 This is the manual's performance page as it stood at commit `ee1cdeb`, without its plot. Most of its runs predate QUIC and run proofs, and each names its commit.
-[The last part](#on-the-way-to-050) is that page at `3896c661`. [Performance](../docs/performance.md) has the current figures.
+Later parts are that page [at `3896c661`](#on-the-way-to-050) and [in 0.5.0](#release-050). [Performance](../docs/performance.md) has the current figures.
 
 ## The home world
 
@@ -725,3 +725,142 @@ Nothing newer replaces these. All were measured, the first four on a 32-core AMD
 | [A balance call](#one-node-and-one-provider) while blocks arrive: `kestrel lab bench node` | `557e1e6` | The p99 was 0.38 ms (target 2 ms), and up to **4.5 ms** with no idle core |
 | [A wallet with 100,000 swaps](#a-large-wallet): `kestrel lab bench wallet` | `00e6ec7` | A balance or an order takes 35 to 52 ms. After a restart, wallet calls wait **0.9 to 1.2 s** (target 0.5 s) |
 | [50,000 real nodes](#50000-nodes) on 84 machines, with six providers lying | `8a00aae` | All 1,649,292 replies were right. The hosts were saturated: a mean block took **6.9 s**, a full one **33 s** and a reorganisation **49 s**, with up to **444 copies** |
+
+## Release 0.5.0
+
+These are the figures of 0.5.0, beside those of 0.4.0. Waits are p99, in seconds. A cell gives the range of three seeds unless its section says otherwise, and is bold if any run missed the target of that time. No run had a wrong balance.
+[The builds and the method](figures.md#the-figures-of-050) have their own page, as do [the runs on many machines](scale.md#the-home-world-on-a-bad-day).
+
+### Bad days in 0.5.0
+
+[The home world](../docs/lab/README.md#homes) has uneven lines that lose packets, routers in front of most laptops, and a wallet in every node. A nap is 10 blocks.
+
+These runs had 75 real nodes. Two of the 14 providers were stopped and two hung, and a minute later 30 of the nodes woke and bought. The floors are for a mobile line.
+
+| Measured | Target | Floor | 0.5.0 | 0.4.0 |
+|---|---|---|---|---|
+| After a nap | 3 | 1.85 | **2.5–3.03** | 46 |
+| From the wake until bought | | | 3.1–3.7 | 47–48 |
+| After a block | 1.2 | 0.37 | 0.53–0.62 | 39 |
+| After three blocks replace two | 2 | 0.5 | 0.97–1.0 | 32 |
+
+In the next two tables, providers have been bad for over a minute, and 0.4.0's figures are in brackets. Seven blocks replace six in the reorganisation, whose floor is 0.82 s. The buyers are awake.
+
+**Measured,** with 50 nodes. Each version's runs were side by side, in a sitting of its own:
+
+| One provider | After a nap | After a block | After a reorganisation | Until bought | Targets |
+|---|---|---|---|---|---|
+| Is healthy: `good` | **2.4–2.6** (3.7) | 0.61–0.74 (0.65–1.5) | **1.3–1.4** (1.5–1.7) | **0.95–0.97** (1.3–2.9) | 2.2, 0.8, 1.3, 0.6 |
+| Is stopped: `stopped` | 2.5–3.0 (46) | **0.48–2.0** (43–45) | 1.4–1.7 (8.0–10.1) | 0.93 (1.3–1.8) | 3, 1.2, 2, 1 |
+| Dissents from every block: `dissent` | 2.3–2.9 (40) | 0.64–0.78 (44) | 1.4–1.6 (never) | **0.94–1.1** (never) | 3, 1.2, 2, 1 |
+| Answers no wallet: `ignoring` | 3.2–3.6 | **0.77–1.8** | **1.8–2.2** | 0.97 | 5, 1.2, 2, 1 |
+| Is 6 s slow: `slow6` | **7.8–11.3** (16.7–17.5) | 6.8 (12.4–14.1) | 6.9 (14.1–14.5) | 0.93–0.96 (13.6–13.9) | 9, 7.5, 8, 1 |
+| Hangs for 20 s of every 40: `flap` | 14.5–18.2 (18.7–21) | 16.5–16.6 (17.0–17.2) | 16.2–16.7 (16.8–17.2) | 0.95–0.97 (16.1–18.8) | 20, 20, 20, 1 |
+| Six are bad, one of them 2 s slow: `mix` | 3.6–4.4 (46–47) | 2.2–2.3 (41–42) | 2.4–2.8 (5.7–8.2) | **1.04–1.1** (4.1–6.4) | 4.5, 3.5, 4, 1 |
+
+**Modelled,** with 1,000 nodes, from `scenarios/day-*.toml`:
+
+| One provider | After a nap | After a block | After a reorganisation | Until bought | Targets |
+|---|---|---|---|---|---|
+| Is healthy: `good` | **2.0–2.22** (2.3–2.4) | **0.76–0.83** (0.80–1.5) | **1.4** (1.4) | **0.60–0.78** (0.59–1.1) | 2.2, 0.8, 1.3, 0.6 |
+| Is stopped: `stopped` | 1.9–2.0 (45–46) | 0.80–0.85 (42–44) | 1.4 (7.1–8.1) | 0.44–0.58 (0.59–0.88) | 3, 1.2, 2, 1 |
+| Dissents from every block: `dissent` | 2.0–2.1 (40–42) | 0.80–0.81 (44) | 1.4–1.5 (never) | 0.44–0.78 (1.3–2.0) | 3, 1.2, 2, 1 |
+| Answers no wallet: `ignoring` | 3.0–4.1 | 0.84–1.0 | 1.4 | 0.44–0.58 | 5, 1.2, 2, 1 |
+| Is 6 s slow: `slow6` | **7.2–12.5** (14.1–14.5) | 6.8 (9.9–10.6) | 7.0 (9.3–9.5) | **0.55–1.3** (7.0–7.7) | 9, 7.5, 8, 1 |
+| Hangs for 20 s of every 40: `flap` | 13.9–15.6 (19.7–20) | 16.5 (16.5–16.6) | **20.4–24** (16.6–16.8) | 0.45–0.77 (12.0–16.3) | 20, 20, 20, 1 |
+| Six are bad, one of them 2 s slow: `mix` | 3.1–3.3 (48) | **2.3–4.6** (43) | 2.3 (7.8–8.5) | 0.46 (2.6–3.9) | 4.5, 3.5, 4, 1 |
+
+- Mobile lines bound a good day. Relays get a reorganisation's blocks only after 0.6 to 0.8 s, and [lost packets make some data come twice](bad-days.md#open).
+- 0.5.0's measured buyers take a preview first and order with its key, as the command and the page do. The wait includes both calls. 0.4.0's lab used a [bare key](../docs/reference/idempotency.md).
+- In `flap`, a wait should end with the pause. The modelled reorganisation outlasts it, and **is slower than in 0.4.0**. That has not been traced, nor have the other misses on a bad day. A block's wait also counts nodes that are still waking.
+- An awake node should have its KST within 1.2 s of a block. It does in the model, but real nodes took **up to 2.2 s** in `slow6`, `flap` and `mix`.
+  `/v1/wallet/balance` waits up to 1.5 s for the base coin before it answers. `/v1/balances` does not wait.
+- A provider should send at most 20 copies of a block. In the modelled `mix` one sent **26–35** (25–28), probably because waking nodes find free places in so small a fleet.
+
+### Blocks and reorganisations in 0.5.0
+
+These were measured with `--nodes 100 --size small --proofs off`. The last four are in the *standard world*, where every line is 100/20 Mbit/s and 80 ms with no loss, and there are no wallets.
+There, no scenario should be over 10% slower than in 0.4.0.
+
+| Measured | Target | Floor | 0.5.0 | 0.4.0 |
+|---|---|---|---|---|
+| `home-block`: a mean block | 1.2 | 0.37 | 0.67–0.73 | 0.66–0.73 |
+| `home-block`: a full block | 2 | 0.80 | 1.1–1.2 | 1.2–1.3 |
+| `home-reorg`: 7 blocks replace 6, and 6 providers lie | 2 | 0.82 | 1.6–1.9 | 3.2–3.5 |
+| `mean-block` | 1.5 | | 0.38–0.44 | 0.42–1.1 |
+| `full-block` | 3 | | 1.0–1.1 | 1.1 |
+| `reorg-storm` | 3 | | 0.94–1.1 | 1.1–1.2 |
+| `wake`: 514 blocks | 8 | 3.7 | 4.3 | 4.5–5.0 |
+
+The *baseline* is Kestrel's first design, in which providers send every block to every node. It cannot play the home world. These runs had 1,000 real nodes, and a slightly earlier build of 0.5.0.
+
+| Measured | Target | Floor | 0.5.0 | Its copies of a block | Baseline | Its copies |
+|---|---|---|---|---|---|---|
+| `full-block` | 3 | 1.6 | 2.5–2.9 | 9–11 | 24–37 | 316–603 |
+| `reorg-storm` | 3 | 1.4 | 2.2–2.7 | 15 | 48–49 | 403–685 |
+
+The host peaked at 93 to 99% CPU under 0.5.0, so those waits partly measure the host. Under the baseline it peaked at 25 to 34%.
+
+### Catching up in 0.5.0
+
+These were modelled in the home world with `--size full` and 200 to 500 nodes. Nodes take [run proofs](../docs/spec/run-proofs.md), as they do by default. The floors are for 16 KB a block, and 0.4.0's figures are in brackets.
+
+| Modelled | Cable | DSL | Mobile | Targets | Floors | KB a block |
+|---|---|---|---|---|---|---|
+| `home-wake`: a night of 514 blocks | **2.3–2.8** (2.5–2.8) | **3.9–4.0** (5.7–5.8) | **9.9–11.0** (15.6–17.0) | 1.8, 3.6, 10 | 0.8, 2.4, 7.5 | **22** (34–35) |
+| The same with `traffic = "wallets"` | 2.7–4.1 | 5.6–6.1 | 15.9–17.5 | | | **35** |
+| `home-trade`: a night, until bought | **2.4–2.9** (2.9–3.0) | 4.1 (6.0–6.1) | **11.5–11.8** (16.5–17.2) | 2.3, 4.2, 11 | 0.8, 2.4, 7.5 | |
+| `home-weekend`: 3,600 blocks | **10.3–11.7** (17.6–19.3) | 17.3–18.0 (29–30) | 52–53 (88–89) | 7, 19, 58 | 4.8, 15, 47 | 17.0 (29) |
+| `home-release-storm`: a cold network | **13.3–15.0** (31–33) | **14.8–16.3** (28–31) | 25–27 (47) | 12, 15, 30 | 1.8, 5.9, 18 | **18.2** (29) |
+| `full-night`: 514 full blocks | **30–35** (33–43) | **34** (37–39) | **97–98** (107–109) | 10, 26, 75 | 7.5, 25, 75 | 234–235 (261–267) |
+
+- The target for a mean block is 18 KB. A night misses that because [the blocks at its two ends](interim-runs.md) come without proofs, at 90 KB each.
+- On wallets' traffic the target is 22 KB. About 17 KB of such a block are [fresh keys](names.md#young-and-old-ledgers), which cannot be compressed.
+- The slowest nodes on cable block UDP, and loss holds each TCP connection to about 1.8 Mbit/s.
+- [Relays' uplinks](home-storm.md) bound the storm, since newcomers have nothing to give yet. These runs have only its first arrivals, and a longer storm is slower.
+- A full night's target is its proven runs' bytes, and leaves room for nothing else.
+
+Real nodes are slower than modelled ones. With real proofs and a slightly earlier build, 20 of 200 nodes returned from a night in **3.3–5.6**, **4.5–5.0** and **12.6–13.0**, at **24 KB** a block.
+Those three runs had one seed, and the host was short of CPU in two.
+
+### Swaps in 0.5.0
+
+These were modelled with 2,500 nodes. The price is the mean's excess over that of one queue that serves the best rows in turn. 0.4.0's figures are in brackets, and its waits leave out the orders that lost.
+
+| Modelled | Orders that bought | Until bought | Price, % | Targets |
+|---|---|---|---|---|
+| `trading-hour`: 63 orders a second | 100% (74–77%) | 0.57–0.58 (0.81–0.82) | 0.02 | 99.5%, 2, 0.5 |
+| `price-crash`: 200 a second | 100% (53–54%) | 0.64–0.76 (2.2–2.6) | 0.06 | 99%, 4, 0.5 |
+| `price-crash-hard`: 1,250 a second | 100% (28%) | 0.78 (4.4–4.9) | 0.06–0.08 | 99%, 15, 0.5 |
+
+The block of `trading-hour` took **0.80–0.82** (0.64–0.68), which is over 10% slower. It holds a third more swaps, now that no order loses. With as many swaps as in 0.4.0, it took 0.70.
+
+### Crowds and failures in 0.5.0
+
+| Modelled | Nodes | Target | 0.5.0 | 0.4.0 |
+|---|---|---|---|---|
+| `late-provider-collapse`: a block while one provider is a block late | 10,000 | 1.5 | 1.2–1.3 | 6.5 |
+| `home-burst`: a nap, in the first 1.5 s of 1,100 arrivals a second, with four providers down | 3,000 | 4 | **6.2–6.6** | 45 |
+| The same run: a block, 4 s later | 3,000 | 2.2 | **2.9–3.2** | 42 |
+| `home-vanish`: a full block just after a quarter of the nodes and 6 providers vanish | 200 | 3 | **38** | 40 |
+| `providers-gone`: the first block after 11 providers vanish | 200 | 12 | 10.4 | 10.3–10.4 |
+| The same run: the next block | 200 | 1.5 | **10.2** | 10.2 |
+| `outage`: a block just after all providers return | 200 | 5 | 2.5–3.2 | 2.8–3.6 |
+
+- In so small a burst, more nodes arrive than are awake to serve them. Only two of its runs finished in the time allowed.
+- A base-coin total [waits 45 s from a silent provider's last statement](../docs/spec/search.md#slow-providers), since that provider may be the only honest one. That bounds `home-vanish`, and the start of any provider's outage.
+- While most providers are silent, each block waits out the 10 s of a [cross-check](../docs/spec/cross-check.md).
+
+### A node's costs in 0.5.0
+
+These are milliseconds of CPU time, as means over 40 real nodes in the home world. Both versions ran at the same time, and the figures include the lab's shaping of lines.
+
+| Measured | Floor, estimated | 0.5.0 | 0.4.0 | Ratio | Target |
+|---|---|---|---|---|---|
+| An idle minute | 5 | 27–29 | 41 | **0.65–0.70** | 0.35 |
+| A mean block | 3 | 20–22 | 23 | **0.90–0.92** | 0.5 |
+| A full block | 10 | 61–63 | 61–64 | **0.94–1.01** | 0.5 |
+| A reorganisation | 15 | 70–75 | 72–82 | **0.91–0.97** | 0.5 |
+| A start, 32 blocks behind | | 340–364 | 435–441 | **0.77–0.83** | 0.5 |
+
+[A node's packets and wake-ups](wake-ups.md#a-second-pass) bound these, and both follow from its number of peers. Its private memory was 9.0–9.1 MB (8.5–8.6 in 0.4.0), against a target of 12.
