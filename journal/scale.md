@@ -303,3 +303,15 @@ We first took the ports for the whole cause, but the jam outlasted the wider ran
 
 With the book on dialable relays alone, and with [turns at the providers](../docs/spec/connections.md#turns), 660 nodes on six local cores woke in 1.0 s at the median and 7.7 s at the p99. Those cores were 75% busy, and have no tunnels to run.
 So the next question is whether the borrowed machines carry that wake. It needs only the wake, and six crowded machines.
+
+### The wake alone, and the whole scenario again
+
+Both runs had 5,400 nodes that each stood for 37, at 112 to a core, and two machines of eight cores for all the servers.
+
+| | The wake alone, on `9ec154a8` |
+|---|---|
+| Promises | All held |
+| The wake, p50, p99 and worst | 6.6, 44 and 51 s. Void: the hosts were over 90% busy for a minute |
+| An honest provider's line in the wake, as means over 10 s | Up to 26 Mbit/s in and 121 out |
+
+A wake costs about 600 ms of CPU on these machines, against 380 ms on loopback. The network threads take 61% of a host, the tunnel 9% and the machine's own upkeep 7%. No function of ours has 1%.
