@@ -308,10 +308,94 @@ So the next question is whether the borrowed machines carry that wake. It needs 
 
 Both runs had 5,400 nodes that each stood for 37, at 112 to a core, and two machines of eight cores for all the servers.
 
-| | The wake alone, on `9ec154a8` |
-|---|---|
-| Promises | All held |
-| The wake, p50, p99 and worst | 6.6, 44 and 51 s. Void: the hosts were over 90% busy for a minute |
-| An honest provider's line in the wake, as means over 10 s | Up to 26 Mbit/s in and 121 out |
+| | The wake alone, on `9ec154a8` | All of `home-fleet`, on `b7c3ee52` |
+|---|---|---|
+| Promises | All held | All held, over 469,581 balances. All 54 buyers bought |
+| The wake, p50, p99 and worst | 6.6, 44 and 51 s | 15, 57 and 71 s |
+| A start; a mean block, p50 and p99 | | 1.2 and 5.9 s; 5.0 and 6.1 s |
+| The full block; the reorganisation | | 15 and 18 s; 14 and 18 s |
+| The most that an honest provider's line was offered in the wake, in and out | 26 and 121 Mbit/s, over 10 s | 30 and 99 Mbit/s, over 20 s |
+
+All these waits are void, and the hosts were over 90% busy throughout the wake. We ran 5,400 nodes and not 10,000, to keep the budget for the full fleet.
 
 A wake costs about 600 ms of CPU on these machines, against 380 ms on loopback. The network threads take 61% of a host, the tunnel 9% and the machine's own upkeep 7%. No function of ours has 1%.
+
+### Two hundred thousand nodes again
+
+We went on, and took the wake for the main risk. **That was wrong: the fleet jammed at the full block.**
+
+`home-fleet` ran once, with seed 1 and the product of `d2da571e`, on 256 machines with 1,972 cores. 232 machines of eight cores had 108 nodes to a core, and the sample's six had 11. Each live provider had six cores and its own full node.
+Packets had up to 1,500 bytes. The machines came in three steps of 76 to 100, and each step took under 100 s. Six records were taken while their runners were still ending, so the merge had `--power-loss`.
+
+**No answer was wrong, in 18,742,989 balances. Nodes were unsynced for over 120 s 191,601 times, which breaks promise 2.** No other promise broke. Of 2,000 buyers, 262 bought.
+Unlike the first full fleet, this one had nearly recovered at the end.
+
+| Second | 300 | 500 | 515 | 525 | 560 | 600 | 685 | 840 | 940 | 1,000 | 1,060 | 1,138 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Crowded nodes that were synced, % | 99 | 99.7 | 99 | 11 | 14 | 0.5 | 26 | 17 | 46 | 73 | 89 | 97 |
+| The sample's | 100 | 100 | 100 | 100 | 100 | 84 | 100 | 90 | 100 | 100 | 100 | 100 |
+
+The full block came at second 509, the reorganisation at 572, the purchases from 600, the sleep at 690 and the wake from 770. Nearly all of the 6,385 nodes that were unsynced at the end were on ten machines.
+We looked at eight of those, and other tenants had 25 to 54% of their cores. One machine's tunnel failed its peers from before second 270, and the first violations are its nodes'. We left it in.
+
+**Every wait is void,** the sample's too. Waits that the sleep cut short are left out, which flatters the rows that have many.
+
+| Wait | All nodes, p50 and p99 | Cut short | The sample of 259 nodes |
+|---|---|---|---|
+| A start from the release, 531 a second | 1.7 and 9.5 s | 405 | 2.0 and 16 s |
+| The liar's block | 7.1 and 16 s | 554 | 2.7 and 3.4 s |
+| The full block | 67 and 197 s | 43,454 | 5.7 and 8.4 s |
+| The reorganisation | 113 and 138 s | 106,871 | 40 and 42 s |
+| The wake | 158 s and never | 2,544 | 7.4 and 45 s |
+| The quiet blocks | 24 s and never | 20,413 | 6.0 and 25 s |
+
+**Until the full block, a provider's load was flat.** While the fleet grew from 20,000 to 190,000, the mean honest line was offered 3 to 5 Mbit/s in and 3 to 7 out, and under 2 afterwards.
+The scaled run had given 3 to 4 and 3 to 8, so scaling predicts that part well. The provider that hides transactions sent about 40 Mbit/s meanwhile, which we have not traced.
+
+#### What set it off
+
+| A crowded machine in the ten seconds after the full block | Among 9 machines | Among 256 |
+|---|---|---|
+| Packets a second, in and out | 60,000 and 59,000 | 28,000 and 36,000 |
+| Mbit/s in | 402 | 140 |
+| Its one tunnel thread, as a share of a core | 69% | 83% |
+| The tunnel's CPU for each packet | 5.8 µs | 11.7 µs |
+| Its cores that were busy, and stolen | 96 and 6% | 94 and 13% |
+
+With 255 peers, a tunnel carried a third of the bytes. We guess that it batches less. Over all machines, **23% of the packets that were sent in those ten seconds had not arrived**, and 17% in the next twenty. The kernels counted under 2% as dropped, so the lab's
+`host_loss` can't see this. The small runs had the same nodes to a core but not the same peers to a tunnel, and that was our mistake. Two dozen nodes on each of 256 small machines would have shown the tunnel's cost for each packet.
+
+Heartbeats share those links with the block. Between seconds 515 and 525, nine nodes in ten stopped being synced, and the providers' inflow rose from 2 to 120 Mbit/s. The providers kept their members and signed on time throughout.
+
+#### What kept it going
+
+This part is the product's.
+
+| For the whole fleet, in each second | Before the block | Seconds 520 to 540 | 620 to 680 |
+|---|---|---|---|
+| Probes | 10,000 | 336,000 | 91,000 |
+| Questions of rounds and polls | 500 | 164,000 | 288,000 |
+| Dials to providers | 10,000 | 157,000 | 170,000 |
+| Callers that one honest provider served | 25 | 524 | 28 |
+| Questions that it answered, and shed | 135 and none | 5,800 and 19,000 | 11,800 and 14,000 |
+
+- **A node that hears no provider through its relays asks all 14, by datagram and by dial.** Turns spread the calls for blocks, but not these. When relays are late everywhere, 200,000 nodes do that within seconds of each other.
+- **A provider then serves almost nobody by dial.** Each was dialled about 12,000 times a second, and served 15 to 50 callers. Its network thread was a fifth busy, and the mean line was offered about 67 Mbit/s.
+  Its kernel ignores callers while it is swamped, and its own tunnel was full too, at 67,000 packets a second. We can't tell those two apart.
+- **The calls keep the hosts and tunnels full.** They stayed over 90% busy until the sleep, three minutes later. At second 915, 39 of 96 nodes on one machine said `no_provider`, with 1.4 relays each, and 29 of those had yet to learn their reach.
+- Purchases failed because no provider said whether the coins were unspent, or because the node never answered.
+
+Nodes with cores and links to spare were slowed, but stayed synced nearly throughout. So laptops would not jam this way at a full block. But any event that delays the swarm's heartbeats everywhere would make the same calls.
+
+A starved runner also dates calls too early, by up to 20 s here, since it reads the clock before it reads the machine's load. The providers' own figures are on time.
+
+#### What the next large run must change
+
+1. In the product, bound the fleet's probes, rounds and dials when every provider seems silent at once, and let a swamped provider still serve callers. Until then, another run would measure the same jam.
+2. Rehearse with the large run's links, and not only with its crowding.
+3. Send fewer packets through each tunnel. The borrowed machines have at most eight cores, and over 256 of them delay packets. So about 100,000 nodes that each stand for two, on 256 machines of four cores, would halve a tunnel's load for half the cost.
+   Larger packets would not help QUIC. We have tried neither.
+
+### Does a slow link alone set it off?
+
+If the tunnels were the trigger, then 5,400 nodes should jam at a full block once their machines' links are capped at 140 Mbit/s, or lose a fifth of their packets besides. That would show the product's part for a hundredth of the cost.
