@@ -327,7 +327,9 @@ We went on, and took the wake for the main risk. **That was wrong: the fleet jam
 `home-fleet` ran once, with seed 1 and the product of `d2da571e`, on 256 machines with 1,972 cores. 232 machines of eight cores had 108 nodes to a core, and the sample's six had 11. Each live provider had six cores and its own full node.
 Packets had up to 1,500 bytes. The machines came in three steps of 76 to 100, and each step took under 100 s. Six records were taken while their runners were still ending, so the merge had `--power-loss`.
 
-**No answer was wrong, in 18,742,989 balances. Nodes were unsynced for over 120 s 191,601 times, which breaks promise 2.** No other promise broke. Of 2,000 buyers, 262 bought.
+**No answer was wrong for its block, in 18,742,989 balances. But promise 2 broke in two ways.** Nodes were [unsynced for over 120 s](bugs/late-heartbeats-jam-the-fleet.md) 191,553 times, and
+48 [said that they were synced at a stale block](bugs/jammed-node-stays-synced-too-long.md). The report names only the first five violations, so we first took all for the former kind. No other promise broke, and no node of the sample broke any.
+Of 2,000 buyers, 262 bought.
 Unlike the first full fleet, this one had nearly recovered at the end.
 
 | Second | 300 | 500 | 515 | 525 | 560 | 600 | 685 | 840 | 940 | 1,000 | 1,060 | 1,138 |
@@ -336,7 +338,8 @@ Unlike the first full fleet, this one had nearly recovered at the end.
 | The sample's | 100 | 100 | 100 | 100 | 100 | 84 | 100 | 90 | 100 | 100 | 100 | 100 |
 
 The full block came at second 509, the reorganisation at 572, the purchases from 600, the sleep at 690 and the wake from 770. Nearly all of the 6,385 nodes that were unsynced at the end were on ten machines.
-We looked at eight of those, and other tenants had 25 to 54% of their cores. One machine's tunnel failed its peers from before second 270, and the first violations are its nodes'. We left it in.
+We looked at eight of those, and other tenants had 25 to 54% of their cores. One machine lost touch with most of its peers during the starts, and all 1,028 violations before the full block are its nodes'. We left it in.
+Starved runners played steps late: one node that we traced went to sleep about a minute after its time.
 
 **Every wait is void,** the sample's too. Waits that the sleep cut short are left out, which flatters the rows that have many.
 
@@ -363,39 +366,80 @@ The scaled run had given 3 to 4 and 3 to 8, so scaling predicts that part well. 
 | Its cores that were busy, and stolen | 96 and 6% | 94 and 13% |
 
 With 255 peers, a tunnel carried a third of the bytes. We guess that it batches less. Over all machines, **23% of the packets that were sent in those ten seconds had not arrived**, and 17% in the next twenty. The kernels counted under 2% as dropped, so the lab's
-`host_loss` can't see this. The small runs had the same nodes to a core but not the same peers to a tunnel, and that was our mistake. Two dozen nodes on each of 256 small machines would have shown the tunnel's cost for each packet.
+`host_loss` can't see this. The small runs had the same nodes to a core but not the same peers to a tunnel, and that was our mistake.
 
-Heartbeats share those links with the block. Between seconds 515 and 525, nine nodes in ten stopped being synced, and the providers' inflow rose from 2 to 120 Mbit/s. The providers kept their members and signed on time throughout.
+Heartbeats share those links with the block. Between seconds 515 and 525, nine nodes in ten stopped being synced, and the providers' inflow rose from 2 to 120 Mbit/s. The providers kept their members and signed on time meanwhile.
 
 #### What kept it going
 
-This part is the product's.
+The calls are the product's, and the full tunnels are the machines'.
 
 | For the whole fleet, in each second | Before the block | Seconds 520 to 540 | 620 to 680 |
 |---|---|---|---|
 | Probes | 10,000 | 336,000 | 91,000 |
-| Questions of rounds and polls | 500 | 164,000 | 288,000 |
-| Dials to providers | 10,000 | 157,000 | 170,000 |
-| Callers that one honest provider served | 25 | 524 | 28 |
+| Questions of rounds and polls | 270 | 164,000 | 288,000 |
+| Dials to providers | 10,000 | 157,000 | 169,000 |
+| Callers that one honest provider served | 25 | 524 | 29 |
 | Questions that it answered, and shed | 135 and none | 5,800 and 19,000 | 11,800 and 14,000 |
 
 - **A node that hears no provider through its relays asks all 14, by datagram and by dial.** Turns spread the calls for blocks, but not these. When relays are late everywhere, 200,000 nodes do that within seconds of each other.
-- **A provider then serves almost nobody by dial.** Each was dialled about 12,000 times a second, and served 15 to 50 callers. Its network thread was a fifth busy, and the mean line was offered about 67 Mbit/s.
+- **A provider then serves almost nobody by dial.** Each was dialled about 12,000 times a second, and served 15 to 50 callers. The mean line was offered about 67 Mbit/s, and the two network threads that we looked at later were a fifth busy.
   Its kernel ignores callers while it is swamped, and its own tunnel was full too, at 67,000 packets a second. We can't tell those two apart.
-- **The calls keep the hosts and tunnels full.** They stayed over 90% busy until the sleep, three minutes later. At second 915, 39 of 96 nodes on one machine said `no_provider`, with 1.4 relays each, and 29 of those had yet to learn their reach.
+- **The calls keep the hosts and tunnels full.** They stayed about 90% busy until the sleep, three minutes later. At second 915, 39 of 96 nodes on one machine said `no_provider`, with 1.4 relays each, and 29 of those had yet to learn their reach.
 - Purchases failed because no provider said whether the coins were unspent, or because the node never answered.
 
-Nodes with cores and links to spare were slowed, but stayed synced nearly throughout. So laptops would not jam this way at a full block. But any event that delays the swarm's heartbeats everywhere would make the same calls.
+Nodes with cores and links to spare were slowed, but stayed synced nearly throughout. So we expect no such jam of laptops at a full block, but have not shown that. Any event that delays the swarm's heartbeats everywhere would make the same calls.
 
 A starved runner also dates calls too early, by up to 20 s here, since it reads the clock before it reads the machine's load. The providers' own figures are on time.
 
 #### What the next large run must change
 
 1. In the product, bound the fleet's probes, rounds and dials when every provider seems silent at once, and let a swamped provider still serve callers. Until then, another run would measure the same jam.
-2. Rehearse with the large run's links, and not only with its crowding.
-3. Send fewer packets through each tunnel. The borrowed machines have at most eight cores, and over 256 of them delay packets. So about 100,000 nodes that each stand for two, on 256 machines of four cores, would halve a tunnel's load for half the cost.
+2. Rehearse with the large run's links, the providers' too, and not only with its crowding.
+3. Send fewer packets through each tunnel. The borrowed machines have at most eight cores, and over 256 of them delay packets. So about 100,000 nodes that each stand for two, on 256 machines of four cores, would halve a crowded machine's packets for half the cost.
    Larger packets would not help QUIC. We have tried neither.
 
 ### Does a slow link alone set it off?
 
 If the tunnels were the trigger, then 5,400 nodes should jam at a full block once their machines' links are capped at 140 Mbit/s, or lose a fifth of their packets besides. That would show the product's part for a hundredth of the cost.
+
+We played two full blocks on the same build, with 5,400 nodes that each stood for 37. The six crowded machines were capped for both, and lost 20% of what they sent for 30 s from the second.
+
+| Scaled to the full fleet, over the worst 20 s | No cap, on `b7c3ee52` | Capped | Capped, with loss | 200,000 real nodes |
+|---|---|---|---|---|
+| The full block, p50 and p99 | 15 and 18 s | 27 and 49 s | 19 and 40 s | 67 and 197 s |
+| Probes a second | 11,000 | 186,000 | 65,000 | 336,000 |
+| Dials to unheard providers, a second | 11,000 | 20,000 | 14,000 | 99,000 |
+| Questions of rounds, a second | Under 20 | 2,100 | 1,000 | 161,000 |
+| Questions that a provider shed, a second | None | 4,300 | 56 | 19,000 |
+
+**The cap sets off the probes, but not the jam.** Every promise held, and the calls were over within a minute. Most probes were answered, so few became dials and rounds. We did not expect the lossy block to be the milder one, and have not traced why.
+The providers' machines were not capped, where the large run's had full tunnels. So our best guess is that the jam needs both late heartbeats and lost answers. The next try should cap both.
+
+### Traders, power cuts and a partition
+
+`home-fleet-outage` ran once on `d2da571e`, with 2,400 nodes at 60 to a core. The 240 traders had 15 to a core, and the servers had one core for every two.
+120 traders and 240 other nodes were cut off from second 86 to 146. As many, with a provider and a monitor, lost power at seconds 90 and 208. Those times are 13 s later than in the earlier runs, since we set the faults late.
+
+| | |
+|---|---|
+| Balances checked, and wrong | 196,614, none |
+| Confirmed swaps. No acknowledged order was lost, and all 240 books added up | 2,538 |
+| Stale blocks shown as current | None |
+| **Unsynced for over 120 s, which breaks promise 2** | **139 times**, none of them a trader |
+| Most copies of a block from one provider | 112 |
+
+The median machine and the busiest server were fully busy from about second 30 to 330, so every wait is void. A block comes every 15 s here. We did not run it again with more cores.
+
+### What the machines cost
+
+| Run | Cores | Thousand core-seconds |
+|---|---|---|
+| 10,000 nodes | 127 | 176 |
+| The wake alone | 66 | 31 |
+| 5,400 nodes | 68 | 89 |
+| 200,000 nodes, of which 435 went on getting the machines and 76 on fetching the records | 1,972 | 3,133 |
+| Traders | 63 | 40 |
+| Capped links | 68 | 45 |
+
+Merging the full fleet's 150 MB of records took 100 s.

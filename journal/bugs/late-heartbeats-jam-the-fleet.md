@@ -1,0 +1,15 @@
+# late-heartbeats-jam-the-fleet: when every relay's heartbeats are late, the fleet's calls keep it unsynced
+
+- **State:** open
+- **Test:** none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines. With 5,400 nodes, `scale = 37` and six machines' links capped at 140 Mbit/s, a full block sets off the probes but not the jam
+- **Found by:** [200,000 real nodes](../scale.md#two-hundred-thousand-nodes-again) on saturated machines
+
+A full block filled the machines' links. Within 16 s nine nodes in ten were unsynced, and 135,041 nodes were at some time unsynced for over 120 s, which breaks promise 2. Of 2,000 purchases, 262 bought. No balance was wrong.
+The fleet was 97% synced ten minutes later, after a reorganisation and a wake of all. Nodes with cores and links to spare broke no promise.
+
+**Cause, as far as it is known.** A node whose relays bring no heartbeats probes all 14 providers, then dials them and begins rounds. Nothing spreads these calls over the fleet.
+They reached 336,000 probes and 157,000 dials a second, and kept the links full that had delayed the heartbeats. A provider that was dialled 12,000 times a second served 15 to 50 callers.
+
+**What is only guessed.** The providers' machines had full tunnels too, so their own doors may not be what turned callers away. [A smaller run](../scale.md#does-a-slow-link-alone-set-it-off) whose providers had room recovered within a minute.
+
+[An earlier jam](full-fleet-does-not-recover.md) came at the same step of the scenario, and did not end. Its fix bounds each node's dials, and 200,000 such budgets are still more than a provider can serve.
