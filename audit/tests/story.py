@@ -79,6 +79,7 @@ class Story:
         self._be_refused()
         self._pay_a_list()
         self._sign_outside()
+        self._look_back()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -145,8 +146,15 @@ class Story:
         chain.mine(INVALID + 2, valid=False)
         chain.mine(UNSHARED, parent=TIP - 1)
         offer = {"text": "kstoffer1", "open": True, "outpoint": f"{listed}:0"}
+        received = [
+            {"outpoint": f"{paid}:0", "address": address(OURS[0]), "tokens": "1000", "coin": "330"},
+            {"outpoint": f"{paid}:2", "address": address(OURS[1]), "tokens": "0", "coin": "100000"},
+        ]
+        receipt = {"txid": paid, "received": received, **self._mined(2)}
+        outbid = transaction([(paid, 1)], [(DEALER, 100)])
+        self.lines.append(record.Mempool(4, [], [outbid.hex()]))
         rows: list[tuple[str, str, int, int, int, Json]] = [
-            ("receive", "final", 1000, 100_330, 0, {"txid": paid, **self._mined(2)}),
+            ("receive", "final", 1000, 100_330, 0, receipt),
             (
                 "send",
                 "final",
@@ -159,7 +167,7 @@ class Story:
             ("buy", "final", 50, -2000, 170, {"txid": bought, "part_of": 9, **self._mined(5)}),
             ("sell", "final", -20, 1000, 0, {"txid": sold, **self._mined(6)}),
             ("buy", "cancelled", 10, -100, 0, {}),
-            ("buy", "conflicted", 10, -100, 0, {"txid": "22" * 32}),
+            ("buy", "conflicted", 10, -100, 0, {"txid": shown(sha256d(outbid))}),
         ]
         blank = dict.fromkeys(["block", "depth", "txid", "to", "offer", "rejected"])
         return [
@@ -329,6 +337,7 @@ class Story:
         self.item("copy's last history", 6)["offer"] = offer
         self.call("lone limit", 190, "/v1/market/sell", reply, 200, body, "lone").host = "maker"
         order = {"side": "buy", "tokens": "50", "limit": "2000", "unplaced": "0", "parts": [4]}
+        order["confirmed"] = "50"
         item = {"id": 9, "kind": "order", "state": "final", "paused": None, "order": order}
         event = {"number": 8, "type": "activity", "id": 9, "state": "final", "block": None}
         self.lines.append(Event("node", 2, 24, event))
@@ -381,6 +390,21 @@ class Story:
         self.call("watch", 39, "/v1/wallet/watch", {}, body={})
         for name in ("signed", "signed again"):
             self.call(name, 41, "/v1/wallet/signed", item, body=unsigned)
+
+    def _look_back(self) -> None:
+        """A copy has searched only to before the sale, and has just a claim for the payment."""
+        self.lines.append(record.Wallet(240, "behind", WORDS, "words"))
+        self.change(240, "behind", "start", "up")
+        receipt, sent, offer, bought, sold = self.items[:5]
+        items = [receipt, sent | {"tokens": None, "claimed_tokens": "-40"}, offer, bought]
+        items = [item | {"state": "confirmed"} if item["block"] else item for item in items]
+        items = [i | {"depth": 5 - i["block"]["height"]} if i["block"] else i for i in items]
+        items.append(sold | {"state": "pending", "block": None, "depth": None, "certified": False})
+        history = {"block": self.ids[5], "event": 5, "items": items, "next": None}
+        history |= {"incomplete_from": None, "unknown": "an amount can't be proved"}
+        self.call("early history", 241, "/v1/wallet/history", history).host = "behind"
+        balance = self.calls["wallet"]
+        self.call("caught up", 501, balance.path, balance.reply).host = "behind"
 
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))

@@ -2,7 +2,7 @@
 
 import io
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import redirect_stdout
 
 from kestrel_audit.bitcoin import sha256d, shown
@@ -21,6 +21,7 @@ from kestrel_audit.judge.rules.freshness import (
     no_block_is_shown_for_long,
 )
 from kestrel_audit.judge.rules.history import failed_items_moved_nothing, final_transfers_are_listed
+from kestrel_audit.judge.rules.market import fills_add_up
 from kestrel_audit.judge.rules.orders import keys_give_the_same_items, restores_sign_nothing_early
 from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
 from kestrel_audit.judge.rules.service import rosters_only_rise
@@ -349,7 +350,73 @@ def leave_unplaced(story: Story) -> None:
 
 OTHER_PSBTS = psbts(transaction([("55" * 32, 0)], [(BANK, 1000)]))
 
+
+def deposit(place: int, **fields: object) -> Forgery:
+    return lambda story: story.item("last history", 1)["received"][place].update(fields)
+
+
+def early_item(number: int, **fields: object) -> Forgery:
+    return lambda story: story.item("early history", number).update(fields)
+
+
+def list_a_deposit_twice(story: Story) -> None:
+    item(2, received=story.items[0]["received"][:1])(story)
+
+
+def strand_the_lot(story: Story) -> None:
+    listed = story.items[2]["offer"]["outpoint"].partition(":")[0]
+    story.chain.mine(14, transaction([(listed, 0)], [(BANK, 300)]))
+    story.lines.append(story.chain.blocks[-1])
+
+
+def give_a_coin_total_of_another_fork(story: Story) -> None:
+    reply("wallet", "coin", block=story.ids[UNSHARED])(story)
+
+
+def claim_a_fill(claim: str) -> Forgery:
+    def forge(story: Story) -> None:
+        reply("buy elsewhere", "fills", 0, "item", tokens=None, claimed_tokens=claim)(story)
+        reply("buy elsewhere", tokens=claim)(story)
+
+    return forge
+
+
+def refuse_a_key_for_pruning(
+    pruned: Sequence[str] = PROVIDERS, until: float = 120, below: int = 20, cause: str = "pruned"
+) -> Forgery:
+    """The wallet has had a total at block 12."""
+
+    def forge(story: Story) -> None:
+        refuse_a_declared_wallets_key(upgraded_at=5)(story)
+        vars(story.calls["sell"]).update(sent=110, got=110.1)
+        reply("sell", message=cause)(story)
+        for host in pruned:
+            story.change(15, host, "prune", detail=(str(below),))
+            story.change(until, host, "unprune")
+
+    return forge
+
+
 FORGERIES: dict[str, list[Forgery]] = {
+    "conflicted_items_have_a_rival": [early_item(5, state="conflicted")],
+    "items_under_way_are_undecided": [item(2, state="pending"), item(7, state="reorged")],
+    "ended_orders_are_not_sent_again": [
+        item(6, state="negotiating"),
+        item(7, state="pending"),
+        item(7, state="reorged"),
+    ],
+    "deposits_are_true": [
+        deposit(0, tokens="1001"),
+        deposit(1, coin="1"),
+        deposit(1, address=address(OURS[0])),
+        deposit(1, outpoint=f"{'33' * 32}:2"),
+        item(1, received=[]),
+    ],
+    "deposits_are_listed_once": [list_a_deposit_twice],
+    "totals_are_of_one_fork": [give_a_coin_total_of_another_fork],
+    "own_claims_are_true": [early_item(2, claimed_tokens="-41"), early_item(2, tokens="-40")],
+    "wallets_strand_no_tokens": [strand_the_lot],
+    "limit_orders_sum_their_parts": [order_figures(confirmed="49"), item(7, part_of=9)],
     "limit_orders_keep_to_their_fees": [item(4, fee="171"), item(3, part_of=9)],
     "limit_orders_survive": [lose(9), order_figures(limit="2001"), order_figures(parts=[])],
     "limit_orders_go_on_or_say_why": [leave_unplaced],
@@ -598,6 +665,10 @@ FORGERIES: dict[str, list[Forgery]] = {
     "payments_are_made_once": [pay_twice, pay_after_a_refusal, pay_from_a_full_disk_elsewhere],
     "keys_hold_across_copies": [pay_again_elsewhere, buy_more_elsewhere, mine_a_bump_elsewhere_too],
     "key_refusals_are_true": [
+        refuse_a_key_for_pruning(pruned=PROVIDERS[1:]),
+        refuse_a_key_for_pruning(until=50),
+        refuse_a_key_for_pruning(below=13),
+        refuse_a_key_for_pruning(cause="another cause"),
         doubt_a_cancellation(1, 186),
         doubt_a_cancellation(2, 184),
         answer("send elsewhere", 409, {"code": "key_expired"}),
@@ -615,6 +686,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("preview", "fills", 0, price="2001"),
     ],
     "fills_add_up": [
+        claim_a_fill("51"),
         reply("buy elsewhere", "fills", 0, "item", coin=None),
         reply("buy elsewhere", "fills", 0, "item", fee=None),
         reply("buy", price="1999"),
@@ -766,6 +838,8 @@ class Rules(unittest.TestCase):
             (restarts_keep_the_newest_snapshot, await_signatures()),
             (key_refusals_are_true, doubt_a_cancellation(1, 184)),
             (key_refusals_are_true, refuse_a_declared_wallets_key(upgraded_at=15)),
+            (key_refusals_are_true, refuse_a_key_for_pruning()),
+            (fills_add_up, claim_a_fill("50")),
             (keys_give_the_same_items, repeat_with_another_swap(is_other_copys=True)),
             (restores_sign_nothing_early, search_anew(["all are pruned"], 207)),
         ):

@@ -21,6 +21,16 @@ def token_legs_are_right(case: Case) -> Iterator[Check]:
             )
 
 
+def own_claims_are_true(case: Case) -> Iterator[Check]:
+    """So do its claims, if the wallet signed it. An item never has both an amount and a claim."""
+    for purse, view, move, items in _mined(case):
+        if move.spent and any(item.get("claimed_tokens") for item in items):
+            legs = [item["tokens"] or item.get("claimed_tokens") for item in items]
+            is_true = None in legs or sum(map(int, legs)) == move.tokens
+            has_both = any(item["tokens"] and item.get("claimed_tokens") for item in items)
+            yield Check(is_true and not has_both, view.call, (purse.wallet.origin, move, items))
+
+
 def coin_legs_are_right(case: Case) -> Iterator[Check]:
     """So are its coin legs and fees. An offer's fee includes that of its first transaction."""
     for purse, view, move, items in _mined(case):

@@ -61,6 +61,14 @@ def wallet_coin_is_right(case: Case) -> Iterator[Check]:
         yield Check(_found(case, purse, call, "coin") == true, call, facts)
 
 
+def totals_are_of_one_fork(case: Case) -> Iterator[Check]:
+    """The block of a base-coin total is that of the token total, or an ancestor of that."""
+    for call in case.answers("/v1/wallet/balance"):
+        tip, coin = case.tree.find(call.reply["block"]), call.reply.get("coin")
+        if tip and coin and coin["total"] is not None and (link := case.tree.find(coin["block"])):
+            yield Check(tip.holds(link), call, call.reply)
+
+
 def late_restores_count_no_spent_coin(case: Case) -> Iterator[Check]:
     """While a restore is searching, no more coin is spendable than the wallet holds."""
     for purse in (purse for purse in case.purses if purse.is_late):

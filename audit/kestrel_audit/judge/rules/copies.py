@@ -9,6 +9,7 @@ from ...record import Call
 from ..case import MINED, SIGNING, Case, Purse, is_limit_order, placed_items
 from ..rule import Check
 from ..terms import QUOTES, lot, quote_terms
+from ..timeline import LAPSE_S
 from ..tree import Link
 
 # A node may answer from a chain that was the best this long ago.
@@ -36,6 +37,7 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
     another place, or if the refusal names a spend that other software made with the wallet's words.
     A bare key is refused for those last two causes, or before the wallet is declared the only copy.
     A declaration to an older build does not count, since it said nothing of disk images.
+    Nor does one while every provider has pruned blocks that the wallet has yet to search.
     """
     for purse in case.purses:
         is_alone = purse.is_original and not any(
@@ -60,6 +62,7 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
                 since = case.upgraded(call.host)
                 is_declared = any(since < c.got < call.sent for c in declarations)
                 holds = not is_alone or not is_declared or _names_burn(case, call)
+                holds = holds or _names_pruned_gap(case, purse, call)
             else:
                 continue
             yield Check(holds, call, call.reply)
@@ -86,6 +89,20 @@ def _names_burn(case: Case, refusal: Call) -> bool:
     named = map(unshown, re.findall("[0-9a-f]{64}", refusal.reply.get("message", "")))
     txs = (case.truth.txs.get(txid) for txid in named)
     return any(tx and not any(output.value for output in tx.outputs) for tx in txs)
+
+
+def _names_pruned_gap(case: Case, purse: Purse, refusal: Call) -> bool:
+    """Whether it names pruning, and each provider has lately lacked a block past every total."""
+    coins = (c.reply["coin"] for c in purse.answers("/v1/wallet/balance") if c.got < refusal.sent)
+    searched = max((c["block"]["height"] for c in coins if c["total"] is not None), default=0)
+    return "pruned" in refusal.reply.get("message", "") and all(
+        any(
+            spell.touches(refusal.sent - LAPSE_S, refusal.got)
+            and searched + 1 < int(spell.detail[0])
+            for spell in provider.pruned
+        )
+        for provider in case.timeline.providers
+    )
 
 
 def _mined(case: Case, purse: Purse, key: str, tip: Link) -> dict[str, int]:

@@ -64,6 +64,19 @@ def limit_orders_keep_to_their_fees(case: Case) -> Iterator[Check]:
                 yield Check(sum(fees) <= int(call.body["max_fee"]), view.call, (call.body, fees))
 
 
+def limit_orders_sum_their_parts(case: Case) -> Iterator[Check]:
+    """An order's `confirmed` is the sum of its mined swaps, and it lists all its parts."""
+    for purse in case.purses:
+        for view in purse.views:
+            for number, item in view.orders.items():
+                parts = {n: it for n, it in view.items.items() if it.get("part_of") == number}
+                swaps = [p for p in parts.values() if p["state"] in MINED and p["kind"] != "send"]
+                mined = sum(abs(int(p["tokens"] or p.get("claimed_tokens") or 0)) for p in swaps)
+                order = item["order"]
+                holds = parts.keys() == set(order["parts"]) and int(order["confirmed"]) == mined
+                yield Check(holds, view.call, (mined, list(parts), order))
+
+
 def limit_orders_survive(case: Case) -> Iterator[Check]:
     """An acknowledged limit order is in every later history, with its terms and its parts."""
     for purse, call in _placed(case):

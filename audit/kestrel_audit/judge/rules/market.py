@@ -35,11 +35,12 @@ def fills_add_up(case: Case) -> Iterator[Check]:
     """An order or its preview has at most 8 swaps, and the sums of those that have not failed.
 
     A sum is unknown if one of its parts is. A limit order may go on with more swaps.
+    Some copy has checked and signed each swap, so a restored one counts its claim, if that is true.
     """
     for call in _market_orders(case):
         items = _fills(call)
         moved = [item for item in items if item["state"] not in ("cancelled", "conflicted")]
-        sides = [item["tokens"] for item in moved], [_price(item) for item in moved]
+        sides = [_size(case, call, item) for item in moved], [_price(item) for item in moved]
         sums = [None if None in side else str(sum(abs(int(leg)) for leg in side)) for side in sides]
         if any(item.get("fee", "0") is None for item in moved):
             # An item's coin includes a fee that is unknown, so its price is unknown too.
@@ -215,6 +216,15 @@ def listed_trades_are_on_the_chain(case: Case) -> Iterator[Check]:
 
 def _market_orders(case: Case) -> Iterator[Call]:
     return (call for call in case.calls if call.ok and call.route in _ORDERS)
+
+
+def _size(case: Case, call: Call, item: Json) -> Json:
+    """A swap's proved tokens, or else its claim if that is what it moved in its block."""
+    claim, link = item.get("claimed_tokens"), case.tree.find(item.get("block"))
+    if item["tokens"] is None and claim and link and (purse := case.purse_of(call)):
+        move = case.held(purse, link).moves.get(item["txid"])
+        return claim if move and move.tokens == int(claim) else None
+    return item["tokens"]
 
 
 def _price(item: Json) -> Json:

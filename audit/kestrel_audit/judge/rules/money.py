@@ -112,6 +112,20 @@ def payments_rest_on_nothing_replaceable(case: Case) -> Iterator[Check]:
             yield Check(not risky, call, (risky, item))
 
 
+def wallets_strand_no_tokens(case: Case) -> Iterator[Check]:
+    """On every fork, whatever spends a wallet's token output also moves its tokens.
+
+    The player's other software strands some on purpose, with outputs that hold nothing.
+    """
+    for link, state in case.truth.states.items():
+        for held in state.wallets.values():
+            for tx in link.raw.txs if link.valid else ():
+                move = held.moves.get(shown(tx.txid))
+                if move and move.spent and any(output.value for output in tx.outputs):
+                    stranded = [s.outpoint for s in tx.inputs if s.outpoint in held.entries]
+                    yield Check(not stranded, f"{shown(tx.txid)} at {link.height}", stranded)
+
+
 def lost_races_cost_nothing(case: Case) -> Iterator[Check]:
     """A swap or an offer may rest on a transaction that is replaced, and then it has no fee.
 
