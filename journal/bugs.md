@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 11 open, 28 no fix possible, 17 not a bug, 1,076 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 14 open, 28 no fix possible, 17 not a bug, 1,076 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -10,7 +10,10 @@ The index of every known bug: 11 open, 28 no fix possible, 17 not a bug, 1,076 f
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | buffered-echoes-count-together | open | [buffered-echoes-count-together.md](bugs/buffered-echoes-count-together.md) | `crates/protocol/tests/rules/splits.rs::backers_that_take_turns_are_never_believed_behind_a_proxy_that_buffers` |
+| burst-bars-honest-providers | open | [burst-bars-honest-providers.md](bugs/burst-bars-honest-providers.md) | none yet. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
+| jammed-node-stays-synced-too-long | open | [jammed-node-stays-synced-too-long.md](bugs/jammed-node-stays-synced-too-long.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines |
+| late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines. With 5,400 nodes, `scale = 37` and six machines' links capped at 140 Mbit/s, a full block sets off the probes but not the jam |
 | lost-probe-keeps-node-stale | open | [lost-probe-keeps-node-stale.md](bugs/lost-probe-keeps-node-stale.md) | `crates/protocol/tests/rules/questions.rs::a_lost_probe_of_a_busy_provider_keeps_no_node_on_a_stale_block_for_20_s`, `crates/protocol/tests/rules/questions.rs::a_lost_probe_keeps_no_node_on_a_stale_block_for_20_s` |
 | newcomer-has-the-chain-read-whole | open | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_joins_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
 | older-blocks-wait-for-monitors | open | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::without_monitors_a_provider_that_never_indexes_the_older_blocks_holds_no_total_for_ever` |
