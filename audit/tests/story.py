@@ -80,6 +80,7 @@ class Story:
         self._pay_a_list()
         self._sign_outside()
         self._look_back()
+        self._ask_a_monitor()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -406,6 +407,16 @@ class Story:
         balance = self.calls["wallet"]
         self.call("caught up", 501, balance.path, balance.reply).host = "behind"
 
+    def _ask_a_monitor(self) -> None:
+        """It is asked while all are well, and after the liar has died."""
+        self.change(0, "monitor", "start", "up")
+        self.change(1055, "liar", "kill", "down")
+        well: Json = {"outage": None, "outage_s": None, "index": None}
+        dead = well | {"outage": "unheard", "outage_s": 37}
+        for name, at, last in (("all well", 80, well), ("one dead", 1095, dead)):
+            reply = {"providers": [dict(well), dict(well), last]}
+            self.call(name, at, "/v1/monitor", reply).host = "monitor"
+
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))
         self.change(510, "node", "memory", detail=("50000",))
@@ -448,6 +459,9 @@ class Story:
         balance["certified"] = dict(tip)
         self.call("wallet", 501, "/v1/wallet/balance", balance)
         self.call("earlier wallet", 99, "/v1/wallet/balance", balance)
+        output = {"outpoint": f"{self.items[3]['txid']}:2", "tokens": "0", "coin": "96500"}
+        outputs = [output | {"confirmed": True, "state": "spendable"}]
+        self.call("outputs", 100, "/v1/wallet/outputs", {"block": tip, "outputs": outputs})
         addresses = {"token_address": address(OURS[0]), "coin_address": address(COIN_RING[0])}
         self.call("receive", 100, "/v1/wallet/receive", addresses)
         ask = {"offer": "kstoffer1", "tokens": "100", "price": "5000", "own": True}

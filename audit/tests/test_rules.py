@@ -363,6 +363,10 @@ def list_a_deposit_twice(story: Story) -> None:
     item(2, received=story.items[0]["received"][:1])(story)
 
 
+def call_a_spent_output_spendable(story: Story) -> None:
+    reply("outputs", "outputs", 0, outpoint=f"{story.items[0]['txid']}:2", coin="100000")(story)
+
+
 def strand_the_lot(story: Story) -> None:
     listed = story.items[2]["offer"]["outpoint"].partition(":")[0]
     story.chain.mine(14, transaction([(listed, 0)], [(BANK, 300)]))
@@ -412,6 +416,16 @@ FORGERIES: dict[str, list[Forgery]] = {
         deposit(1, outpoint=f"{'33' * 32}:2"),
         item(1, received=[]),
     ],
+    "spendable_outputs_exist": [
+        reply("outputs", "outputs", 0, coin="96501"),
+        reply("outputs", "outputs", 0, tokens="1"),
+        call_a_spent_output_spendable,
+    ],
+    "monitors_report_no_sound_provider": [
+        reply("all well", "providers", 0, outage="unheard", outage_s=10)
+    ],
+    "monitors_report_dead_providers": [reply("one dead", "providers", 2, outage=None)],
+    "monitors_call_no_true_index_unproved": [reply("all well", "providers", 0, index="unproved")],
     "deposits_are_listed_once": [list_a_deposit_twice],
     "totals_are_of_one_fork": [give_a_coin_total_of_another_fork],
     "own_claims_are_true": [early_item(2, claimed_tokens="-41"), early_item(2, tokens="-40")],

@@ -14,7 +14,7 @@ from .http import stream
 HISTORY = "/v1/wallet/history?limit=10000"
 _READINGS = ["/v1/wallet", "/v1/wallet/balance", HISTORY]
 # An export names no block, so the histories on either side of it say which it is of.
-WALLET_ROUTES = [*_READINGS, "/v1/wallet/history.csv", HISTORY]
+WALLET_ROUTES = [*_READINGS, "/v1/wallet/history.csv", HISTORY, "/v1/wallet/outputs"]
 _STALL_S = 1
 # Wrong answers are likeliest just after a start or a wake, so clients then ask more often.
 _EAGER_S = 2.5
@@ -54,6 +54,12 @@ async def watch_node(host: Host, gap_s: float = 0.4) -> None:
             async with host.turn:
                 await host.revive()
         await _rest(host, gap_s)
+
+
+async def watch_monitor(host: Host) -> None:
+    while True:
+        await Client(host).call("/v1/monitor")
+        await asyncio.sleep(1)
 
 
 async def watch_wallet(host: Host) -> None:

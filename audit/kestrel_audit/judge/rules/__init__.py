@@ -19,6 +19,7 @@ from . import (
     limits,
     market,
     money,
+    monitors,
     orders,
     outcomes,
     prices,
@@ -50,6 +51,7 @@ _MODULES = (
     refusals,
     shops,
     events,
+    monitors,
     service,
 )
 RULES: list[Rule] = [

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from urllib.parse import parse_qs
 
 from ...address import script_of
+from ...bitcoin import unshown
 from ...record import Call
 from ..case import Case, Purse, figures
 from ..rule import Check
@@ -87,6 +88,26 @@ def detached_tokens_are_right(case: Case) -> Iterator[Check]:
         if call.reply["block"] == call.reply["coin"]["block"]:
             true = case.held(purse, link).detached
             yield Check(int(call.reply["tokens"]["detached"]) == true, call, (true, call.reply))
+
+
+def spendable_outputs_exist(case: Case) -> Iterator[Check]:
+    """A confirmed output that is called spendable is unspent, and has that coin and those tokens.
+
+    That holds at the list's block, if the wallet's base-coin total is of that block too.
+    """
+    searched = {(id(purse), link) for purse, _, link in _searched(case)}
+    for purse in case.purses:
+        for call in purse.answers("/v1/wallet/outputs"):
+            if (link := case.tree.find(call.reply["block"])) and (id(purse), link) in searched:
+                held = case.held(purse, link)
+                for output in call.reply["outputs"]:
+                    if output["confirmed"] and output["state"] in ("spendable", "swappable"):
+                        txid, _, vout = output["outpoint"].partition(":")
+                        at = unshown(txid), int(vout)
+                        coin, entry = held.coins.get(at), held.entries.get(at)
+                        true = coin and coin.value, entry.amount if entry else 0
+                        stated = int(output["coin"]), int(output["tokens"])
+                        yield Check(stated == true, call, (link.height, true, output))
 
 
 def addresses_come_from_the_words(case: Case) -> Iterator[Check]:

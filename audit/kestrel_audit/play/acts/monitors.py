@@ -11,6 +11,7 @@ from ..http import LOOPBACK, fetch
 from ..process import StuckError
 from ..setting import Setting
 from ..stage import Stage, must
+from ..watch import watch_monitor
 from .run import Run
 from .stale_tips import stale_providers_answer_first
 
@@ -31,6 +32,7 @@ async def monitors_join(stage: Stage) -> None:
         if not made.ok:
             raise StuckError("a monitor got no key")
         await monitor.start()
+        stage.keep(watch_monitor(monitor))
         entry = f"{monitor.name},{made.reply['key']},{LOOPBACK}:{monitor.peer_port}"
         args = ["roster", "add-monitor", entry, *files]
         await Client(fleet.anchor).command(args, "/v1/roster", expect="ok")
