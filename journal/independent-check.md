@@ -4,7 +4,7 @@ The lab's checker and the product grew up together, and could share a blind spot
 that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
 The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md),
 and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) and [the fifth](#the-fifth-check-makers-the-book-and-run-proofs) widened it.
-[The sixth](#the-last-check-050) has today's list of promises, and the result for 0.5.0. [The check of 0.6.0](#the-check-of-060) repeats it. [The check of wire 8](#the-check-of-wire-8) repeats a part.
+[The sixth](#the-last-check-050) has today's list of promises, and the result for 0.5.0. [The check of 0.6.0](#the-check-of-060) repeats it. [The check of wire 8](#the-check-of-wire-8) repeats a part, and [that of 0.7.0](#the-check-of-070) follows the new search.
 
 ## What a client is promised
 
@@ -803,3 +803,56 @@ Release builds of a72569ad and 3db3657b took turns on an idle 32-core AMD EPYC, 
 | The first block of the outage | 39.6, 38.9, 38.9 | 39.4, 38.2, 39.1 |
 
 Only buying has clearly changed. The likely cause is that orders no longer survey the providers' mempools, but no change was timed alone. Each version ran in its own lab, and the newer one also drops packets in front of providers.
+
+## The check of 0.7.0
+
+A model that wrote none of the product ran a release build of bb170051 on ten shared cores, with the machine's load at 55 to 115.
+**It found one wrong answer: [a node showed an invalid block](bugs/burst-bars-honest-providers.md).** No balance was wrong, nothing acknowledged was lost, and no key paid twice.
+
+### 0.7.0: what ran
+
+| Checker | Runs | Result |
+|---|---|---|
+| The audit, seed 53 | `storm` | One rule failed, 15 times at one node |
+| | `monitors`, `full_nodes` | Two rules lagged behind the product. All hold as they now stand |
+| | `money`, `races`, `book`, `desk`, `liars`, `dissent`, `frozen`, `stale`, `twins`, `roots`, and `full_nodes` as an upgrade from 0.6.0 | Every rule that was tested held |
+| The audit, other seeds | `monitors` with 55, and `storm`'s `rough_chain` and `invalid_branches` with 54 | The same. With seed 54, 47 nodes barred an honest provider, which no rule looks at |
+| The record, on `litecoind` | Seeds 5301 to 5303, for 240 to 300 s each: 73,000 calls under kills, cuts, forks, splits, restores, fee spikes, and one or three liars | The failures below |
+
+The record needs [a patch](attempts/record-for-0.7.0.patch) on top of that for wire 8. Its load still sends some orders with bare keys, which wallets now refuse, so it no longer tests those.
+
+| The record's failure | Cause |
+|---|---|
+| Unknown codes, null `tokens`, and limit orders' rows in the CSV | The checker. It now knows the codes, holds each claim to the truth, and requires that an order's row has no amounts |
+| One wallet was not at rest at the end, by three rules | The load. An offer reached its end 5 s after the last block, and the running node rightly signed its ending. The rules are unchanged |
+| A sale read `reorged` 31 blocks after its ancestor had lost | The node had started 1.2 s before, and it read `conflicted` 2 s later. No deadline is promised, and the rule is unchanged |
+
+### 0.7.0: the audit's rules that changed
+
+| Rule | Change |
+|---|---|
+| `key_refusals_are_true` | A declared wallet may refuse a bare key in a pruned gap, as the manual says. The refusal must name pruning, and every provider must have lacked, in the last 55 s, a block past the wallet's highest total |
+| `fills_add_up` | A fill with no proved amount counts by its claim, and only if the chain shows that claim to be true. The sum had to be null before |
+
+Thirteen rules are new, mostly from the record: those in `deposits.py`, `outcomes.py` and `monitors.py`, and those for claims, stranded tokens, spendable outputs, a limit order's sum and totals of one fork. The run `roots` is new too.
+
+### 0.7.0: the record's allowances
+
+On two records, falsified 12 and 14 times, 189 of 193 rules failed more often than on the truth. The other four are about a cancelled part that is signed anew, 64 open quotes, a refused cancellation of an order, and a wallet at rest.
+Nine of the changes for 0.6.0 were also taken out together, to see which the three records need.
+
+| Allowance | Verdict |
+|---|---|
+| W21 for a refused child, and W34 for a fill or a watch-only ending | Their bugs are fixed. They are removed, and the rules hold without them |
+| W25, that a coin leg with an unknown fee may leave the fee out | Unsound, since it accepts two figures for one amount. It is removed, and the rule holds |
+| W34 for 20 unpaid keys | Sound, as the bug is open. It was used once |
+| C12 for fast blocks, or while half of the full nodes dissent | Sound, as both are stated limits. The first was used twice. It counts any provider that was unsound in the last 25 s as hanging, which is a little wide |
+| W47 within 8 tips | Sound. It was used 26 times, and the rule with no allowance held |
+| M38 for an offer that any copy cancelled, and T8/W46 for a restored copy's mined parts | Sound and needed, after restores. M38 also excuses a cancellation that got 503, which is wider than it need be |
+| C12's 6 s after a fork, N3, T8/W29, T6, M5/M31 and W16 | Sound by reading. None was needed in these records |
+| H11, H12, W17/W28 and C15/C47 | They only make rules stricter |
+
+### 0.7.0: what did not run
+
+The audit's `old_folders`, `ring`, `releases`, `repair`, `crowd`, `maker`, `ladder` and `proofs` did not run, nor did any upgrade but one. The record ran without its commands, its page and MWEB. No monitor lied, and no provider signed a root that hides only one deposit.
+The audit still lacks the record's rules for fee rates, offers that end early, labels, links, long polls, pages of history and the reuse of change keys.

@@ -2,6 +2,8 @@
 
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
+- In the audit's `storm` with seeds 53 and 54, 110 valid blocks at once made over 40 of 60 nodes bar an honest provider. With seed 53 one node barred three, and [then showed an invalid block](bugs/burst-bars-honest-providers.md). No rule yet looks at `overruled`.
+- A restored copy that repeats a market order's key gives `tokens` for the order and its fills from claims, while the fills' items have null. The one in `monitors` with seed 53 was true. The manual does not say that a receipt counts claims.
 - `kestrel wallet restore BACKUP` ended about a second before the wallet gave a balance, in four tries of four. Ten later tries did not repeat it.
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
 - A second `take` of an offer that the wallet has bought previews a new purchase, and then gives the first one, whose fee may differ. Nothing more is paid.
@@ -127,7 +129,6 @@ These come from seven recorded loads of 4dbae206, and from tests of the fixes af
 None of these has a test yet.
 
 - In the model's `storm-wake`, the slowest night on cable took 7 s in two seeds of three, where it took 3.3 to 5.2 s before the tables. The slowest nap of `day-ignoring` takes 5.17 s against its limit of 5, probably from the 3 s wait for a first relay.
-- In an upgrade from 0.6.0, the audit's `key_refusals_are_true` failed 103 times. Its three samples were bare keys refused in a pruned gap, a cause that the rule lacks.
 - A node that is short of processor time has half as many turns, so beside 13 providers that withhold blocks it may be unsynced for over 120 s. No random family draws a poll window.
 - Anyone who forges 170,000 questions can raise a small network's poll window to 13 s.
 - An honest provider that loses its index while it owes a bisection is truthfully *unproved* for up to ten minutes. Liars can then hide what it has yet to rebuild, and the total is called unsure.
