@@ -815,8 +815,9 @@ A model that wrote none of the product ran a release build of bb170051 on ten sh
 |---|---|---|
 | The audit, seed 53 | `storm` | One rule failed, 15 times at one node |
 | | `monitors`, `full_nodes` | Two rules lagged behind the product. All hold as they now stand |
-| | `money`, `races`, `book`, `desk`, `liars`, `dissent`, `frozen`, `stale`, `twins`, `roots`, and `full_nodes` as an upgrade from 0.6.0 | Every rule that was tested held |
-| The audit, other seeds | `monitors` with 55, and `storm`'s `rough_chain` and `invalid_branches` with 54 | The same. With seed 54, 47 nodes barred an honest provider, which no rule looks at |
+| | `money`, `races`, `book`, `desk`, `liars`, `dissent`, `frozen`, `stale`, `twins`, `limits`, `roots`, and `full_nodes` as an upgrade from 0.6.0 | Every rule that was tested held |
+| The audit, other seeds | `monitors` with 55, and `storm`'s `rough_chain` and `invalid_branches` with 54 | The same. With seed 54, 47 nodes barred an honest provider, which the later rule `valid_blocks_bar_no_honest_provider` finds |
+| | `roots` with 56 | Nodes barred honest providers here too. One node also ended with nothing certified, since it still blamed six providers 22 s after their last lie. That is as the manual says, so the new act was wrong. It now waits for the blame to lapse, and the rule is unchanged |
 | The record, on `litecoind` | Seeds 5301 to 5303, for 240 to 300 s each: 73,000 calls under kills, cuts, forks, splits, restores, fee spikes, and one or three liars | The failures below |
 
 The record needs [a patch](attempts/record-for-0.7.0.patch) on top of that for wire 8. Its load still sends some orders with bare keys, which wallets now refuse, so it no longer tests those.
@@ -834,7 +835,7 @@ The record needs [a patch](attempts/record-for-0.7.0.patch) on top of that for w
 | `key_refusals_are_true` | A declared wallet may refuse a bare key in a pruned gap, as the manual says. The refusal must name pruning, and every provider must have lacked, in the last 55 s, a block past the wallet's highest total |
 | `fills_add_up` | A fill with no proved amount counts by its claim, and only if the chain shows that claim to be true. The sum had to be null before |
 
-Thirteen rules are new, mostly from the record: those in `deposits.py`, `outcomes.py` and `monitors.py`, and those for claims, stranded tokens, spendable outputs, a limit order's sum and totals of one fork. The run `roots` is new too.
+Fourteen rules are new, mostly from the record: those in `deposits.py`, `outcomes.py` and `monitors.py`, and those for bars, claims, stranded tokens, spendable outputs, a limit order's sum and totals of one fork. The run `roots` is new too.
 
 ### 0.7.0: the record's allowances
 

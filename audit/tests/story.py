@@ -480,4 +480,6 @@ class Story:
         for name, at in (("providers", 120), ("later providers", 290), ("last providers", 501)):
             entries = [{"blame": None}, {"blame": None}, {"blame": "an invalid block"}]
             self.call(name, at, "/v1/providers", {"roster": 2, "providers": entries})
+        early = {"roster": 1, "providers": [{"blame": None} for _ in PROVIDERS]}
+        self.call("early providers", 50, "/v1/providers", early)
         self.call("guard", 100, "/v1/wallet", {"code": "bad_token"}, 401).expect = "bad_token"

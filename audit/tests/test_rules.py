@@ -759,6 +759,9 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("history", 404, {"code": "no_wallet"}),
     ],
     "honest_providers_are_never_blamed": [reply("providers", "providers", 1, blame="late")],
+    "valid_blocks_bar_no_honest_provider": [
+        reply("early providers", "providers", 1, overruled=True)
+    ],
     "rosters_only_rise": [
         reply("later providers", roster=1),
         reply("roster", roster=3),

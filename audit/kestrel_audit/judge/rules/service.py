@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from math import inf
 
 from ...record import Call, Change
 from ..case import Case, is_whole_history
@@ -116,6 +117,18 @@ def honest_providers_are_never_blamed(case: Case) -> Iterator[Check]:
         for name, entry in zip(case.world.providers, call.reply["providers"], strict=True):
             if name in case.timeline.honest:
                 yield Check(entry["blame"] is None, call, entry)
+
+
+def valid_blocks_bar_no_honest_provider(case: Case) -> Iterator[Check]:
+    """Until there is an invalid block, no node bars a provider that has told no lie.
+
+    A bar would let fewer liars outvote the honest. No act keeps one behind for ten minutes.
+    """
+    invalid = min((link.at for link in case.tree.links.values() if not link.valid), default=inf)
+    for call in case.answers("/v1/providers"):
+        for name, entry in zip(case.world.providers, call.reply["providers"], strict=True):
+            if call.got < invalid and name in case.timeline.honest:
+                yield Check(not entry.get("overruled"), call, (name, entry.get("standing")))
 
 
 def true_proofs_are_never_called_false(case: Case) -> Iterator[Check]:

@@ -3,10 +3,13 @@
 import asyncio
 import time
 from collections.abc import Sequence
+from functools import partial
 
+from ..client import Client
 from ..faults import pause
 from ..host import Host
 from ..owner import Owner
+from ..process import StuckError, until
 from ..setting import Setting
 from ..stage import Stage
 from .monitors import monitors_join
@@ -15,6 +18,8 @@ from .run import Run
 # The liars that truncate all sign one root, of an index of empty blocks.
 _LIES = ("truncate", "false-annex", "no-annex", "ignore-some-wallets")
 _LIE_S = 25
+# The longest blame, and time for a heartbeat.
+_BLAME_S = 660
 # The most blocks that a sleeper misses. A wallet reads a short gap itself, and not a long one.
 _GAPS = (1, 1, 3, 40, 150)
 
@@ -25,9 +30,20 @@ async def few_roots_are_false(stage: Stage) -> None:
 
 
 async def most_roots_are_false(stage: Stage) -> None:
-    """Six of seven do so, beside three monitors."""
+    """Six of seven do so, beside three monitors. Then their blame must lapse."""
+    fleet = stage.fleet
     await monitors_join(stage)
-    await _lie_to_sleepers(stage, stage.fleet.providers[1:], "most")
+    await _lie_to_sleepers(stage, fleet.providers[1:], "most")
+    # Blamed providers certify nothing, so the faults are not over while most of them are blamed.
+    waits = (until(partial(_trusts_most, h), _BLAME_S, 2) for h in fleet.nodes + fleet.guests)
+    if not all(await asyncio.gather(*waits)):
+        raise StuckError(f"a node blamed most providers for over {_BLAME_S} s")
+
+
+async def _trusts_most(host: Host) -> bool:
+    call = await Client(host).call("/v1/providers")
+    standings = [entry["standing"] for entry in call.reply["providers"]] if call.ok else []
+    return 2 * standings.count("blamed") < len(standings)
 
 
 async def _lie_to_sleepers(stage: Stage, liars: Sequence[Host], name: str) -> None:
