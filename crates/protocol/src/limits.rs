@@ -453,6 +453,9 @@ pub const NEEDY_JOIN_INTERVAL: Duration = ms(500);
 pub(crate) const PUNCHED_JOIN_COST: u32 = 4;
 /// The longest wait before a node that is short of peers asks for more.
 pub(crate) const LONGEST_SEARCH: Duration = secs(120);
+/// A busy provider's probe leaves this much sooner, so that there is time to repeat it before the dial. Relays have
+/// had their time by then.
+pub const BUSY_PROBE_LEAD: Duration = ASK_DIRECTLY.saturating_sub(HEARTBEAT_OVERDUE);
 /// Spreads the moment at which a fleet asks a silent provider.
 pub(crate) const ASK_JITTER: Duration = secs(2);
 /// A provider is asked for the header of a block that it signed, if relays take this long.

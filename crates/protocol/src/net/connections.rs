@@ -130,7 +130,11 @@ impl Machine {
                     self.sendings.spare(down, backers);
                     // A round's dial needs all of its time, whatever the provider says.
                     if purpose == Purpose::Probe {
-                        self.sendings.expect_crowds(busy);
+                        // Only a probe that leaves before its provider is overdue has time to spare.
+                        let is_early =
+                            |it: &ProviderId| dialler::is_heard(&self.check.roster, now, *it);
+                        let early = busy.iter().filter(is_early).collect();
+                        self.sendings.expect_crowds(&mut self.out, early);
                     }
                 }
                 Some(dialler::Action::ForgetSilence) => self.sendings.forget_silence(),

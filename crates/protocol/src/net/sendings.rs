@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::limits::{
-    ANSWER_TRIES, CROWDED_DIAL_AFTER, DIAL_AFTER, FIRST_DIALS, FIRST_DIALS_AFTER,
+    ANSWER_TRIES, BUSY_PROBE_LEAD, CROWDED_DIAL_AFTER, DIAL_AFTER, FIRST_DIALS, FIRST_DIALS_AFTER,
     MINORITY_DIAL_AFTER, QUESTION_REPEATS, REGISTRARS, ROUND_DEADLINE,
 };
 use crate::outbox::Outbox;
@@ -32,7 +32,7 @@ pub(crate) enum Purpose {
     Round,
     /// The same, and the providers answer without asking their full nodes.
     Block,
-    /// A provider is overdue. The dialler paces these, so they have no repeats.
+    /// A provider is overdue. The dialler paces these, so only a busy provider's is repeated.
     Probe,
     /// A monitor times the providers, at its own pace too.
     Sounding,
@@ -111,7 +111,7 @@ struct Sending {
     dialled: ProviderSet,
     /// These are dialled early if nothing comes, to see whether the line has only TCP.
     tests: ProviderSet,
-    /// These are probably in a crowd, which dials would add to: they have sent a cookie, or were busy at a probe.
+    /// These are probably in a crowd, which dials would add to: they have sent a cookie, or were probed early.
     crowded: ProviderSet,
     /// These get only the repeat of the `SPARED_TURN`.
     spared: ProviderSet,
@@ -133,6 +133,7 @@ impl Sending {
         let due = self.awaited.without(self.dialled).iter().filter(|_| self.purpose.falls_back());
         due.map(move |place| {
             let wait = match () {
+                _ if self.is_early_probe(place) => BUSY_PROBE_LEAD + DIAL_AFTER,
                 _ if self.crowded.contains(place) => CROWDED_DIAL_AFTER,
                 _ if may_lack_udp && (self.tests.contains(place) || answered > 0) => {
                     FIRST_DIALS_AFTER
@@ -142,6 +143,10 @@ impl Sending {
             };
             (place, self.began + wait)
         })
+    }
+
+    fn is_early_probe(&self, place: u8) -> bool {
+        self.purpose == Purpose::Probe && self.crowded.contains(place)
     }
 
     fn plan_repeat(&mut self, rng: &mut impl Rng) {
@@ -274,9 +279,14 @@ impl Sendings {
         self.due = Duration::ZERO;
     }
 
-    /// Puts off the dials of the sending that has just begun to these providers.
-    pub fn expect_crowds(&mut self, providers: ProviderSet) {
-        self.open.values_mut().next_back().into_iter().for_each(|it| it.crowded = providers);
+    /// The probe that has just begun is early for these providers. It spends that time on one repeat, so that
+    /// fewer dials meet a full line and none is late.
+    pub fn expect_crowds(&mut self, out: &mut Outbox, providers: ProviderSet) {
+        let Some(sending) = self.open.values_mut().next_back() else { return };
+        (sending.crowded, sending.spared) = (providers, sending.asked.without(providers));
+        if sending.spared != sending.asked {
+            sending.next_repeat = out.now + out.rng.random_range(DIAL_AFTER..BUSY_PROBE_LEAD);
+        }
     }
 
     /// A large fleet has the question that has just begun at one instant, and its copies crowd each other out. So it
@@ -340,7 +350,9 @@ impl Sendings {
         let (Listed::Provider(place) | Listed::Monitor(place)) = to;
         sending.questions.iter_mut().for_each(|it| it.is_prompt &= it.to != to);
         let is_undialled = sending.awaited.without(sending.dialled).contains(place);
-        if is_lost && is_undialled && sending.purpose.falls_back() {
+        // An early dial would be dropped as needless, since its provider still counts as heard.
+        if is_lost && is_undialled && sending.purpose.falls_back() && !sending.is_early_probe(place)
+        {
             sending.dialled.insert(place);
             self.dials.push_back((to, sending.purpose));
             self.due = Duration::ZERO;
@@ -351,7 +363,10 @@ impl Sendings {
         let Some(mut sending) = self.open.remove(&socket) else { return };
         if let Some(first) = sending.questions.iter_mut().find(|it| it.tag == tag) {
             self.cookies.insert(first.to, cookie);
-            sending.crowded.insert(first.place);
+            // The node may be showing a stale block until a probe is answered, so that dial can't wait.
+            if sending.purpose != Purpose::Probe {
+                sending.crowded.insert(first.place);
+            }
             sending.has_reply = true;
             if std::mem::take(&mut first.may_retry) {
                 let Sent { left_at, is_prompt, .. } = *first;

@@ -427,7 +427,7 @@ fn a_provider_that_takes_back_a_dissent_of_an_earlier_boot_is_sent_a_nonce_at_on
 
 #[test]
 fn a_busy_provider_that_falls_silent_is_dialled_later_and_is_heard_before_its_word_lapses() {
-    for (is_busy, wait) in [(false, DIAL_AFTER), (true, limits::CROWDED_DIAL_AFTER)] {
+    for (is_busy, wait) in [(false, DIAL_AFTER), (true, limits::BUSY_PROBE_LEAD + DIAL_AFTER)] {
         let mut bench = behind_a_relay(1, 0);
         bench.providers[2].busy = is_busy;
         hear(&mut bench, 0..3, 1);
@@ -436,7 +436,9 @@ fn a_busy_provider_that_falls_silent_is_dialled_later_and_is_heard_before_its_wo
             hear(&mut bench, 0..2, 1);
             assert!(bench.machine.providers()[2].heard_at.is_some());
         }
-        assert_eq!(bench.dialled[0].0 - asked_of(&bench, 2)[0].at, wait);
+        let (dialled_at, asked) = (bench.dialled[0].0, asked_of(&bench, 2));
+        assert_eq!(dialled_at - asked[0].at, wait);
+        assert_eq!(asked.iter().filter(|it| it.at < dialled_at).count(), 1 + usize::from(is_busy));
     }
 }
 
@@ -531,8 +533,7 @@ fn a_lost_probe_keeps_no_node_on_a_stale_block_for_20_s() {
 }
 
 #[test]
-#[should_panic(expected = "open bug lost-probe-keeps-node-stale")]
 fn a_lost_probe_of_a_busy_provider_keeps_no_node_on_a_stale_block_for_20_s() {
     let is_in_time = |seed| leaves_a_stale_block_in_20_s(seed, 0, true);
-    assert!((0..8).all(is_in_time), "open bug lost-probe-keeps-node-stale");
+    assert!((0..8).all(is_in_time));
 }

@@ -17,9 +17,9 @@ use super::{Action, Needs, Plan, Priority, View};
 use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
-    ANCHOR_WINDOW, ANSWER_TAKES, ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, FIRST_RETRY,
-    KEPT_PROVIDERS, LATE_AFTER, LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR, OUT_OF_TOUCH,
-    SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
+    ANCHOR_WINDOW, ANSWER_TAKES, ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, BUSY_PROBE_LEAD,
+    DOWN_RETRY, FIRST_RETRY, KEPT_PROVIDERS, LATE_AFTER, LEAST_PROBE_GAP, LONGEST_RETRY, NEW_FOR,
+    OUT_OF_TOUCH, SENDING_BURST, SENDING_INTERVAL, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::sendings::{Purpose, Way};
@@ -446,7 +446,10 @@ impl ProviderVisits {
             && !watch.failed_to_prove
             && backoff.attempts == 0;
         let unproven = if is_urgent { Duration::ZERO } else { unproven };
-        let overdue_at = watch.heard.map_or(Duration::ZERO, |heard| heard + self.ask_delay);
+        let is_early =
+            view.busy.contains(provider) && view.may_probe(provider) && member().is_none();
+        let delay = if is_early { self.ask_delay - BUSY_PROBE_LEAD } else { self.ask_delay };
+        let overdue_at = watch.heard.map_or(Duration::ZERO, |heard| heard + delay);
         let due = match anchoring {
             _ if is_urgent => Duration::ZERO,
             // Providers stay connected to each other.
