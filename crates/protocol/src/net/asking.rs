@@ -20,10 +20,15 @@ impl Machine {
         let port = self.reach.outside_port().filter(|_| !self.reach.profile().reach.is_dialable());
         self.sendings.run(&mut self.out, port);
         let (now, roster) = (self.out.now, &self.check.roster);
-        let is_heard = |provider| is_heard(roster, now, provider);
-        let dials = Vec::from_iter(std::iter::from_fn(|| self.sendings.poll_dial(is_heard)));
+        let has_word = |provider| is_heard(roster, now, provider);
+        let dials = Vec::from_iter(std::iter::from_fn(|| self.sendings.poll_dial(has_word)));
         for (host, purpose) in dials {
             match host {
+                Listed::Provider(provider)
+                    if purpose == Purpose::Probe && is_heard(&self.check.roster, now, provider) =>
+                {
+                    self.dialler.spare_follow_up(now, provider)
+                }
                 Listed::Provider(provider) if purpose == Purpose::Probe => {
                     self.dialler.follow_up(provider, Errand::Listen)
                 }

@@ -470,17 +470,16 @@ impl Sendings {
         }
     }
 
-    /// The next host that must be dialled, because it has not answered in time. A probe needs no dial if its
-    /// provider is heard by now.
+    /// The next host that must be dialled, because it has not answered in time. A probe's provider may be
+    /// heard by now, and is then not silent.
     pub fn poll_dial(
         &mut self,
         is_heard: impl Fn(ProviderId) -> bool,
     ) -> Option<(Listed, Purpose)> {
-        self.dials.retain(
-            |dial| !matches!(dial, &(Listed::Provider(it), Purpose::Probe) if is_heard(it)),
-        );
         let (host, purpose) = self.dials.pop_front()?;
-        if let Listed::Provider(provider) = host {
+        if let Listed::Provider(provider) = host
+            && !(purpose == Purpose::Probe && is_heard(provider))
+        {
             self.providers[usize::from(provider)].is_silent = true;
         }
         Some((host, purpose))

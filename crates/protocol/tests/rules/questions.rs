@@ -537,3 +537,46 @@ fn a_lost_probe_of_a_busy_provider_keeps_no_node_on_a_stale_block_for_20_s() {
     let is_in_time = |seed| leaves_a_stale_block_in_20_s(seed, 0, true);
     assert!((0..8).all(is_in_time));
 }
+
+/// The same node, at the instant of its first probe of the honest provider, whose datagrams are lost. Also returns
+/// when it last heard that one, and a word of 5 s later that the relay has held back.
+fn at_a_lost_probe(seed: u8, is_busy: bool) -> (Bench, Duration, Statement) {
+    let mut bench = behind_a_relay(seed, 0);
+    bench.providers[2].busy = is_busy;
+    hear(&mut bench, 0..3, 10);
+    let heard_at = bench.now - Duration::from_secs(1);
+    (bench.providers[2].lacks_udp, bench.udp.asked) = (true, Vec::new());
+    hear(&mut bench, 0..2, 4);
+    let held = bench.sign(2, None);
+    hear(&mut bench, 0..2, 7);
+    while asked_of(&bench, 2).is_empty() {
+        bench.wait_tenths(1);
+    }
+    (bench, heard_at, held)
+}
+
+#[test]
+fn a_cookie_for_a_probe_keeps_no_node_on_a_stale_block_for_20_s() {
+    for (seed, is_busy) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut bench, heard_at, _) = at_a_lost_probe(seed, is_busy);
+        bench.providers[2].tip = "a6".into();
+        let probe = asked_of(&bench, 2).remove(0);
+        bench.give(probe.reply(Datagram::encode_cookie(probe.question.tag(), [9; 8])));
+        let left = heard_at + Duration::from_secs(20) - bench.now;
+        hear(&mut bench, 0..2, left.as_secs());
+        assert_ne!(bench.shows(), Ok("a0"), "seed {seed}, {is_busy}");
+    }
+}
+
+#[test]
+fn a_heartbeat_that_spares_a_dial_keeps_no_node_on_a_stale_block_for_20_s() {
+    for (seed, is_busy) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut bench, heard_at, held) = at_a_lost_probe(seed, is_busy);
+        bench.providers[2].tip = "a6".into();
+        let peer = bench.relay_link();
+        bench.give(Input::Received { peer, message: Message::Statements(vec![held.into()]) });
+        let left = heard_at + Duration::from_secs(5 + 20) - bench.now;
+        hear(&mut bench, 0..2, left.as_secs());
+        assert_ne!(bench.shows(), Ok("a0"), "seed {seed}, {is_busy}");
+    }
+}

@@ -365,6 +365,11 @@ impl Dialler {
         self.providers.on_relayed(claim, watch, || Anchoring::draw(out, window));
     }
 
+    /// A lost probe needs no dial, since its provider has been heard.
+    pub fn spare_follow_up(&mut self, now: Duration, provider: ProviderId) {
+        self.providers.cut_rest(now, provider);
+    }
+
     /// A provider has answered a nonce.
     pub fn on_answered(&mut self, now: Duration, claim: &Claim) {
         self.providers.on_answered(now, claim);

@@ -225,6 +225,12 @@ impl ProviderVisits {
         backoff.next = backoff.next.min(now + FIRST_RETRY);
     }
 
+    /// The rest that a probe has earned must not outlast a word that came in place of its answer.
+    pub fn cut_rest(&mut self, now: Duration, provider: ProviderId) {
+        let backoff = &mut self.providers[usize::from(provider)].backoff;
+        backoff.next = backoff.next.min(now + FIRST_RETRY);
+    }
+
     pub fn plan(&mut self, view: &View, plan: &mut Plan) {
         if let Needs::Provider { id, .. } = view.needs {
             self.providers[usize::from(id)].summons = None;
