@@ -371,7 +371,15 @@ impl Bench {
 
     fn send(&mut self, provider: ProviderId, message: Message) {
         for (&peer, _) in self.links.iter().filter(|(_, other)| **other == provider) {
-            self.inputs.push_back(Input::Received { peer, message: message.clone() });
+            let input = Input::Received { peer, message: message.clone() };
+            // A connection keeps its order, and a node hangs up on a host that speaks before its `Welcome`.
+            let welcome = self.answers.iter().find(|(_, it)| {
+                matches!(it, Input::Received { peer: to, message: Message::Welcome(_) } if *to == peer)
+            });
+            match welcome {
+                Some(&(at, _)) => self.answers.push((at, input)),
+                None => self.inputs.push_back(input),
+            }
         }
     }
 
