@@ -468,7 +468,7 @@ impl Machine {
             Message::Monitor(message) => self.on_monitor_message(id, &message),
             Message::Roster(number) => self.on_roster_number(id, number),
             Message::Overloaded => self.serve(|it, cx| it.on_overloaded(cx, id)),
-            Message::Echo => self.on_echo(id),
+            Message::Echo(nonce) => self.on_echo(id, nonce),
             Message::Unknown => {}
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)

@@ -214,8 +214,9 @@ pub enum Message {
     Roster(u32),
     /// A visitor that wants blocks is short of processor time, so a provider may leave it to wait.
     Overloaded,
-    /// The host returns it to the dialler, which thus sees at which instants the host is in reach.
-    Echo,
+    /// The host returns it to the dialler, which thus sees at which instants the host is in reach. It has a nonce, so
+    /// that it can't come back before it has left.
+    Echo([u8; 8]),
 
     /// A message of a later release, which is skipped. New messages go just above this one.
     #[serde(other)]

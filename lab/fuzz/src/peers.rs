@@ -131,7 +131,7 @@ impl Honest {
             Message::Rate(60),
             Message::Roster(2),
             Message::Overloaded,
-            Message::Echo,
+            Message::Echo([7; 8]),
             Message::Move(SocketAddr::from(([10, 0, 1, 3], 1))),
             Message::Profile(Profile { reach: Reach::Direct, ..profile }),
             Message::GetIntroduction,

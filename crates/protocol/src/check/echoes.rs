@@ -4,6 +4,9 @@
 //! dial's usual time can tell, since a backer chooses that. But nothing arrives from a host that is out of reach. So
 //! the node keeps such visits open and sends a stream of echoes on each. While those of enough backers come back
 //! together, it makes the poll's first sending again.
+//!
+//! An echo may have passed a split at any time between its leaving and its return. So a stream must be unbroken from
+//! that sending until an echo that left after it is back. That covers the sending, whatever the line's steady delay.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,8 +22,8 @@ use crate::timing::Alarm;
 pub(super) struct Echoes {
     wanted: ProviderSet,
     due: Duration,
-    /// When the last one came back from each.
-    returned_at: BTreeMap<ProviderId, Duration>,
+    /// When the first and the last one of each provider's unbroken stream came back.
+    streams: BTreeMap<ProviderId, Range<Duration>>,
 }
 
 impl Echoes {
@@ -28,28 +31,38 @@ impl Echoes {
         self.wanted.contains(provider)
     }
 
-    /// Returns those of the `wanted` providers that are to be sent one now.
-    pub fn send(&mut self, now: Duration, alarm: &mut Alarm, wanted: ProviderSet) -> ProviderSet {
+    pub fn want(&mut self, wanted: ProviderSet) {
         self.wanted = wanted;
-        self.returned_at.retain(|provider, _| wanted.contains(*provider));
-        if wanted.is_empty() || !alarm.reached(now, self.due) {
+        self.streams.retain(|provider, _| wanted.contains(*provider));
+    }
+
+    /// Returns these providers if they are to be sent one now.
+    pub fn send(&mut self, now: Duration, alarm: &mut Alarm, to: ProviderSet) -> ProviderSet {
+        if to.is_empty() || !alarm.reached(now, self.due) {
             return ProviderSet::default();
         }
         self.due = now + ECHO_INTERVAL;
         alarm.set(self.due);
-        wanted
+        to
     }
 
-    /// Returns the time since this provider's last echo, if that is too short for a split.
-    pub fn on_returned(&mut self, now: Duration, provider: ProviderId) -> Option<Range<Duration>> {
+    /// Returns the time throughout which this provider is shown to have been in reach, which may be empty.
+    pub fn on_returned(
+        &mut self,
+        now: Duration,
+        provider: ProviderId,
+        sent_at: Duration,
+    ) -> Option<Range<Duration>> {
         self.is_wanted_of(provider).then_some(())?;
-        let last = self.returned_at.insert(provider, now)?;
-        (now <= last + UNBROKEN_GAP).then_some(last..now)
+        let stream = self.streams.entry(provider).or_insert(now..now);
+        let since = if now <= stream.end + UNBROKEN_GAP { stream.start } else { now };
+        *stream = since..now;
+        Some(since..sent_at)
     }
 
     /// The providers whose next echo will probably show that they were in reach now.
     pub fn flowing(&self, now: Duration) -> ProviderSet {
-        let recent = self.returned_at.iter().filter(|(_, at)| now < **at + SAME_INSTANT);
+        let recent = self.streams.iter().filter(|(_, it)| now < it.end + SAME_INSTANT);
         recent.map(|(provider, _)| *provider).collect()
     }
 }

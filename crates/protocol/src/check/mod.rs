@@ -330,9 +330,9 @@ impl CrossCheck {
         }
     }
 
-    /// An echo has come back on a connection that the node made to this provider.
-    pub fn on_echo(&mut self, now: Duration, provider: ProviderId) {
-        if self.polls.on_echo(now, provider) {
+    /// An echo of `sent_at` has come back on a connection that the node made to this provider.
+    pub fn on_echo(&mut self, now: Duration, provider: ProviderId, sent_at: Duration) {
+        if self.polls.on_echo(now, provider, sent_at) {
             self.alarm.ring();
         }
     }

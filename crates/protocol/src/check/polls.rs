@@ -123,14 +123,18 @@ impl Poll {
     fn wants_echoes(&self, at: &Situation) -> ProviderSet {
         let Some((block, _)) = &self.subject else { return ProviderSet::default() };
         if let Some(echoing) = self.echoing {
-            let left_at = self.round.first_sending().and_then(RollCall::left_at);
-            let is_over = left_at.is_some_and(|it| at.now > it + UNBROKEN_GAP);
-            return if is_over { ProviderSet::default() } else { echoing };
+            return echoing;
         }
         let answers = self.ballots(at.now, &at.dossier).answers.into_iter();
         let late = answers.filter(|it| it.is_late && it.tip.contains(block.id()));
         let late = ProviderSet::from_iter(late.map(|it| it.provider));
         if late.is_empty() || self.wins(block, at) { ProviderSet::default() } else { late }
+    }
+
+    /// Whether every echo that it needs has left.
+    fn has_sent_echoes(&self, now: Duration) -> bool {
+        let left_at = self.round.first_sending().and_then(RollCall::left_at);
+        self.echoing.is_some() && left_at.is_some_and(|it| now > it + UNBROKEN_GAP)
     }
 
     /// The poll that takes its place, if its block would win with these backers and can't without.
@@ -294,13 +298,21 @@ impl Polls {
 
     /// The providers that are to be sent an echo now.
     pub fn send_echoes(&mut self, at: &Situation, alarm: &mut Alarm) -> ProviderSet {
-        let wanted = self.open.iter().map(|open| open.wants_echoes(at));
-        self.echoes.send(at.now, alarm, wanted.fold(ProviderSet::default(), ProviderSet::with))
+        let (mut wanted, mut sent) = (ProviderSet::default(), ProviderSet::default());
+        for open in &self.open {
+            let backers = open.wants_echoes(at);
+            wanted = wanted.with(backers);
+            if !open.has_sent_echoes(at.now) {
+                sent = sent.with(backers);
+            }
+        }
+        self.echoes.want(wanted);
+        self.echoes.send(at.now, alarm, sent)
     }
 
     /// Returns whether a poll wants it.
-    pub fn on_echo(&mut self, now: Duration, provider: ProviderId) -> bool {
-        if let Some(span) = self.echoes.on_returned(now, provider) {
+    pub fn on_echo(&mut self, now: Duration, provider: ProviderId, sent_at: Duration) -> bool {
+        if let Some(span) = self.echoes.on_returned(now, provider, sent_at) {
             let calls = self.open_mut().filter_map(Round::roll_call);
             calls.for_each(|call| call.on_unbroken(provider, span.clone()));
         }

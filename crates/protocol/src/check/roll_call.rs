@@ -49,7 +49,7 @@ impl RollCall {
         }
     }
 
-    /// This provider has been in reach throughout a span that ends now.
+    /// This provider has been in reach throughout this span.
     pub fn on_unbroken(&mut self, provider: ProviderId, span: Range<Duration>) {
         if self.left_at.is_some_and(|at| span.contains(&at)) {
             self.prompt.insert(provider);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::dialler::{Lineage, Need, Ticket};
+use super::echoes::SentEchoes;
 use super::feeds::PeerFeed;
 use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
@@ -110,6 +111,7 @@ pub(crate) struct Peer {
     pub subscription: Feed,
     pub feed: PeerFeed,
     pub headers: PeerHeaders,
+    pub echoes: SentEchoes,
 }
 
 impl Peer {
@@ -149,6 +151,7 @@ impl Peer {
             subscription: Feed::Nothing,
             feed: PeerFeed::default(),
             headers: PeerHeaders::default(),
+            echoes: SentEchoes::default(),
         })
     }
 

@@ -583,7 +583,7 @@ impl Bench {
             }
             Message::GetFalseDissents(_) => vec![Message::FalseDissents(script.false_dissents)],
             Message::GetFalseProof => Vec::from_iter(script.evidence.map(Message::FalseProof)),
-            Message::Echo => vec![Message::Echo],
+            Message::Echo(nonce) => vec![Message::Echo(nonce)],
             Message::GetSlices { block, .. } => vec![Message::NoSlices { block }],
             _ => vec![],
         }

@@ -298,8 +298,8 @@ fn a_provider_returns_a_visitors_echoes() {
     let mut provider = Provider::new();
     provider.fill();
     let (peer, _) = provider.offer(true);
-    for _ in 0..200 {
-        assert_eq!(provider.hear(peer, Message::Echo), [Message::Echo]);
+    for echo in (0..200).map(|it| Message::Echo([it; 8])) {
+        assert_eq!(provider.hear(peer, echo.clone()), [echo]);
         provider.pass(Duration::from_millis(50));
     }
 }

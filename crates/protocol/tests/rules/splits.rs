@@ -425,14 +425,33 @@ fn backers_that_take_turns_are_never_believed_however_they_time_their_dials() {
 }
 
 #[test]
-#[should_panic(expected = "open bug buffered-echoes-count-together")]
 fn backers_that_take_turns_are_never_believed_behind_a_proxy_that_buffers() {
     let is_believed = |seed| {
         are_turns_believed(seed, |it, rng| {
             it.answer_takes = HEARTBEAT / 100 * rng.random_range(0..15)
         })
     };
-    assert!(!(0..150).any(is_believed), "open bug buffered-echoes-count-together");
+    assert!(!(0..150).any(is_believed));
+}
+
+/// The proxy lets one turn's bytes out at half their speed, which fills the other backer's turn.
+#[test]
+#[should_panic(expected = "open bug buffered-echoes-count-together")]
+fn backers_that_take_turns_are_never_believed_behind_a_proxy_that_paces_their_bytes() {
+    for seed in 0..50 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut bench = far_from_backers([300, 300]);
+        bench.retransmits = true;
+        bench.providers[..2].iter_mut().for_each(|it| (it.tip, it.lacks_udp) = ("a5".into(), true));
+        for backer in [0, 1].into_iter().cycle().take(480) {
+            split(&mut bench, &[backer, 2], false);
+            for tenth in 0..rng.random_range(3..8) {
+                bench.providers[usize::from(backer)].answer_takes = HEARTBEAT / 100 * tenth;
+                bench.wait_tenths(1);
+                assert_ne!(bench.shows(), Ok("a5"), "open bug buffered-echoes-count-together");
+            }
+        }
+    }
 }
 
 #[test]
@@ -447,7 +466,7 @@ fn echoes_that_take_long_to_return_are_enough_and_stop_at_the_first_sending() {
     bench.wait(16);
     assert_eq!(bench.shows(), Ok("a9"));
     bench.wait(60);
-    let echoes = bench.sent.iter().filter(|it| **it == Message::Echo).count();
+    let echoes = bench.sent.iter().filter(|it| matches!(it, Message::Echo(_))).count();
     assert!((1..50).contains(&echoes), "{echoes}");
 }
 

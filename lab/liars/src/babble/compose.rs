@@ -89,7 +89,7 @@ impl Composer<'_> {
             Kind::Cancel => Message::Cancel { block, slice: self.maybe(Self::index) },
             Kind::Rate => Message::Rate(self.pick(&[0, 60, u16::MAX])),
             Kind::Overloaded => Message::Overloaded,
-            Kind::Echo => Message::Echo,
+            Kind::Echo => Message::Echo([self.pick(&[0, 1, u8::MAX]); 8]),
             Kind::Roster => Message::Roster(self.pick(&[0, 1, u32::MAX])),
             Kind::Load => Message::Load(self.pick(&[0, 50, 100, u8::MAX])),
             Kind::Move => Message::Move(self.address()),
