@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 14 open, 28 no fix possible, 17 not a bug, 1,076 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 13 open, 28 no fix possible, 17 not a bug, 1,077 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,12 +9,11 @@ The index of every known bug: 14 open, 28 no fix possible, 17 not a bug, 1,076 f
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| buffered-echoes-count-together | open | [buffered-echoes-count-together.md](bugs/buffered-echoes-count-together.md) | `crates/protocol/tests/rules/splits.rs::backers_that_take_turns_are_never_believed_behind_a_proxy_that_buffers` |
+| buffered-echoes-count-together | open | [buffered-echoes-count-together.md](bugs/buffered-echoes-count-together.md) | `crates/protocol/tests/rules/splits.rs::backers_that_take_turns_are_never_believed_behind_a_proxy_that_paces_their_bytes` |
 | burst-bars-honest-providers | open | [burst-bars-honest-providers.md](bugs/burst-bars-honest-providers.md) | none yet. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | jammed-node-stays-synced-too-long | open | [jammed-node-stays-synced-too-long.md](bugs/jammed-node-stays-synced-too-long.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines. With 5,400 nodes, `scale = 37` and six machines' links capped at 140 Mbit/s, a full block sets off the probes but not the jam |
-| lost-probe-keeps-node-stale | open | [lost-probe-keeps-node-stale.md](bugs/lost-probe-keeps-node-stale.md) | `crates/protocol/tests/rules/questions.rs::a_lost_probe_of_a_busy_provider_keeps_no_node_on_a_stale_block_for_20_s`, `crates/protocol/tests/rules/questions.rs::a_lost_probe_keeps_no_node_on_a_stale_block_for_20_s` |
 | newcomer-has-the-chain-read-whole | open | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_joins_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
 | older-blocks-wait-for-monitors | open | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::without_monitors_a_provider_that_never_indexes_the_older_blocks_holds_no_total_for_ever` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
@@ -566,6 +565,7 @@ The index of every known bug: 14 open, 28 no fix possible, 17 not a bug, 1,076 f
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
 | lost-cancellation-waits-after-a-search | fixed | [lost-cancellation-waits-after-a-search.md](bugs/lost-cancellation-waits-after-a-search.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends` |
 | lost-goodbyes-shut-the-door | fixed | [lost-goodbyes-shut-the-door.md](bugs/lost-goodbyes-shut-the-door.md) | `crates/protocol/tests/rules/crowds.rs::visitors_that_came_for_a_nonce_keep_nobody_out_by_timing_out` |
+| lost-probe-keeps-node-stale | fixed | [lost-probe-keeps-node-stale.md](bugs/lost-probe-keeps-node-stale.md) | `crates/protocol/tests/rules/questions.rs::a_lost_probe_of_a_busy_provider_keeps_no_node_on_a_stale_block_for_20_s`, `crates/protocol/tests/rules/questions.rs::a_lost_probe_keeps_no_node_on_a_stale_block_for_20_s`, `crates/protocol/tests/rules/questions.rs::a_cookie_for_a_probe_keeps_no_node_on_a_stale_block_for_20_s`, `crates/protocol/tests/rules/questions.rs::a_heartbeat_that_spares_a_dial_keeps_no_node_on_a_stale_block_for_20_s` |
 | lots-wait-for-a-block | fixed | [lots-wait-for-a-block.md](bugs/lots-wait-for-a-block.md) | `crates/market/tests/market/trading/limit_orders.rs::a_sale_rests_as_lots_that_sell_apart_and_one_step_cancels_the_others` |
 | low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults/orders.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
 | lower-price-ends-remainder | fixed | [lower-price-ends-remainder.md](bugs/lower-price-ends-remainder.md) | `crates/wallet/tests/trading/changes.rs::a_price_at_which_the_rest_could_not_be_paid_for_is_refused` |

@@ -775,7 +775,8 @@ Three models that wrote none of these read them.
 | Echoes in place of dial times | Upheld in 10,000 fresh drawn splits. **Refuted** behind [a proxy that buffers](bugs/buffered-echoes-count-together.md) |
 | Promise 2's rows on a lone provider's restart, and on one more visit without UDP | Upheld, by reading. The first states what was already so. The second is slower, and safer |
 | Turns beside 13 providers that withhold | **Refuted** and fixed: 545 s at worst became 97 s |
-| A later dial after a lost probe | **Refuted** and taken back, [except for a busy provider](bugs/lost-probe-keeps-node-stale.md) |
+| A later dial after a lost probe | **Refuted** and taken back, [for a busy provider too](bugs/lost-probe-keeps-node-stale.md) |
+| A busy provider's test expects the dial after 3 s, and the bench lets nothing overtake a `Welcome` | Sound, by reading. The old 8 s was the bug, and no connection reorders its messages |
 | A starved node waits 4 s for a tip's header | **Refuted** by promise 3's 2 s, and taken back |
 | The scaled fleet no longer scales members | True to a provider's line, and **not as strict:** up to a third of its nodes are members, and its backlog is four times the real one |
 | Relays on standby vouch for the book | **Refuted** and [fixed](bugs/standbys-echo-lying-carrier.md). The fix's author changed the reader's test, which is as strict on wrong answers and easier on progress. Its last part has no test |

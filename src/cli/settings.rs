@@ -91,7 +91,7 @@ settings! {
         /// Disk space for recent blocks, in MB [default: 2000; 10000 for a provider]
         #[arg(long, env = "KESTREL_HISTORY_MB", value_name = "N")]
         history_mb: u64,
-        /// Keep every block from the genesis on, and serve it. A lite node needs this from its first start
+        /// Keep every block from the genesis on, and serve it. A lite node replays the chain for those that it lacks
         #[arg(long, env = "KESTREL_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         archive: bool,

@@ -29,7 +29,7 @@ pub struct Balance {
     /// What the deposit addresses hold, which is in no total or line until it is swept. Null if the wallet has none.
     #[serde(default)]
     pub deposits: Option<super::Unswept>,
-    /// The token's first block. Base coin that the wallet's keys got before it is not counted.
+    /// The token's first block.
     #[serde(default)]
     pub counted_from: u32,
     /// What the totals leave out, as a sentence for the owner.

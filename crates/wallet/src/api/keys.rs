@@ -85,7 +85,7 @@ pub struct Restore {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Backup {
-    /// Save this as a text file. The seed in it is encrypted as in the wallet; the history is not.
+    /// Save this as a text file. It is encrypted whole under the wallet's passphrase, if there is one.
     pub backup: String,
 }
 
