@@ -1,7 +1,7 @@
 # burst-bars-honest-providers: providers that trail 100 valid blocks for a moment are barred, and a minority can then show an invalid block
 
 - **State:** open
-- **Test:** none yet. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps
+- **Test:** `crates/protocol/tests/rules/bursts.rs::providers_that_trail_a_burst_of_valid_blocks_keep_their_noes`. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps
 - **Found by:** a model that checked a record of clients' calls
 
 One node of 60 was `synced` for 5 s at an invalid block, on a branch that led by 5. Three of seven providers backed it. The four honest ones were up, in reach and `current` just before.

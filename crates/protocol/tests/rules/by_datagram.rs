@@ -5,6 +5,7 @@
 
 mod age;
 mod bench;
+mod bursts;
 mod changing_splits;
 mod disputes;
 mod dissent;

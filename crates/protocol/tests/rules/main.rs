@@ -4,6 +4,7 @@
 mod age;
 mod annexes;
 mod bench;
+mod bursts;
 mod calls;
 mod changing_splits;
 mod crowds;
