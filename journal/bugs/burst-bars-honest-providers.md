@@ -17,3 +17,8 @@ A second node barred the same six, a third barred five, and about 40 others barr
 Liars then need 3 invalid blocks with real work within the next 1,000. [Promise 3](../../docs/promises.md#3-a-node-never-guesses) allows an invalid block after honest providers "have held the node up for about 100 blocks", but means the branch in dispute.
 
 The machine was busy, which may have widened the providers' lag. The player itself never stood still for a second.
+
+## A fix that awaits its checks
+
+[This patch](../attempts/paced-bars.patch) counts blocks one at a time, each only after the node has been held 6 s for it. The rule tests, the vote's quick search and the model's tests pass with it. It changes twelve tests, of which a second reader has read only some.
+It has not run with real processes or against the planted faults. Counts still never decay, so an honest provider that holds a node up for ten minutes in all can be barred, which promise 3 would have to say. By its code, 0.6.0 has this bug too.
