@@ -153,3 +153,11 @@ These ran at eddf1f28 with the full ledger and seed 1.
 That run of `storm-wake` printed each rollback's cause, and each dispute that ran out of time. Its 1,328 rollbacks all went back below run proofs, and there were exactly as many forfeits. All of those were by the provider that signs false ledger hashes.
 A node [takes its night again without proofs](../docs/spec/disputes.md#what-the-node-shows-meanwhile) after a forfeit, which is [N30](bugs/N30.md).
 They came in bursts after two blocks, when that provider's line was probably full. With the providers on 1 Mbit/s, 200 wakes give 137 such forfeits and 137 rollbacks.
+
+## The reorganisation at 200,000
+
+`storm-reorg` ran to its end once, at the full size with seed 1, on bb170051. It had only the idle time of a busy machine, and took 37 minutes, 4.5 core-hours and 75 GB for 1.24 billion events.
+Every promise held over 2,201,661 replies. The reorganisation took 1.47 s at the median and **2.27 s** at the p99, against a target of 2. The tokens alone took 1.94 s. A provider sent at most 16.6 copies of a block.
+
+Two blocks each waited 64 s behind the new dissenter. The busiest provider's line was offered up to 283 Mbit/s during the first, when nearly all calls were probes and dials of unheard providers.
+The last three modelled seconds, which hold the reorganisation, were two fifths of the events. A short profile there had the download scheduler on top.

@@ -13,3 +13,8 @@ They reached 336,000 probes and 157,000 dials a second, and kept the links full 
 **What is only guessed.** The providers' machines had full tunnels too, so their own doors may not be what turned callers away. [A smaller run](../scale.md#does-a-slow-link-alone-set-it-off) whose providers had room recovered within a minute.
 
 [An earlier jam](full-fleet-does-not-recover.md) came at the same step of the scenario, and did not end. Its fix bounds each node's dials, and 200,000 such budgets are still more than a provider can serve.
+
+## A first attempt
+
+In [this patch](../attempts/rests.patch), a node of a large network that has no timely heartbeats and loses its probes *rests:* it is unsynced for 20 to 40 s, and sends little. The patch has a modelled jam and a scripted one, which both show this bug.
+It cut one node's dials from 104 to 7, and the model's median recovery from 71-84 s to 49-59 s. But three seeds of four still broke promise 2, providers' peak inflow rose, and milder jams got slower. Tip rounds are then most of the load, and have no bound. It is not in the product.
