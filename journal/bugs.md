@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 13 open, 28 no fix possible, 17 not a bug, 1,077 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -10,7 +10,6 @@ The index of every known bug: 13 open, 28 no fix possible, 17 not a bug, 1,077 f
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | buffered-echoes-count-together | open | [buffered-echoes-count-together.md](bugs/buffered-echoes-count-together.md) | `crates/protocol/tests/rules/splits.rs::backers_that_take_turns_are_never_believed_behind_a_proxy_that_paces_their_bytes` |
-| burst-bars-honest-providers | open | [burst-bars-honest-providers.md](bugs/burst-bars-honest-providers.md) | `crates/protocol/tests/rules/bursts.rs::providers_that_trail_a_burst_of_valid_blocks_keep_their_noes`. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | jammed-node-stays-synced-too-long | open | [jammed-node-stays-synced-too-long.md](bugs/jammed-node-stays-synced-too-long.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines. With 5,400 nodes, `scale = 37` and six machines' links capped at 140 Mbit/s, a full block sets off the probes but not the jam |
@@ -197,6 +196,7 @@ The index of every known bug: 13 open, 28 no fix possible, 17 not a bug, 1,077 f
 | bump-skips-lists-later-parts | fixed | [bump-skips-lists-later-parts.md](bugs/bump-skips-lists-later-parts.md) | `crates/wallet/tests/trading/batches.rs::a_bump_reaches_the_last_part_of_a_list_that_pays_the_wallet_itself` |
 | bumped-last-part-reads-unpaid | fixed | [bumped-last-part-reads-unpaid.md](bugs/bumped-last-part-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::a_last_part_whose_higher_fee_has_used_up_its_change_is_still_a_part` |
 | bumped-offer-is-not-listed-if-seller-leaves | fixed | [bumped-offer-is-not-listed-if-seller-leaves.md](bugs/bumped-offer-is-not-listed-if-seller-leaves.md) | `tests/market/providers.rs::providers_expect_an_offer_whose_opening_has_got_a_higher_fee` |
+| burst-bars-honest-providers | fixed | [burst-bars-honest-providers.md](bugs/burst-bars-honest-providers.md) | `crates/protocol/tests/rules/bursts.rs::providers_that_trail_a_burst_of_valid_blocks_keep_their_noes`, `crates/protocol/tests/rules/bursts.rs::short_lags_never_add_up_to_a_count`, `crates/protocol/tests/rules/bursts.rs::a_saved_bar_that_no_wait_backs_is_void`. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps |
 | burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults/silence.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
 | busy-keys-get-no-opening | fixed | [busy-keys-get-no-opening.md](bugs/busy-keys-get-no-opening.md) | `crates/index/src/tests/searches.rs::the_hits_of_busy_keys_come_in_pages_with_exact_counts_and_each_once`, `crates/wallet/tests/trading/figures/unhelpful.rs::liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_holds` |
 | busy-maker-waits-for-sockets | fixed | [busy-maker-waits-for-sockets.md](bugs/busy-maker-waits-for-sockets.md) | `crates/protocol/tests/rules/hearings.rs::a_busy_maker_hears_a_provider_as_fast_as_that_answers` |

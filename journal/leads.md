@@ -2,7 +2,6 @@
 
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
-- In the audit's `storm` with seeds 53 and 54, 110 valid blocks at once made over 40 of 60 nodes bar an honest provider. With seed 53 one node barred three, and [then showed an invalid block](bugs/burst-bars-honest-providers.md).
 - A restored copy that repeats a market order's key gives `tokens` for the order and its fills from claims, while the fills' items have null. The one in `monitors` with seed 53 was true. The manual does not say that a receipt counts claims.
 - `kestrel wallet restore BACKUP` ended about a second before the wallet gave a balance, in four tries of four. Ten later tries did not repeat it.
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.

@@ -262,6 +262,8 @@ pub const DECISIVE_LEAD: u32 = 6;
 pub const DEAD_BRANCH_BLOCKS: u32 = 100;
 /// ...if the disputed branch gained over this many times the work that its own side did.
 pub(crate) const DEAD_BRANCH_RATIO: u128 = 20;
+/// Each of those blocks must cost the node a wait of its own of this length, so that a burst of blocks bars nobody.
+pub const BLOCK_COUNTS_AFTER: Duration = secs(6);
 /// How long a provider may be more than `MAX_LAG` from the best chain without dissenting.
 pub const FAR_GRACE: Duration = secs(15);
 /// How long a provider takes to hear of a branch, try it on its full node and dissent.

@@ -7,10 +7,11 @@ use kestrel_poll::ProviderSet;
 
 use super::objections::Presumption;
 use super::roster::Roster;
-use super::verdict::{Ballots, Expiry, Facts, Obstruction, Row, Verdict};
+use super::verdict::{Ballots, Expiry, Facts, Row, Verdict};
 use super::watch::Watch;
-use crate::limits::MINER_CLOCK_SLACK;
+use crate::limits::{MAX_LAG, MINER_CLOCK_SLACK};
 use crate::sync::tree::Tree;
+use crate::timing::Alarm;
 use crate::{Ground, Now, ProviderId};
 
 /// What one review's verdicts read beside the roster.
@@ -138,21 +139,29 @@ impl Dossier<'_> {
         }
     }
 
-    /// Counts the new blocks towards the bars of these providers. Returns whether any has been barred.
-    pub fn count(&self, roster: &mut Roster, obstructions: &[Obstruction]) -> bool {
+    /// Counts the node's wait towards the bars of the providers that obstruct this verdict, and ends its wait for
+    /// the others. Returns whether any has been barred.
+    pub fn count(&self, roster: &mut Roster, verdict: Option<&Verdict>, alarm: &mut Alarm) -> bool {
         let heaviest = self.tree.heaviest();
+        let obstructions = verdict.map_or(&[][..], |it| &it.obstructions);
+        let chosen = verdict.and_then(|it| heaviest.fork_point(it.chosen.as_ref()?));
+        let is_held = chosen.is_none_or(|it| it.height() + MAX_LAG < heaviest.height());
         let online_unix = self.now.unix.saturating_sub(self.now.elapsed - self.online_since);
         let mut has_barred = false;
-        for &obstruction in obstructions {
-            let watch = &mut roster[obstruction.provider];
+        for provider in roster.ids() {
+            let watch = &mut roster[provider];
             // A provider answers for a no that it has said since the node came online. A new block dates a no as a
             // nonce does. Any other may have been withdrawn long ago.
-            let is_new = heaviest.ancestor(obstruction.block.height).is_some_and(|block| {
-                Duration::from_secs(block.header().time.into()) + MINER_CLOCK_SLACK > online_unix
+            let obstruction = obstructions.iter().find(|it| it.provider == provider).filter(|it| {
+                let is_new = heaviest.ancestor(it.block.height).is_some_and(|block| {
+                    Duration::from_secs(block.header().time.into()) + MINER_CLOCK_SLACK
+                        > online_unix
+                });
+                is_new || watch.is_heard_on_arrival(self.online_since)
             });
-            if (is_new || watch.is_heard_on_arrival(self.online_since))
-                && watch.bar.count(obstruction, heaviest)
-            {
+            // A no that has expired costs no wait. It still completes a count, or a hold until then would bar nobody.
+            let obstruction = obstruction.filter(|_| is_held || watch.bar.is_half_earned());
+            if watch.bar.observe(self.now.elapsed, obstruction, heaviest, alarm) {
                 has_barred |= watch.bar.is_in_force();
                 // It gets another call for its headers before the next block counts.
                 watch.failed_to_prove &= watch.bar.is_in_force();

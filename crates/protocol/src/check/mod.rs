@@ -734,8 +734,10 @@ impl CrossCheck {
             self.events
                 .extend(deep_fork::to_find(roster, view).into_iter().map(CheckEvent::FindFork));
             let mut verdict = dossier.verdict(roster, ballots.as_ref());
-            // In a tip round, the dissenters' headers may still be on their way.
-            if knows_tip && dossier.count(roster, &verdict.obstructions) {
+            // In a tip round, the dissenters' headers may still be on their way. A node that hears nobody waits
+            // for its own line.
+            let settled = (knows_tip && !heard.is_empty()).then_some(&verdict);
+            if dossier.count(roster, settled, &mut self.alarm) {
                 verdict = dossier.verdict(roster, ballots.as_ref());
             }
             let confirmed = self.showing.confirmed();

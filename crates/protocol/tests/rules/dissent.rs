@@ -21,6 +21,7 @@ fn trail_with_dissent(bench: &mut Bench, height: u32) {
         (script.tip, script.dissent) =
             (format!("b{}", height - 3), Some(format!("b{}", height - 2)));
     });
+    bench.wait(6);
 }
 
 #[test]
@@ -165,11 +166,12 @@ fn a_majority_that_was_proved_right_starts_its_count_again() {
     bench.fork("c", "a1", 100);
     bench.fork("d", "c101", 60);
     bench.reach(0..1, "b90");
+    bench.wait(600);
     bench.reach(0..14, "c101");
     assert_eq!(bench.shows(), Ok("c101"));
     bench.change(1..14, |script| script.dissent = Some("d102".into()));
     bench.reach(0..1, "d161");
-    bench.wait(25);
+    bench.wait(600);
     assert_eq!(bench.shows(), CONFLICT);
 }
 
@@ -203,7 +205,7 @@ fn a_live_majority_keeps_its_say_after_the_fork_has_left_memory() {
     for height in (20..4_900).step_by(20) {
         bench.reach(0..1, &format!("b{}", height + 10));
         bench.reach(1..14, &format!("c{height}"));
-        bench.wait(1);
+        bench.wait(6);
         assert!(!bench.machine.providers()[1].overruled, "barred at {height}");
     }
 }

@@ -208,6 +208,8 @@ fn a_bar_outlasts_the_loss_of_the_record_of_blame() {
     let mut bench = Bench::synced(5);
     bench.fork("b", "a1", 103);
     bench.change(1..5, |script| script.dissent = Some("b2".into()));
+    bench.reach(0..1, "b102");
+    bench.wait(600);
     bench.reach(0..1, "b104");
     bench.wait(70);
     let conflicts = |bench: &Bench| {
@@ -312,7 +314,7 @@ fn a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed
 fn liars_that_are_heard_only_to_renew_their_noes_are_barred() {
     for is_signed in [true, false] {
         let mut bench = Bench::synced(5);
-        bench.fork("b", "a1", 200);
+        bench.fork("b", "a1", 159);
         for height in [2, 42, 82, 122] {
             let (block, parent) = (format!("b{height}"), bench.block(&format!("b{height}")));
             let parent = bench.blocks.name(parent.parent().unwrap().id()).to_owned();
@@ -323,8 +325,11 @@ fn liars_that_are_heard_only_to_renew_their_noes_are_barred() {
             bench.change(1..5, |script| script.dissent = is_signed.then(|| block.clone()));
             bench.change(1..5, |script| script.mute = true);
             bench.wait(60);
+            if height == 122 {
+                bench.mine("b", "b160");
+            }
             bench.reach(0..1, &format!("b{}", height + 39));
-            bench.wait(60);
+            bench.wait(40 * 6);
         }
         assert_eq!(bench.shows(), Ok("b161"), "signed: {is_signed}");
     }
@@ -393,7 +398,7 @@ fn liars_that_renew_their_noes_and_answer_no_nonce_are_barred() {
     bench.wait(12);
     let mut tip = "a1".to_owned();
     for height in 2..=161 {
-        bench.wait(1);
+        bench.wait(6);
         bench.mine("b", &tip);
         let parent = std::mem::replace(&mut tip, format!("b{height}"));
         if height % 40 == 2 {
@@ -414,6 +419,7 @@ fn a_relay_gets_no_provider_barred_with_a_dissent_from_before_the_nodes_start() 
     relay_rejections(&mut bench, 1..2, "a1", "b2");
     for height in 2..=151 {
         bench.reach(0..1, &format!("b{height}"));
+        bench.wait(6);
     }
     assert_eq!(bench.machine.providers()[1].conflicts, None);
 }

@@ -46,7 +46,10 @@ fn no_restart_voids_the_dissents_of_barred_providers_whose_chain_is_alive() {
         let mut bench = forked(5, 120);
         bench.fork("y", "v111", 5);
         bench.change(1..5, |script| script.lacks = Some("v2".into()));
+        bench.reach(0..1, "v102");
+        bench.wait(600);
         bench.reach(0..1, "v111");
+        bench.wait(6);
         bench.change(1..5, |it| (it.tip, it.lacks) = ("v113".into(), None));
         assert!(is_barred(&bench, 1));
         bench.reach(0..1, "y116");
@@ -81,6 +84,7 @@ fn a_close_race_bars_no_silent_dissenter() {
     for height in 3..115 {
         bench.reach(0..2, &format!("x{height}"));
         bench.reach(2..3, &format!("v{}", height - 1));
+        bench.wait(6);
     }
     bench.reach(0..2, "x116");
     assert_never_shows(&mut bench, "x116", 70);
@@ -94,6 +98,7 @@ fn a_liar_that_dissents_from_a_later_block_gets_no_live_chain_barred() {
         reject(&mut bench, 2..5, "x2", &format!("v{}", height / 3));
         bench.reach(0..1, &format!("x{height}"));
         reject(&mut bench, 1..2, &format!("x{}", height - 2), &format!("x{}", height - 3));
+        bench.wait(6);
     }
     assert_eq!((is_barred(&bench, 1), is_barred(&bench, 2)), (true, false));
 }
@@ -109,7 +114,7 @@ fn a_wake_bars_no_dissenter_whose_headers_are_still_to_come() {
     bench.sleep(100);
     bench.wait(20);
     assert_eq!(bench.shows(), CONFLICT);
-    assert!(!(1..5).any(|provider| is_barred(&bench, provider)));
+    assert!(bench.machine.providers().iter().all(|it| it.conflicts.is_none()));
 }
 
 #[test]
