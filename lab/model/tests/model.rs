@@ -386,7 +386,7 @@ fn the_home_world_gives_one_result_on_any_number_of_threads() {
     assert!(by_line["fibre"].p50_s < by_line["mobile"].p50_s, "{report}");
 }
 
-/// The bytes are those of nodes that read filters. A lookup's are too few to tell from chance.
+/// The bytes are those of the nodes that were away for 2 blocks.
 #[test]
 fn at_home_a_wait_and_its_bytes_include_the_wallets_search() {
     let run = |wallets: bool| {
