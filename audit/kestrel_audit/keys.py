@@ -19,7 +19,12 @@ RING_KEYS = 500
 
 Chain = tuple[int, int]
 TOKEN_RECEIVING: Chain = (_TOKEN_ACCOUNT, 0)
-CHAINS: list[Chain] = [(0, 0), (0, 1), TOKEN_RECEIVING, (_TOKEN_ACCOUNT, 1), (_TOKEN_ACCOUNT, 2)]
+RECEIVING: list[Chain] = [(0, 0), TOKEN_RECEIVING]
+CHAINS: list[Chain] = [*RECEIVING, (0, 1), (_TOKEN_ACCOUNT, 1), (_TOKEN_ACCOUNT, 2)]
+
+
+def is_for_tokens(chain: Chain) -> bool:
+    return chain[0] == _TOKEN_ACCOUNT
 
 
 def tagged_hash(tag: str, data: bytes) -> bytes:

@@ -16,6 +16,12 @@ UNSURE_CODES = (None, "storage", "outcome_unknown", "in_progress", "stopping")
 # Refusals that say nothing about an earlier attempt with the same key.
 PASSING_CODES = ("unsynced", "rescanning", "locked")
 
+FEED = "/v1/wallet/deposits"
+LABELS = "/v1/wallet/labels"
+# The first page of a walk through a history, and the `wait` of a long poll.
+PAGE = "/v1/wallet/history?limit=25"
+POLL_S = 5
+
 
 @dataclass
 class World:

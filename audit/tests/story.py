@@ -16,7 +16,7 @@ from kestrel_audit.bitcoin import sha256d, shown, unshown
 from kestrel_audit.judge.tree import Tree
 from kestrel_audit.judge.truth import Truth
 from kestrel_audit.keys import RING_KEYS, TOKEN_RECEIVING, output_keys, output_script
-from kestrel_audit.record import Call, Change, Event, Json, Line, What
+from kestrel_audit.record import FEED, LABELS, PAGE, POLL_S, Call, Change, Event, Json, Line, What
 
 from .toy_chain import MARK, ToyChain, transaction
 
@@ -81,6 +81,9 @@ class Story:
         self._sign_outside()
         self._look_back()
         self._ask_a_monitor()
+        self._agree()
+        self._keep_books()
+        self._lose_items()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -416,6 +419,70 @@ class Story:
         for name, at, last in (("all well", 80, well), ("one dead", 1095, dead)):
             reply = {"providers": [dict(well), dict(well), last]}
             self.call(name, at, "/v1/monitor", reply).host = "monitor"
+
+    def _agree(self) -> None:
+        """The wallet is declared the only copy. A new one refuses a bare key, and then locks."""
+        self.call("declared", 9, "/v1/wallet/only-copy", {}, body={})
+        terms = {"fee_rate": 0.5, "agreed": {"tokens": "-40", "coin": "-330"}}
+        for name in ("send", "send again", "send elsewhere"):
+            self.calls[name].body |= terms
+        self.calls["buy"].body["agreed"] = [{"tokens": "50"}]
+        for at, host in ((171, "maker"), (181, "maker"), (204, "copy")):
+            self.call("declaration", at, "/v1/wallet/only-copy", {}, body={}).host = host
+        refusal, body = {"code": "bare_key"}, self.calls["sell"].body
+        self.call("bare", 202, "/v1/wallet/sell", refusal, 409, body, "bare").host = "copy"
+        info = self.calls["copy's search"].reply | {"encrypted": True, "locked": True}
+        self.call("locked", 153, "/v1/wallet", info)
+
+    def _keep_books(self) -> None:
+        """A clerk labels, polls, pages and follows the feed. The dealer is a customer."""
+        label = {"address": address(PAYEE), "label": "Ann"}
+        self.call("label", 50, LABELS, label, body=label)
+        self.call("labels", 155, LABELS, {"labels": [label]})
+        status = self.calls["status"].reply | {"cursor": "same"}
+        self.call("poll", 141, "/v1/status?after=same", status).got += POLL_S
+        for at in (142, 145):
+            self.call(f"look at {at}", at, "/v1/status", status)
+        history = self.calls["history"].reply
+        items = history["items"][::-1]
+        self.call("page", 100.5, PAGE, history | {"items": items[:4], "next": 5})
+        self.call("last page", 101, f"{PAGE}&before=5", history | {"items": items[4:]})
+        for event in (line for line in self.lines if isinstance(line, Event)):
+            event.data["cursor"] = f"{event.data['number']}-hash"
+        for call in self.calls.values():
+            if call.route == "/v1/wallet/history" and "event" in call.reply:
+                call.reply["cursor"] = f"{call.reply['event']}-hash"
+        customer = {"token_address": address(DEALER), "coin_address": address(DEALER)}
+        self.call("customers", 50, f"{FEED}/addresses", {"customers": [customer]}, body={})
+        self.calls["earlier wallet"].reply["deposits"] = {"tokens": "0", "coin": "0"}
+        rows = [row | {"block": self.ids[2]} for row in self.items[0]["received"]]
+        swept = {"outpoint": f"{self.items[3]['txid']}:3", "address": address(DEALER)}
+        rows.append(swept | {"tokens": None, "coin": "2000", "block": self.ids[5]})
+        feed = {"block": self.ids[TIP], "restarted": False, "more": False, "incomplete_from": None}
+        self.call("feed", 50, FEED, feed | {"deposits": [r | {"state": "final"} for r in rows]})
+        self.call("last feed", 501, FEED, feed | {"deposits": []})
+
+    def _lose_items(self) -> None:
+        """Another wallet's offer and payment have lost a race. A copy's deposit is reorged."""
+        offer = {"text": None, "open": False, "outpoint": f"{'33' * 32}:0", "ends": 222}
+        ended = self.items[6] | {"id": 2, "kind": "sell", "offer": offer}
+        body = {"tokens": "10", "price": "9000", "seconds": 60}
+        self.lines.append(record.Wallet(160, "maker", "a fourth wallet", "new"))
+        self.call("declaration", 161, "/v1/wallet/only-copy", {}, body={}).host = "maker"
+        self.call("timed", 162, "/v1/wallet/sell", ended, 200, body, "timed").host = "maker"
+        lost = self.items[6] | {"id": 3, "kind": "send"}
+        history = self.calls["listed again"].reply | {"items": [ended, lost]}
+        self.call("lost items", 163, "/v1/wallet/history", history).host = "maker"
+        self.reorged = {"number": 9, "type": "activity", "id": 1, "state": "reorged"}
+        self.reorged["block"] = self.ids[1]
+        self.lines.append(Event("behind", 241, 242, self.reorged))
+        listing = self.items[2]["offer"]["outpoint"][:64]
+        bought, sold = (item["txid"] for item in self.items[3:5])
+        unspent = [(listing, 0), (listing, 1), (bought, 2), (sold, 1), (sold, 2)]
+        outputs = [{"outpoint": f"{txid}:{vout}"} for txid, vout in unspent]
+        listed = [output | {"confirmed": True, "state": "waiting"} for output in outputs]
+        reply = {"block": self.ids[TIP], "outputs": listed}
+        self.call("last outputs", 501, "/v1/wallet/outputs", reply)
 
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))

@@ -16,13 +16,19 @@ from kestrel_audit.judge.rules.completeness import (
 from kestrel_audit.judge.rules.conflict import outrun_nodes_refuse
 from kestrel_audit.judge.rules.copies import key_refusals_are_true
 from kestrel_audit.judge.rules.crashes import restarts_keep_the_newest_snapshot
+from kestrel_audit.judge.rules.feed import credited_deposits_are_buried
 from kestrel_audit.judge.rules.freshness import (
     lonely_nodes_sign_nothing,
     no_block_is_shown_for_long,
 )
 from kestrel_audit.judge.rules.history import failed_items_moved_nothing, final_transfers_are_listed
+from kestrel_audit.judge.rules.limits import (
+    offers_end_only_when_due,
+    offers_have_the_end_that_was_asked,
+)
 from kestrel_audit.judge.rules.market import fills_add_up
 from kestrel_audit.judge.rules.orders import keys_give_the_same_items, restores_sign_nothing_early
+from kestrel_audit.judge.rules.outcomes import made_payments_never_read_conflicted
 from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
 from kestrel_audit.judge.rules.service import rosters_only_rise
 from kestrel_audit.judge.verdict import examine, report
@@ -401,7 +407,137 @@ def refuse_a_key_for_pruning(
     return forge
 
 
+def sign_just_after_a_cut(story: Story) -> None:
+    story.change(18, "node", "cut")
+    story.change(21, "node", "heal")
+
+
+def sign_just_after_the_last_provider_has_gone(story: Story) -> None:
+    sign_while_alone(story)
+    vars(story.calls["lonely sell"]).update(sent=301, got=301.1)
+
+
+def put_tokens_on_a_key_of_coin(story: Story) -> None:
+    story.chain.mine(14, parent=13)
+    story.chain.transfer(15, [(story.items[4]["txid"], 1)], 10, {COIN_RING[0]: 330, OURS[0]: 330})
+    story.lines += story.chain.blocks[-2:]
+
+
+def call_another_version_conflicted(*, names_the_mined_one: bool = False) -> Forgery:
+    def forge(story: Story) -> None:
+        receipt, sent = story.items[:2]
+        inputs = [(receipt["txid"], 0), (receipt["txid"], 2)]
+        raw = transaction(inputs, [(PAYEE, 330), (OURS[2], 330), (OURS[3], 99_600)])
+        story.lines.append(Mempool(3, [], [raw.hex()]))
+        paid_by = sent["txid"] if names_the_mined_one else None
+        item(7, kind="send", tokens="-40", txid=shown(sha256d(raw)), payee_paid_by=paid_by)(story)
+
+    return forge
+
+
+def end_an_offer(ends: int | None) -> Forgery:
+    """It is cancelled in the block of time 5."""
+
+    def forge(story: Story) -> None:
+        story.item("lost items", 2).update(state="cancelled", block=story.ids[5])
+        story.item("lost items", 2)["offer"]["ends"] = ends
+
+    return forge
+
+
+def list_with_an_end(ends: int) -> Forgery:
+    """The offer is ordered at 20."""
+
+    def forge(story: Story) -> None:
+        ask_for("sell", seconds=60)(story)
+        reply("sell", "offer", ends=ends)(story)
+
+    return forge
+
+
+def drop(call: str, field: str, place: int) -> Forgery:
+    return lambda story: story.calls[call].reply[field].pop(place)
+
+
+def feed_at(block: int) -> Forgery:
+    return lambda story: reply("feed", block=story.ids[block])(story)
+
+
+def credit_a_deposit_of_another_fork(story: Story) -> None:
+    reply("feed", "deposits", 0, state="confirmed", block=story.ids[INVALID])(story)
+
+
+def poll_past_a_change(story: Story) -> None:
+    for at in (142, 145):
+        reply(f"look at {at}", cursor="new")(story)
+
+
 FORGERIES: dict[str, list[Forgery]] = {
+    "cut_off_nodes_sign_no_swap": [
+        sign_just_after_a_cut,
+        sign_just_after_the_last_provider_has_gone,
+    ],
+    "bare_keys_need_a_declaration": [
+        lambda story: story.lines.remove(story.calls["declared"]),
+        lambda story: story.lines.append(Upgraded(10)),
+        lambda story: answer("bare", 200, story.items[2])(story),
+    ],
+    "restarts_lock_the_wallet": [reply("locked", locked=False)],
+    "orders_keep_to_what_was_agreed": [
+        reply("send", tokens="-41"),
+        reply("send", coin="-331"),
+        ask_for("buy", agreed=[{"tokens": "49"}]),
+    ],
+    "transactions_pay_their_fee_rate": [ask_for("send", fee_rate=1)],
+    "tokens_stay_in_their_account": [put_tokens_on_a_key_of_coin],
+    "ended_offers_cannot_be_taken": [item(3, state="cancelled"), item(3, state="conflicted")],
+    "made_payments_never_read_conflicted": [call_another_version_conflicted()],
+    "limit_orders_offer_no_more_than_is_left": [order_figures(traded="50", resting="1")],
+    "offers_have_the_end_that_was_asked": [
+        list_with_an_end(78),
+        list_with_an_end(82),
+        ask_for("sell", seconds=60),
+        reply("sell", "offer", ends=80),
+    ],
+    "offers_end_only_when_due": [end_an_offer(6), end_an_offer(None)],
+    "outputs_end_complete": [
+        drop("last outputs", "outputs", 0),
+        reply("last outputs", "outputs", 0, confirmed=False),
+    ],
+    "histories_give_their_events_cursor": [reply("history", cursor="7-hash")],
+    "reorged_deposits_have_left_the_chain": [
+        lambda story: story.reorged.update(block=story.ids[2])
+    ],
+    "acknowledged_labels_stay": [
+        drop("labels", "labels", 0),
+        reply("labels", "labels", 0, label="Bob"),
+    ],
+    "long_polls_end_early_only_for_a_change": [
+        lambda story: vars(story.calls["poll"]).update(got=145)
+    ],
+    "long_polls_end_at_a_change": [poll_past_a_change],
+    "pages_give_each_item_once": [
+        drop("last page", "items", 0),
+        lambda story: story.calls["last page"].reply["items"].insert(0, story.items[4]),
+    ],
+    "deposit_rows_are_true": [
+        reply("feed", "deposits", 0, tokens="1001"),
+        reply("feed", "deposits", 0, tokens="0"),
+        reply("feed", "deposits", 1, coin="1"),
+        reply("feed", "deposits", 2, address=address(OURS[0])),
+        lambda story: reply("feed", "deposits", 0, block=story.ids[3])(story),
+    ],
+    "credited_deposits_are_buried": [feed_at(10), credit_a_deposit_of_another_fork],
+    "feeds_end_with_every_deposit": [
+        drop("feed", "deposits", 1),
+        drop("feed", "deposits", 2),
+        reply("feed", "deposits", 0, state="confirmed"),
+        reply("last feed", restarted=True),
+    ],
+    "unswept_deposits_are_right": [
+        reply("earlier wallet", "deposits", coin="2000"),
+        reply("earlier wallet", "deposits", tokens="1"),
+    ],
     "conflicted_items_have_a_rival": [early_item(5, state="conflicted")],
     "items_under_way_are_undecided": [item(2, state="pending"), item(7, state="reorged")],
     "ended_orders_are_not_sent_again": [
@@ -857,6 +993,13 @@ class Rules(unittest.TestCase):
             (key_refusals_are_true, refuse_a_declared_wallets_key(upgraded_at=15)),
             (key_refusals_are_true, refuse_a_key_for_pruning()),
             (fills_add_up, claim_a_fill("50")),
+            (offers_have_the_end_that_was_asked, list_with_an_end(80)),
+            (offers_end_only_when_due, end_an_offer(5)),
+            (credited_deposits_are_buried, feed_at(11)),
+            (
+                made_payments_never_read_conflicted,
+                call_another_version_conflicted(names_the_mined_one=True),
+            ),
             (keys_give_the_same_items, repeat_with_another_swap(is_other_copys=True)),
             (restores_sign_nothing_early, search_anew(["all are pruned"], 207)),
         ):

@@ -11,6 +11,8 @@ from typing import TypeVar
 from ..address import script_of
 from ..bitcoin import Reader
 from ..record import (
+    FEED,
+    PAGE,
     Block,
     Call,
     Change,
@@ -163,7 +165,14 @@ class Case:
         self.timeline = Timeline(of(Change), self.world.providers, self.world.nodes)
         self.purses = [Purse(wallet) for wallet in sorted(of(Wallet), key=lambda w: w.at)]
         seeds = {purse.wallet.words for purse in self.purses}
-        self.truth = Truth(self.tree, self.world.network, self._named_scripts(), seeds)
+        # The scripts of the deposit addresses that each host has given out.
+        self.customers: dict[str, set[bytes]] = defaultdict(set)
+        for call in self.answers(f"{FEED}/addresses"):
+            for customer in call.reply["customers"]:
+                addresses = customer["token_address"], customer["coin_address"]
+                self.customers[call.host].update(map(script_of, addresses))
+        watched = self._named_scripts().union(*self.customers.values())
+        self.truth = Truth(self.tree, self.world.network, watched, seeds)
         self._purses_on = defaultdict(list)
         for purse in self.purses:
             self._purses_on[purse.wallet.host].append(purse)
@@ -193,6 +202,11 @@ class Case:
     def purse_of(self, call: Call) -> Purse | None:
         return self._purse(call.host, call.sent, call.got)
 
+    def is_lone_trader(self, purse: Purse) -> bool:
+        """Whether it is the original, and no copy of it has been given an order."""
+        copies = (p for p in self.purses if p is not purse and p.wallet.words == purse.wallet.words)
+        return purse.is_original and not any(call.key for p in copies for call in p.calls)
+
     def last_purses(self) -> list[Purse]:
         return [purses[-1] for purses in self._purses_on.values() if purses]
 
@@ -217,6 +231,8 @@ class Case:
                 addresses |= set(found["balances"])
             elif call.route == "/v1/wallet/send" and call.key:
                 addresses.add(call.body["to"])
+            elif call.ok and call.route == "/v1/wallet/receive":
+                addresses |= {call.reply["token_address"], call.reply["coin_address"]}
             elif call.route == LIST:
                 addresses |= {payee["to"] for payee in call.body["payees"]}
         return set(map(script_of, addresses))
@@ -254,9 +270,13 @@ def is_confirmation(call: Call) -> bool:
     )
 
 
+def asks_whole_history(call: Call) -> bool:
+    is_part = "open=" in call.path or call.path.startswith(PAGE)
+    return call.route == "/v1/wallet/history" and not is_part
+
+
 def is_whole_history(call: Call) -> bool:
-    is_history = call.ok and call.route == "/v1/wallet/history"
-    return is_history and "open=" not in call.path and call.reply["next"] is None
+    return call.ok and asks_whole_history(call) and call.reply["next"] is None
 
 
 def is_limit_order(call: Call) -> bool:

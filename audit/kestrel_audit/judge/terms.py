@@ -106,5 +106,9 @@ def is_fair(item: Json, side: str, tokens: int, price: int) -> bool:
 
 
 def lot(item: Json) -> Outpoint:
-    txid, vout = item["offer"]["outpoint"].split(":")
+    return outpoint_of(item["offer"]["outpoint"])
+
+
+def outpoint_of(text: str) -> Outpoint:
+    txid, vout = text.split(":")
     return unshown(txid), int(vout)

@@ -85,6 +85,9 @@ class Life:
     def tells_all(self, lie: str, since: float, until: float) -> bool:
         return any(s.detail == [lie] and s.covers(since - LAG_S, until) for s in self.lies)
 
+    def has_right_clock(self, since: float, until: float) -> bool:
+        return not touched((s for s in self.clocks if int(s.detail[0])), since - LAG_S, until)
+
     def is_gone(self, since: float, until: float) -> bool:
         return any(spell.covers(since, until) for spell in self.gone)
 

@@ -1,6 +1,6 @@
 """What every address and wallet truly holds at every block."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -10,13 +10,20 @@ from typing import NamedTuple
 from ..bitcoin import Outpoint, Tx, shown
 from ..keys import CHAINS, RING_KEYS, Chain, output_keys, output_script
 from ..record import Json
-from .ledger import Effect, Entries, Ledger
+from .ledger import Effect, Entries, Entry, Ledger
 from .tree import Link, Tree
 
 
 class Coin(NamedTuple):
     value: int
     height: int
+
+
+class Payment(NamedTuple):
+    script: bytes
+    coin: int
+    tokens: int
+    is_recovery: bool
 
 
 class Move(NamedTuple):
@@ -71,12 +78,16 @@ class Truth:
         paid = {output.script for tx in self.txs.values() for output in tx.outputs}
         self._watched = watched
         pages = [(words, *page) for words in seeds for page in _pages(words, paid)]
-        self.words_of = {script: words for words, _, scripts in pages for script in scripts}
-        self.outside_ring = {script for _, number, scripts in pages if number for script in scripts}
+        self.words_of = {script: words for words, _, _, scripts in pages for script in scripts}
+        self.chain_of = {script: chain for _, chain, _, scripts in pages for script in scripts}
+        self.outside_ring = {script for _, _, page, scripts in pages if page for script in scripts}
         # The wallets that an older build took past the ring.
         self.far_wallets = {self.words_of[script] for script in self.outside_ring & paid}
         self._coin_owners: dict[Outpoint, str] = {}
         self.states: dict[Link, State] = {}
+        # Each block's outputs to wallets and watched scripts, and the blocks that spend each.
+        self.payments: dict[Link, dict[Outpoint, Payment]] = defaultdict(dict)
+        self._spenders: dict[Outpoint, list[Link]] = {}
 
         genesis = tree.links[network["genesis"]["block"]["hash"]]
         ledger = Ledger.at_genesis(int(network["mark"], 16), network["genesis"])
@@ -86,6 +97,12 @@ class Truth:
             first.tokens[entry.owner] += entry.amount
         self.states[genesis] = first
         self._replay(genesis, ledger)
+
+    def unspent(self, scripts: set[bytes], tip: Link) -> Iterator[Payment]:
+        for link in tip.chain:
+            for at, payment in self.payments.get(link, {}).items():
+                if payment.script in scripts and not any(map(tip.holds, self._spenders[at])):
+                    yield payment
 
     def _replay(self, genesis: Link, first: Ledger) -> None:
         waiting = [(genesis, first)]
@@ -104,6 +121,7 @@ class Truth:
         )
         for tx, effect in zip(link.raw.txs, effects, strict=True):
             self._count_watched(state, tx, effect)
+            self._note_payments(link, tx, effect)
             for words in self._touched(tx, effect):
                 state.wallets[words] = self._after(state.wallets[words], words, link, tx, effect)
         return state
@@ -116,6 +134,16 @@ class Truth:
         for output in tx.outputs:
             if output.script in self._watched:
                 state.coin_received[output.script] += output.value
+
+    def _note_payments(self, link: Link, tx: Tx, effect: Effect) -> None:
+        for spend in tx.inputs:
+            self._spenders.get(spend.outpoint, []).append(link)
+        for vout, (coin, script) in enumerate(tx.outputs):
+            if script in self._watched or script in self.words_of:
+                at = tx.txid, vout
+                tokens, _, recovered = effect.created.get(at, Entry(0, script))
+                self.payments[link][at] = Payment(script, coin, tokens, recovered is not None)
+                self._spenders.setdefault(at, [])
 
     def _touched(self, tx: Tx, effect: Effect) -> set[str]:
         scripts = [o.script for o in tx.outputs] + [e.owner for e in effect.removed.values()]
@@ -155,10 +183,10 @@ def _page(words: str, chain: Chain, number: int) -> list[bytes]:
     return [output_script(key) for key in islice(keys, RING_KEYS)]
 
 
-def _pages(words: str, paid: set[bytes]) -> Iterator[tuple[int, list[bytes]]]:
+def _pages(words: str, paid: set[bytes]) -> Iterator[tuple[Chain, int, list[bytes]]]:
     """Each chain's ring, which is page 0, and further pages up to one that was never paid."""
     for chain in CHAINS:
         for number in count():
-            yield number, (scripts := _page(words, chain, number))
+            yield chain, number, (scripts := _page(words, chain, number))
             if paid.isdisjoint(scripts):
                 break

@@ -74,6 +74,8 @@ class Client:
         return self._noted(call)
 
     def _noted(self, call: Call) -> Call:
-        if call.status or call.reply or call.key or call.expect:
+        # An order or a declaration may stand although it got no answer.
+        may_stand = call.key or call.route == "/v1/wallet/only-copy"
+        if call.status or call.reply or may_stand or call.expect:
             self.host.world.recorder.add(call)
         return call

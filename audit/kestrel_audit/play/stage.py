@@ -12,6 +12,7 @@ from typing import Any
 
 from .. import record
 from .chain import BLOCK_GAP_S, BaseChain
+from .clerk import Clerk
 from .client import Client
 from .faults import Faults
 from .fleet import Fleet, start_all, stop_all
@@ -59,6 +60,7 @@ class Stage:
         self._copyists = [Owner(host, tasks) for host in fleet.copyists]
         self._owners = [trader.owner for trader in self.traders] + self._copyists
         self._watchers: list[asyncio.Task[None]] = []
+        self._clerks: list[Clerk] = []
 
     async def start(self) -> None:
         world, fleet = self.world, self.fleet
@@ -81,6 +83,7 @@ class Stage:
         await self._must_reach_tip(self.fleet.traders)
         for owner in self._owners:
             self.keep(watch_wallet(owner.host))
+            self.hire_clerk(owner.host)
 
     @asynccontextmanager
     async def under_load(self) -> AsyncIterator[None]:
@@ -115,6 +118,8 @@ class Stage:
         wallets = [owner.host for owner in owners]
         await self._drain_mempool()
         await self._await_tip(wallets)
+        # A running node signs an offer's cancellation at its end, which needs blocks too.
+        await asyncio.sleep(max([0, *(trader.last_end - time.time() for trader in self.traders)]))
         await self._drain_mempool()
         await self._await_tip(wallets)
         for watcher in self._watchers:
@@ -126,6 +131,8 @@ class Stage:
             routes = [balances_route(host), "/v1/providers", *WALLET_ROUTES * (host in wallets)]
             for route in routes:
                 await Client(host).call(route)
+        for clerk in self._clerks:
+            await clerk.close_books()
         for host in fleet.hosts:
             host.note_proofs()
         await asyncio.sleep(1)
@@ -138,6 +145,10 @@ class Stage:
     def keep(self, task: Coroutine[Any, Any, None]) -> None:
         """Runs a task until the last readings."""
         self._watchers.append(self.tasks.create_task(task))
+
+    def hire_clerk(self, host: Host) -> None:
+        self._clerks.append(Clerk(host))
+        self.keep(self._clerks[-1].work())
 
     def guest(
         self, name: str, *, hooked: bool = False, relay: bool = False, gap_s: float = 0.4
@@ -154,6 +165,7 @@ class Stage:
 
         async def watch() -> None:
             await owner.has_wallet.wait()
+            self.hire_clerk(owner.host)
             await watch_wallet(owner.host)
 
         self.keep(watch())

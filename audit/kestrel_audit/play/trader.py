@@ -15,6 +15,8 @@ from .plain_spend import burn, receiving_key
 _FAUCET_DUST = 546
 # Longer than any outage that a run has. It lets a run end even if the network stops for good.
 _PATIENCE_S = 240
+# Of quotes, and of the offers that end.
+_LIFE_S = 60
 _NEWEST_ORDERS = 3
 _PREVIEWS_KEY = "kstkey1"
 _PREVIEWED = (
@@ -52,6 +54,8 @@ class Trader:
         self._placed: list[Order] = []
         # Those that the wallet acknowledged before it was lost and restored.
         self._lost: list[Order] = []
+        # When the last of its offers that end will have ended.
+        self.last_end = 0.0
 
     async def fund(self) -> None:
         for _ in range(4):
@@ -136,8 +140,10 @@ class Trader:
         body: Json = {"tokens": str(tokens), "price": str(price)}
         command = ["sell", str(tokens), "--for", _coins(price)]
         if self._dice.random() < 0.3:
-            body, command = body | {"seconds": 60}, [*command, "--minutes=1"]
+            body, command = body | {"seconds": _LIFE_S}, [*command, "--minutes=1"]
         await self._place_rashly(Order("/v1/wallet/sell", body, command))
+        if "seconds" in body:
+            self.last_end = time.time() + _LIFE_S
 
     async def _take(self) -> None:
         book = await self._client.call("/v1/market/book")
@@ -152,7 +158,7 @@ class Trader:
         await self.owner.unlock()
         side = self._dice.choice(["buy", "sell"])
         tokens, price = self._terms(*((800, 1000) if side == "buy" else (950, 1200)))
-        body = {"side": side, "tokens": str(tokens), "price": str(price), "seconds": 60}
+        body = {"side": side, "tokens": str(tokens), "price": str(price), "seconds": _LIFE_S}
         await self.place(Order("/v1/market/quotes", body))
 
     async def _resume(self) -> None:
@@ -180,10 +186,12 @@ class Trader:
         await self.owner.unlock()
         side, kind = self._dice.choice([("buy", "live"), ("sell", "live"), ("sell", "standing")])
         tokens, limit = self._terms(850, 1200)
-        rest = {"kind": kind, "seconds": 60}
+        rest = {"kind": kind, "seconds": _LIFE_S}
         body = {"tokens": str(tokens), "limit": str(limit), "rest": rest}
         command = [side, str(tokens), "--for", _coins(limit), "--rest", "--minutes=1"]
         await self.place(Order(f"/v1/market/{side}", body, command + ["--live"] * (kind == "live")))
+        if kind == "standing":
+            self.last_end = time.time() + _LIFE_S
 
     async def _place_rashly(self, order: Order) -> None:
         """Sometimes thinks better of the order at once, while it can still be changed."""

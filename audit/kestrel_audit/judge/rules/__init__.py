@@ -14,6 +14,7 @@ from . import (
     crashes,
     deposits,
     events,
+    feed,
     freshness,
     history,
     limits,
@@ -24,9 +25,11 @@ from . import (
     outcomes,
     prices,
     quotes,
+    reading,
     refusals,
     service,
     shops,
+    signing,
 )
 
 _MODULES = (
@@ -39,9 +42,11 @@ _MODULES = (
     history,
     outcomes,
     deposits,
+    feed,
     amounts,
     completeness,
     orders,
+    signing,
     copies,
     money,
     market,
@@ -51,6 +56,7 @@ _MODULES = (
     refusals,
     shops,
     events,
+    reading,
     monitors,
     service,
 )

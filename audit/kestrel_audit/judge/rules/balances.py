@@ -4,10 +4,11 @@ from collections.abc import Iterator
 from urllib.parse import parse_qs
 
 from ...address import script_of
-from ...bitcoin import unshown
+from ...bitcoin import shown
 from ...record import Call
 from ..case import Case, Purse, figures
 from ..rule import Check
+from ..terms import outpoint_of
 from ..tree import Link
 
 
@@ -102,12 +103,22 @@ def spendable_outputs_exist(case: Case) -> Iterator[Check]:
                 held = case.held(purse, link)
                 for output in call.reply["outputs"]:
                     if output["confirmed"] and output["state"] in ("spendable", "swappable"):
-                        txid, _, vout = output["outpoint"].partition(":")
-                        at = unshown(txid), int(vout)
+                        at = outpoint_of(output["outpoint"])
                         coin, entry = held.coins.get(at), held.entries.get(at)
                         true = coin and coin.value, entry.amount if entry else 0
                         stated = int(output["coin"]), int(output["tokens"])
                         yield Check(stated == true, call, (link.height, true, output))
+
+
+def outputs_end_complete(case: Case) -> Iterator[Check]:
+    """At the end, a wallet lists exactly the unspent outputs of its rings."""
+    for purse in (p for p in case.purses if p.wallet.words not in case.truth.far_wallets):
+        for call in purse.answers("/v1/wallet/outputs"):
+            if call.sent >= case.settled and (link := case.tree.find(call.reply["block"])):
+                outputs = (output for output in call.reply["outputs"] if output["confirmed"])
+                listed = {outpoint_of(output["outpoint"]) for output in outputs}
+                wrong = listed ^ case.held(purse, link).coins.keys()
+                yield Check(not wrong, call, [(shown(txid), vout) for txid, vout in wrong])
 
 
 def addresses_come_from_the_words(case: Case) -> Iterator[Check]:

@@ -49,3 +49,23 @@ def events_tell_the_history(case: Case) -> Iterator[Check]:
                 yield Check(not wrong, view.call, (purse.wallet.origin, number, wrong))
             elif view.call.sent >= case.settled:
                 yield Check(False, view.call, f"the stream did not give events 1 to {number}")
+
+
+def histories_give_their_events_cursor(case: Case) -> Iterator[Check]:
+    """A history's `cursor` is that of its `event`, so a stream from there misses nothing."""
+    for purse in case.purses:
+        cursors = {event.data["number"]: event.data.get("cursor") for event in purse.events}
+        for view in purse.views:
+            if cursor := cursors.get(view.call.reply["event"]):
+                yield Check(view.call.reply.get("cursor") == cursor, view.call, cursor)
+
+
+def reorged_deposits_have_left_the_chain(case: Case) -> Iterator[Check]:
+    """No event calls a deposit `reorged` if the event's own chain holds it."""
+    for purse in case.purses:
+        items = (item for view in purse.views for item in view.items.values())
+        deposits = {item["id"]: item["txid"] for item in items if item["kind"] == "receive"}
+        for event in purse.events:
+            txid = event.data.get("state") == "reorged" and deposits.get(event.data["id"])
+            if txid and (tip := case.tree.find(event.data["block"])):
+                yield Check(txid not in case.held(purse, tip).moves, event, (txid, event.data))

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from math import inf
 from statistics import median_high
 
 from ...bitcoin import unshown
@@ -77,6 +78,15 @@ def limit_orders_sum_their_parts(case: Case) -> Iterator[Check]:
                 yield Check(holds, view.call, (mined, list(parts), order))
 
 
+def limit_orders_offer_no_more_than_is_left(case: Case) -> Iterator[Check]:
+    """What an order has traded, has resting and has yet to place is within its amount."""
+    for purse in case.purses:
+        for view in purse.views:
+            for order in (item["order"] for item in view.orders.values()):
+                used = sum(int(order.get(name) or 0) for name in ("traded", "resting", "unplaced"))
+                yield Check(used <= int(order["tokens"]), view.call, order)
+
+
 def limit_orders_survive(case: Case) -> Iterator[Check]:
     """An acknowledged limit order is in every later history, with its terms and its parts."""
     for purse, call in _placed(case):
@@ -141,6 +151,33 @@ def offers_end(case: Case) -> Iterator[Check]:
                 ends = item["offer"] and item["offer"].get("ends")
                 if ends and ends < median_high(link.raw.time for link in blocks):
                     yield Check(lot(item) not in view.held.entries, view.call, item)
+
+
+def offers_have_the_end_that_was_asked(case: Case) -> Iterator[Check]:
+    """An offer ends `seconds` after its order, if the node's clock is right, and else never."""
+    for purse in case.purses:
+        life = case.timeline.lives[purse.wallet.host]
+        for call in (c for c in purse.new_signings() if c.ok and c.route == _OTHER_ROUTES["sell"]):
+            if life.has_right_clock(call.sent, call.got) and not case.signed_elsewhere(call):
+                ends, seconds = call.reply["offer"].get("ends"), call.body.get("seconds")
+                is_timed = ends and seconds and call.sent - 1 <= ends - seconds <= call.got + 1
+                yield Check(bool(is_timed) or not (ends or seconds), call, (call.body, ends))
+
+
+def offers_end_only_when_due(case: Case) -> Iterator[Check]:
+    """An offer that its owner has not amended is cancelled by no block from before its end.
+
+    A node whose clock is wrong may end it early, and a limit order may place its lots anew.
+    """
+    for purse in filter(case.is_lone_trader, case.purses):
+        life = case.timeline.lives[purse.wallet.host]
+        for view in purse.views[-1:]:
+            for number, item in view.items.items():
+                is_own = item["offer"] and not item.get("part_of") and not purse.amendments(number)
+                link = item["state"] == "cancelled" and case.tree.find(item["block"])
+                if is_own and life.has_right_clock(purse.wallet.at, link.at if link else inf):
+                    ends = item["offer"].get("ends") or inf
+                    yield Check(not link or max(link.at, link.raw.time) >= ends, view.call, item)
 
 
 def _placed(case: Case) -> Iterator[tuple[Purse, Call]]:

@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from ...bitcoin import Outpoint, unshown
+from ...bitcoin import Outpoint, Output, shown, unshown
 from ...record import Json
-from ..case import Case
+from ..case import Case, Purse
 from ..rule import Check
 from ..terms import lot
 from ..tree import Link
@@ -36,6 +36,12 @@ class _Spends:
         """Whether the chain has spent an input of this unmined transaction, or lost its block."""
         rivals = (r for spend in self.txs[txid].inputs for r in self._spenders[spend.outpoint])
         return txid in self._rewards or any(self.is_mined(rival, tip) for rival in rivals)
+
+    def spenders_of_all(self, txid: bytes) -> set[bytes]:
+        """The transactions of any fork that spend every input of this one."""
+        return set.intersection(
+            *(self._spenders[spend.outpoint] for spend in self.txs[txid].inputs)
+        )
 
     def unmined_line(self, txid: bytes, tip: Link) -> set[bytes]:
         """The transaction and its ancestors, as far as they are not mined or are unknown."""
@@ -92,6 +98,42 @@ def ended_orders_are_not_sent_again(case: Case) -> Iterator[Check]:
                 for number, item in view.items.items()
                 if item["state"] in _ENDED and number not in deposits and not _is_split(item)
             }
+
+
+def ended_offers_cannot_be_taken(case: Case) -> Iterator[Check]:
+    """The lot of an offer that reads cancelled or conflicted is not in the ledger."""
+    for purse in case.purses:
+        for view in purse.views:
+            for item in view.items.values():
+                if item["offer"] and item["state"] in _ENDED:
+                    yield Check(lot(item) not in view.held.entries, view.call, item)
+
+
+def made_payments_never_read_conflicted(case: Case) -> Iterator[Check]:
+    """A payment is not called conflicted while another version of it is mined, or it names that.
+
+    A version spends the same coins, pays others the same outputs, and moves the same tokens.
+    """
+    spends = _Spends(case)
+
+    def paid(purse: Purse, txid: bytes) -> list[Output]:
+        outputs = (output for output in spends.txs[txid].outputs if output.value)
+        return [o for o in outputs if case.truth.words_of.get(o.script) != purse.wallet.words]
+
+    for purse in case.purses:
+        for view in purse.views:
+            for item in view.items.values():
+                txid = item["state"] == "conflicted" and item["txid"] and unshown(item["txid"])
+                if item["kind"] == "send" and txid in spends.txs and paid(purse, txid):
+                    versions = [
+                        shown(rival)
+                        for rival in spends.spenders_of_all(txid)
+                        if (move := view.held.moves.get(shown(rival)))
+                        and (str(move.tokens), paid(purse, rival))
+                        == (item["tokens"], paid(purse, txid))
+                    ]
+                    is_named = item.get("payee_paid_by") in versions
+                    yield Check(not versions or is_named, view.call, (versions, item))
 
 
 def _is_split(item: Json) -> bool:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from ...record import Call, Change
-from ..case import Case, is_whole_history
+from ..case import Case, asks_whole_history, is_whole_history
 from ..rule import Check
 from ..timeline import LAG_S, TOKEN_LOSSES, touched
 
@@ -101,7 +101,7 @@ def wallets_always_open(case: Case) -> Iterator[Check]:
         life = case.timeline.lives[purse.wallet.host]
         exists = purse.views[0].call.got if purse.views else case.settled
         for call in purse.calls:
-            if call.route == "/v1/wallet/history" and "open=" not in call.path:
+            if asks_whole_history(call):
                 excuses = {
                     "storage": touched(life.full_disk, call.sent - LAG_S, call.got),
                     "bad_token": touched(life.changing_token, call.sent, call.got),

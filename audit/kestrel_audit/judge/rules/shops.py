@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from ...address import script_of
 from ...bitcoin import Reader, shown
-from ...record import Call, Json
+from ...record import LABELS, Call, Json
 from ..case import LIST, MINED, Case
 from ..rule import Check
 from ..tree import Link
@@ -37,6 +37,17 @@ def lists_are_placed_whole(case: Case) -> Iterator[Check]:
                 )
                 unpaid = [p for p in due if _paid(case, view.tip, p) != int(p["amount"])]
                 yield Check(named == call.body["payees"] and not unpaid, view.call, numbers)
+
+
+def acknowledged_labels_stay(case: Case) -> Iterator[Check]:
+    """A wallet lists every label that it has acknowledged, across any crash."""
+    for purse in case.purses:
+        changes = [call for call in purse.answers(LABELS) if call.body]
+        for call in (call for call in purse.answers(LABELS) if not call.body):
+            listed = {entry["address"]: entry["label"] for entry in call.reply["labels"]}
+            owed = {c.body["address"]: c.body["label"] for c in changes if c.got < call.sent}
+            if owed:
+                yield Check(owed.items() <= listed.items(), call, owed.items() - listed.items())
 
 
 def signed_orders_are_those_given_out(case: Case) -> Iterator[Check]:

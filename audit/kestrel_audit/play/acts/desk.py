@@ -1,10 +1,11 @@
-"""A desk's orders: limit orders in a still book, a long list, and an outside signer."""
+"""A desk's orders: limit orders in a still book, a long list, an outside signer, and deposits."""
 
 import asyncio
 import re
 from functools import partial
 
-from ...record import Json
+from ...address import script_of
+from ...record import FEED, Json
 from ..chain import LIGHT
 from ..client import Client
 from ..host import Host
@@ -12,10 +13,14 @@ from ..owner import Owner
 from ..process import StuckError, spawn
 from ..setting import Setting
 from ..stage import Stage, must
+from .makers import knows_the_book
 from .run import Run
 
 _BOOK = "/v1/market/book"
 _LOT_PRICES = [130_000, 100_000, 120_000, 110_000, 140_000]
+# The judge gives a cut a second to act.
+_CUT_S = 1.1
+_CUSTOMERS = 2000
 _BID = {"side": "buy", "tokens": "200", "price": "160000", "fee_budget": "0"}
 
 
@@ -52,6 +57,23 @@ async def orders_meet_a_still_book(stage: Stage) -> None:
             await _crash(stage, trader.host)
             await trader.unlock()
     await stage.mine_for(maker, trader)
+
+
+async def line_is_cut_before_a_swap(stage: Stage) -> None:
+    """A node that has only just lost its line, and so may read synced, is asked to trade."""
+    trader = await stage.guest_wallet("stranded", tokens=[1000], hooked=True)
+    orders: list[tuple[str, Json]] = [
+        ("/v1/wallet/sell", {"tokens": "100", "price": "900000"}),
+        ("/v1/market/buy", {"tokens": "100", "limit": "900000"}),
+        ("/v1/market/sell", {"tokens": "100", "limit": "1000"}),
+    ]
+    await must("the book", partial(knows_the_book, trader))
+    await trader.client.call("/v1/wallet/only-copy", {}, expect="ok")
+    trader.host.cut(stage.fleet.listeners, [])
+    await asyncio.sleep(_CUT_S)
+    await asyncio.gather(*(trader.attempt(path, body) for path, body in orders))
+    trader.host.heal()
+    await stage.mine_for(trader)
 
 
 async def long_list_is_cut_short(stage: Stage) -> None:
@@ -123,6 +145,55 @@ async def signer_is_outside(stage: Stage) -> None:
             await stage.chain.mine()
 
 
+async def customers_pay_a_desk(stage: Stage) -> None:
+    """Deposit addresses are paid and swept, under forks, kills, power cuts and one restore."""
+    host, dice = stage.guest("cashier", hooked=True), stage.world.dice("customers")
+    client, chain = Client(host), stage.chain
+    await host.start()
+    await stage.await_synced(host)
+    words = (await client.call("/v1/wallet", {"passphrase": ""}, expect="ok")).reply["words"]
+    await chain.pay((await client.call("/v1/wallet/receive", {})).reply["coin_script"], sats=10**7)
+    asked = {"customers": [{"index": n} for n in dice.sample(range(_CUSTOMERS), 20)]}
+
+    async def open_desk() -> Json:
+        await stage.await_synced(host, has_wallet=True)
+        await client.call(f"{FEED}/open", {"count": _CUSTOMERS}, expect="ok")
+        await stage.await_synced(host, has_wallet=True)
+        return (await client.call(f"{FEED}/addresses", asked, expect="ok")).reply["customers"]
+
+    customers = await open_desk()
+    stage.hire_clerk(host)
+    for turn in range(1, 31):
+        async with chain.turn:
+            for customer in dice.sample(customers, 3):
+                coin, token = (script_of(customer[f"{k}_address"]).hex() for k in ("coin", "token"))
+                await chain.pay(coin, sats=dice.randint(10_000, 10**6))
+                await chain.pay(token, tokens=dice.randint(1, 500))
+            await chain.mine(dice.choice([1, 1, 7, 20]), LIGHT)
+            await stage.await_synced(host, has_wallet=True)
+            if turn % 6 == 0:
+                preview = await client.call(f"{FEED}/sweep", {"dry_run": True})
+                if preview.ok:
+                    await client.call(f"{FEED}/sweep", {}, key=preview.reply["key"])
+            await asyncio.sleep(1)
+            if turn % 3 == 0:
+                depth = dice.choice([1, 3, 8])
+                await chain.mine(depth + 1, LIGHT, replace=depth, mempool=dice.random() < 0.5)
+            async with host.turn:
+                if turn % 4 == 0:
+                    await host.stop(dice.choice(["kill", "power_cut"]))
+                    await host.start()
+                elif turn == 21:
+                    await host.stop("kill")
+                    for file in host.folder.glob("wallet*"):
+                        file.unlink()
+                    await host.start()
+                    restore = {"words": words, "passphrase": ""}
+                    await client.call("/v1/wallet/restore", restore, expect="ok")
+                    await open_desk()
+    await stage.await_synced(host, has_wallet=True)
+
+
 async def _crash(stage: Stage, host: Host) -> None:
     async with host.turn:
         await host.stop("kill")
@@ -147,6 +218,13 @@ async def _signer(stage: Stage, *args: str, given: str = "") -> str:
 
 DESK = Run(
     "desk",
-    Setting(nodes=8, traders=0, copyists=0, guests=5, rough_mining=False),
-    [orders_meet_a_still_book, long_list_is_cut_short, two_keys_name_one_coin, signer_is_outside],
+    Setting(nodes=8, traders=0, copyists=0, guests=7, rough_mining=False),
+    [
+        orders_meet_a_still_book,
+        line_is_cut_before_a_swap,
+        long_list_is_cut_short,
+        two_keys_name_one_coin,
+        signer_is_outside,
+        customers_pay_a_desk,
+    ],
 )
