@@ -4,7 +4,7 @@ The lab's checker and the product grew up together, and could share a blind spot
 that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
 The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md),
 and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) and [the fifth](#the-fifth-check-makers-the-book-and-run-proofs) widened it.
-[The sixth](#the-last-check-050) has today's list of promises, and the result for 0.5.0. [The check of 0.6.0](#the-check-of-060) repeats it. [The check of wire 8](#the-check-of-wire-8) repeats a part, and [that of 0.7.0](#the-check-of-070) follows the new search.
+[The sixth](#the-last-check-050) has today's list of promises, and the result for 0.5.0. [The check of 0.6.0](#the-check-of-060) repeats it. [The check of wire 8](#the-check-of-wire-8) repeats a part, [that of 0.7.0](#the-check-of-070) follows the new search, and [its last check](#the-last-check-of-070) follows the last fixes.
 
 ## What a client is promised
 
@@ -857,3 +857,70 @@ Nine of the changes for 0.6.0 were also taken out together, to see which the thr
 
 The audit's `old_folders`, `ring`, `releases`, `repair`, `crowd`, `maker`, `ladder` and `proofs` did not run, nor did any upgrade but one. The record ran without its commands, its page and MWEB. No monitor lied, and no provider signed a root that hides only one deposit.
 The audit still lacks the record's rules for fee rates, offers that end early, labels, links, long polls, pages of history and the reuse of change keys.
+
+## The last check of 0.7.0
+
+Another model that wrote none of the product listed the promises again, read the checkers' unread changes, merged the record's rules into the audit, and played it.
+
+### 0.7.0, last: promises with no rule in the audit
+
+Each of the brief's five promises has rules, as [the earlier list](#what-is-promised-and-what-tests-it) says. These parts of them, and of the manual, have none.
+
+| Promise | What is missing |
+|---|---|
+| The brief's three failures at scale | The largest crowd is 150 nodes. No rule counts a node's rollbacks beside a liar |
+| 1: a false run proof is exposed | Every proof in the audit is true. The lab's `forgers` and `disputers` have false ones |
+| 1: base coin beside a false pin, or a root that hides only one deposit | No act tells those lies. After an upgrade, coin that is counted outside the rings would pass |
+| 2: unsynced within 19 s of losing every provider | The rule allows 29 s. That no swap is signed meanwhile now has a rule |
+| 2: the limits on clocks of providers and miners, drops at a start, and closed UDP ports | Only nodes' clocks are wrong, and a cut drops all traffic to a host |
+| 3: one liar delays a node by at most 2 blocks or 30 s | The rule allows a minute |
+| 3: a majority backs an invalid block | No act has that, so a bar's length is never judged |
+| Monitors' assumption | Monitors die and hang, but none lies |
+| Trading: a locked wallet cancels anew, and spares are sent | Only the outcome is judged, that nothing cancelled is open again |
+| Scoped tokens, links, `unmined`, the tax export, news, prices, `cancel-all`, root keys, notices, the SOCKS proxy and the page | Only the repository's tests have these |
+
+### 0.7.0, last: the changes that nobody had read
+
+| Change | Verdict |
+|---|---|
+| `key_refusals_are_true` and pruned gaps | Looser, by what the manual says and little more: the providers need not have been pruned at the same moment. No rule required that a bare key *is* refused, and now one does |
+| `fills_add_up` counts a true claim | As strict. A false claim fails it, and so does a null sum beside a true one. `fills_keep_to_the_limit` still allows a null amount only for another copy's swap |
+| The `roots` act waits for blame to lapse | As strict. No rule changed, and the act now fails if most providers stay blamed for 660 s |
+| `served_nodes_get_synced` beside a fast clock | Looser, as promise 2's limit says. It excuses only a clock that is over 13 intervals fast, while most providers are away |
+| The rules of addresses and of `token_balances_need_no_search` | Stricter |
+| The other new rules | Sound by reading. `valid_blocks_bar_no_honest_provider` would pass silently if `overruled` were renamed |
+| `home-fleet` since a72569ad | Every old limit stands, with the wake's 3 s as `nap`, and four are new. The load is heavier, but for two things: blocks come every 63 s and not 20 s, and the provider that omits does so for only half of the arrivals. The last commit changed only comments |
+
+### 0.7.0, last: the record's rules in the audit
+
+The audit is now the project's one outside checker, with 148 rules. Each new rule has forgeries that it catches. A clerk for each wallet and two acts of `desk` supply the calls.
+
+| The record's | The audit's |
+|---|---|
+| C15/C47, K11, W31 | `cut_off_nodes_sign_no_swap`, `bare_keys_need_a_declaration`, `restarts_lock_the_wallet` |
+| A14/W13 and M39, W16, W33 | `orders_keep_to_what_was_agreed`, `transactions_pay_their_fee_rate`, `tokens_stay_in_their_account` |
+| M6, W48, T2, W4 | `ended_offers_cannot_be_taken`, `made_payments_never_read_conflicted`, `limit_orders_offer_no_more_than_is_left`, `outputs_end_complete` |
+| M36, M38 | `offers_have_the_end_that_was_asked`, `offers_end_only_when_due`. The second leaves out limit orders' lots, and wallets whose copies have traded |
+| A36, A37, A12, A18, H4 | `histories_give_their_events_cursor`, `reorged_deposits_have_left_the_chain`, the three rules of `reading.py`, `acknowledged_labels_stay` |
+| None | The four rules of `feed.py`, for the feed of deposits and deposit addresses |
+
+| Not merged | Why |
+|---|---|
+| W34, a change key is used once | [Its bug is open](bugs/split-repeats-change-address.md), and has a test |
+| W10, H2, N2, M7, M16, M20, W47 and C12's 25 s | They time the node, or give a deadline that nobody has promised. The audit judges the outcome at the end |
+| W6, M34, M35, W50, P6, and W16's cap of 100 | The audit's chain has no miner's payout, MWEB or fee spike, and no client watches its providers |
+| The rules of `rules_clients.py`, for the commands' text, the page and the schema | They need a browser or a second client. The repository's tests have them |
+| H2, H3, H5, H7, H8, K3, K4, T3, T8, T12, W20, W27, M37, X3 to X5 | Not reached. They are about links, exports, previews and an item's wording, and need more calls in the player |
+
+The record stays of use as a load on real `litecoind`, which the audit lacks.
+
+**The record's allowances.** One load of ea6ccd31 (seed 5401, 180 s, 16,624 calls) was falsified 12 times, and 177 of its 188 rules failed more often than on the truth.
+Of the other 11, W45 can no longer fail there, since it reads a field that is gone and `falsify.py` skips what crashes. The audit has that rule, and those for quotes' sizes and number. The earlier verdicts on the allowances stand, with these remarks:
+
+| Allowance | Verdict |
+|---|---|
+| A claim is taken for an amount | **Too wide.** It lets a wallet that was never restored give claims. The audit's `own_items_are_exact` does not |
+| W21 goes by the item's own words | Wide, since a wallet can excuse itself |
+| C12 for fast blocks | Used 81 times, in a load in which two of four providers lost their full nodes while three blocks came in 10 s. Promise 2's limit names only providers that hang or are out of reach |
+| T8/W46 for a restored copy | Too narrow. It failed for two orders of an old folder, which gained their mined parts as the manual says. A later repeat of their keys probably switched the allowance off |
+| T6 | It failed once, 1 s after a fork. The maker had just answered with a worse price, and its row then left the books for a second. That is [accepted](crossing.md) |
