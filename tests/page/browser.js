@@ -6,7 +6,7 @@ import { readFile } from "node:fs/promises";
 import { delimiter, join } from "node:path";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
-import { eventually, PATIENCE_MS } from "./world.js";
+import { eventually, PASSING, PATIENCE_MS } from "./world.js";
 
 const SCREENSHOTS = "out/page";
 export const [WIDE, NARROW] = [
@@ -22,18 +22,21 @@ export function launch() {
 }
 
 /**
- * Runs in the page. A node that a busy machine has held up for 3 s is unsynced for a moment, and rightly
- * refuses any order that was on its way. This repeats such a call. The page still gets the refusals that
- * tests make up, which have no date.
+ * Runs in the page, and makes a node that a busy machine holds up seem merely slow. Such a node is rightly
+ * unsynced or silent for a moment, which would fall between any two steps of a test. So this repeats the
+ * call, and lengthens the page's time limits. The replies that tests make up have no date, and get through.
+ * @param {string} passing A pattern.
  */
-function repeatWhileUnsynced() {
+function outwaitHoldUps(passing) {
   // A test may stop the page's clock later.
-  const [send, later] = [fetch, setTimeout];
+  const [send, later, timeout] = [fetch, setTimeout, AbortSignal.timeout.bind(AbortSignal)];
+  AbortSignal.timeout = (ms) => timeout(Reflect.get(globalThis, "hasOwnLimits") ? ms : 30_000 + ms);
   globalThis.fetch = async (path, options) => {
+    const heldUp = String(path).startsWith("/v1/status") ? '"state":"unsynced"' : passing;
     for (; ; await new Promise((wake) => later(wake, 200))) {
       const reply = await send(path, options);
-      const isRefused = options?.body && reply.status === 503 && reply.headers.has("Date");
-      if (!isRefused || (await reply.clone().json()).code !== "unsynced") return reply;
+      if (document.hidden || !reply.headers.has("Date")) return reply;
+      if (!(await reply.clone().text()).match(heldUp)) return reply;
     }
   };
 }
@@ -55,20 +58,44 @@ export class Tab {
 
   /**
    * @param {import("playwright-core").Browser} browser
-   * @param {string} link
+   * @param {string | Promise<string>} link
    * @param {import("playwright-core").BrowserContextOptions} options
    */
   static async open(browser, link, options = {}) {
+    const url = await link;
     const tab = new Tab(await browser.newPage({ viewport: WIDE, ...options }));
-    await tab.page.addInitScript(repeatWhileUnsynced);
-    await tab.page.goto(link);
+    await tab.page.addInitScript(outwaitHoldUps, PASSING.source);
+    await tab.page.goto(url);
     return tab;
   }
 
   async close() {
-    await this.page.unrouteAll({ behavior: "ignoreErrors" });
+    await this.unroute();
     await this.page.close();
     assert.deepEqual(this.faults, []);
+  }
+
+  /**
+   * Changes some fields of the node's replies, other than refusals.
+   * @param {string} path With `ID` for the number at its end.
+   * @param {(real: any, query: URLSearchParams) => object} changes
+   */
+  alter(path, changes) {
+    return this.page.route(
+      ({ pathname }) => path === pathname || path === pathname.replace(/\d+$/, "ID"),
+      async (route) => {
+        const response = await route.fetch({ timeout: PATIENCE_MS }).catch(() => undefined);
+        if (!response?.ok()) return response ? route.fulfill({ response }) : route.abort();
+        const real = await response.json();
+        const { searchParams } = new URL(route.request().url());
+        await route.fulfill({ json: { ...real, ...changes(real, searchParams) } });
+      },
+    );
+  }
+
+  /** Leaves all calls alone again. */
+  unroute() {
+    return this.page.unrouteAll({ behavior: "ignoreErrors" });
   }
 
   /** @param {string} name */
@@ -82,15 +109,16 @@ export class Tab {
   }
 
   /**
-   * Whether some input reaches an enabled button. Trading can go off between the driver's look at a
-   * button and its input, which then does nothing. Enter in a field clicks the button of its form.
+   * Whether some input reaches an enabled control. A control can go off, or a new block can move it, between
+   * the driver's look at it and the end of a click. Enter in a field clicks the button of its form.
    * @param {() => Promise<unknown>} input
    */
   async isPressedBy(input) {
     const watch = await this.page.evaluateHandle(() => {
       const seen = { press: false };
+      const controls = "button:enabled:not([aria-disabled=true]), a, summary, input";
       const note = (/** @type {Event} */ { target }) =>
-        (seen.press ||= target instanceof Element && !!target.closest("button:enabled:not(.off)"));
+        (seen.press ||= target instanceof Element && !!target.closest(controls));
       document.addEventListener("click", note, { capture: true });
       return seen;
     });
@@ -98,9 +126,9 @@ export class Tab {
     return watch.evaluate((seen) => seen.press);
   }
 
-  /** @param {import("playwright-core").Locator} button */
-  async click(button) {
-    while (!(await this.isPressedBy(() => button.click())));
+  /** @param {import("playwright-core").Locator} control */
+  async click(control) {
+    while (!(await this.isPressedBy(() => control.click())));
   }
 
   /**
@@ -122,13 +150,26 @@ export class Tab {
   }
 
   /** @param {string} view */
-  visit(view) {
-    return this.page.getByRole("link", { name: view, exact: true }).click();
+  async visit(view) {
+    await this.click(this.page.getByRole("link", { name: view, exact: true }));
+    const href = await this.page.evaluate(() => location.hash);
+    await this.page.locator(`[aria-current=page][href="${href}"]`).waitFor();
+  }
+
+  /** @param {string} summary Of a part that folds away. */
+  toggle(summary) {
+    return this.click(this.page.getByText(summary));
+  }
+
+  /** @param {string} label */
+  async check(label) {
+    await this.click(this.page.getByLabel(label));
+    assert.ok(await this.page.getByLabel(label).isChecked());
   }
 
   /** @param {string} action A tab of the order form. */
   order(action) {
-    return this.region("Order").getByRole("button", { name: action, exact: true }).click();
+    return this.press(action, this.region("Order"));
   }
 
   /** @param {string} label */
@@ -247,21 +288,15 @@ export class Tab {
   }
 
   /**
-   * Presses a button whose call must succeed. A new block can make the node answer that it is still searching.
+   * Presses a button whose call must succeed.
    * @param {string} name
    * @param {string} path
-   * @param {Record<string, string>} values They are typed at the last moment, since the form for
-   *   another try goes, with its secrets, whenever the page has no confirmed balance.
    */
-  async pressOnceSearched(name, path, values = {}) {
-    const reply = await eventually(async () => {
-      await this.fill(values);
-      const answered = this.page.waitForResponse(
-        async (it) => it.url().endsWith(path) && (it.ok() || (await it.json()).code !== "unsynced"),
-      );
-      const [it] = await Promise.all([answered, this.press(name)]);
-      return it.ok() || (await it.json()).code !== "rescanning" ? it : undefined;
-    });
+  async pressFor(name, path) {
+    const answered = this.page.waitForResponse(
+      async (it) => it.url().endsWith(path) && (it.ok() || !PASSING.test(await it.text())),
+    );
+    const [reply] = await Promise.all([answered, this.press(name)]);
     assert.ok(reply.ok(), await reply.text());
   }
 
@@ -277,11 +312,9 @@ export class Tab {
   /** @param {string} name */
   async screenshot(name) {
     await this.page.evaluate(() => scrollTo(0, 0));
-    await this.page.screenshot({
-      path: `${SCREENSHOTS}/${name}.png`,
-      fullPage: true,
-      caret: "initial",
-    });
+    const path = `${SCREENSHOTS}/${name}.png`;
+    // A busy Chromium can fail to capture one.
+    await eventually(() => this.page.screenshot({ path, fullPage: true, caret: "initial" }));
   }
 
   /**

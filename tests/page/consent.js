@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { afterEach, before, beforeEach, it } from "node:test";
 import { Tab } from "./browser.js";
-import { eventually } from "./world.js";
+import { eventually, gate } from "./world.js";
 
 const PASSPHRASE = "correct horse";
 
@@ -22,6 +22,7 @@ export function consent(world, browser) {
 
   before(async () => ([node, other] = [await world.trader(PASSPHRASE), await world.trader("")]));
   beforeEach(async () => {
+    await Promise.all([node.settled(), other.settled()]);
     await node.call("/v1/wallet/unlock", { passphrase: PASSPHRASE });
     tab = await Tab.open(await browser, node.link);
     await tab.sees("Confirmed", tab.region("Balance"));
@@ -86,17 +87,13 @@ export function consent(world, browser) {
   /** Has the page see every item in the state that the result is given. */
   const pretendState = async () => {
     const pretended = { state: "" };
-    await tab.page.route(/\/v1\/wallet\/history\/\d+$/, async (route) => {
-      const real = await (await route.fetch()).json();
-      await route.fulfill({ json: { ...real, state: pretended.state || real.state } });
-    });
+    await tab.alter("/v1/wallet/history/ID", (real) => ({ state: pretended.state || real.state }));
     return pretended;
   };
 
   it("names an order whose dialog was closed, and takes no other until it has ended", async () => {
     await previewSale("81000");
-    let release = () => {};
-    const held = new Promise((resolve) => (release = () => resolve(undefined)));
+    const [held, release] = gate();
     await tab.page.route("**/v1/market/sell", async (route) => {
       if (!route.request().postDataJSON().dry_run) await held;
       await route.continue();
@@ -119,7 +116,7 @@ export function consent(world, browser) {
     await tab.page.keyboard.press("Escape");
     await tab.order("Sell");
     await tab.fill({ Amount: "10", "Lowest price (optional)": "0.00003" });
-    await tab.page.getByLabel("If others are quicker").check();
+    await tab.check("If others are quicker");
     await tab.press("Preview");
     await tab.sees("If others are quicker, you get at least", tab.dialog);
     // The best bid may be another test's, so the order does not reach the node.
@@ -196,7 +193,7 @@ export function consent(world, browser) {
   it("previews a quote's least part and fee rate, and says that it has ended", async () => {
     await tab.order("Sell");
     await tab.page.getByLabel("How").selectOption("quote");
-    await tab.page.getByText("Takers and fees").click();
+    await tab.toggle("Takers and fees");
     const settings = { "Smallest part": "7", "Least fee rate that takers pay": "9" };
     await tab.fill({ Amount: "50", Price: "0.005", ...settings });
     await tab.press("Preview");
@@ -242,7 +239,7 @@ export function consent(world, browser) {
     await passphrase.press("Enter");
     await tab.button("Close").focus();
     await confirm.press("Enter");
-    await tab.page.unrouteAll();
+    await tab.unroute();
     await tab.misses("Trading is off until");
     assert.equal(posts, 0);
     assert.equal(await confirm.and(tab.page.locator(":focus")).count(), 1);
@@ -259,7 +256,7 @@ export function consent(world, browser) {
     await tab.sees("just woken", tab.dialog);
     await tab.page.route("**/v1/status*", (route) => route.abort());
     await tab.sees("Trading is off until", tab.dialog);
-    await tab.page.unrouteAll();
+    await tab.unroute();
     await tab.misses("Trading is off until");
     assert.match(await tab.dialog.innerText(), /not placed. The node has just woken/);
 
@@ -290,7 +287,7 @@ export function consent(world, browser) {
     await tab.order("Send");
     const to = world.told(/address=(\w+)/);
     await tab.fill({ To: to });
-    await tab.page.getByLabel("Send all that can be spent").check();
+    await tab.check("Send all that can be spent");
     await tab.press("Preview");
     await tab.titled("Send KST");
     const { id } = await node.call("/v1/wallet/send", { to, amount: "3" });
@@ -304,9 +301,7 @@ export function consent(world, browser) {
     const loseReply = async (/** @type {string} */ Amount) => {
       await previewPayment({ Amount });
       await tab.button("Confirm and sign").waitFor();
-      const lose = (/** @type {import("playwright-core").Route} */ route) =>
-        route.fetch().then(() => route.abort());
-      await tab.page.route("**/v1/wallet/send", lose, { times: 1 });
+      await tab.loseReply("**/v1/wallet/send");
       await tab.press("Confirm and sign");
       await tab.sees("may or may not be placed", tab.dialog);
     };
@@ -317,7 +312,7 @@ export function consent(world, browser) {
     await node.call("/v1/wallet/unlock", { passphrase: PASSPHRASE });
     await tab.dialog.waitFor({ state: "hidden" });
     await tab.review("doubt");
-    await tab.page.getByLabel("Link", { exact: true }).fill(node.link);
+    await tab.page.getByLabel("Link", { exact: true }).fill(await node.link);
     await tab.press("Open");
     await tab.sees("Confirmed", tab.region("Balance"));
     await tab.press("Show it", banner);
@@ -327,6 +322,7 @@ export function consent(world, browser) {
     const { items } = await node.call("/v1/wallet/history");
     assert.equal(items.filter(({ tokens }) => tokens === "-13").length, 1);
 
+    await node.settled();
     await loseReply("14");
     await tab.page.reload();
     await tab.press("Dismiss", banner);

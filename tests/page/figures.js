@@ -113,7 +113,7 @@ export function figures(test) {
     assert.doesNotMatch(await tab.dialog.innerText(), /allow.crossing/);
     assert.deepEqual(await waiting(), [true, false]);
     await tab.press("Resume them at their prices");
-    await tab.dialog.getByLabel("List at this price").check();
+    await tab.check("List at this price");
     await tab.confirm("Quotes resumed");
     assert.deepEqual(await waiting(), [false, false]);
   });
@@ -126,7 +126,7 @@ export function figures(test) {
     const tab = await open(node);
     await previewBid(tab, "290", "0.000218");
     await tab.sees("Check the price: buying at 0.000218", tab.dialog);
-    await tab.dialog.getByLabel("List at this price").check();
+    await tab.check("List at this price");
     await tab.confirm();
     assert.equal((await node.call("/v1/market/quotes")).items[0].tokens, "290");
   });

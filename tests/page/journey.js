@@ -49,7 +49,7 @@ export function journey(world, browser) {
     await tab.fill({ Link: "http://127.0.0.1/#token=00" });
     await tab.press("Open");
     await tab.sees("not this node’s link");
-    const { link } = node;
+    const link = await node.link;
     await tab.page.goto(link);
     await tab.sees("Welcome to Kestrel");
     assert.doesNotMatch(tab.page.url(), /code|token/);
@@ -105,6 +105,9 @@ export function journey(world, browser) {
   });
 
   step("through buying an offer from the book, signing only after the preview", async () => {
+    // The last of a quote would read like a standing offer, and other tests list dearer ones.
+    await tab.narrowBook(({ offer, unit_price: each }) => Boolean(offer) && each < 30_000);
+    await tab.region("Order book").getByText("up to").first().waitFor({ state: "detached" });
     const offer = tab
       .region("Order book")
       .getByRole("button", { name: /^Buy \d/ })
@@ -115,6 +118,7 @@ export function journey(world, browser) {
     await tab.review("preview");
     assert.equal((await history()).length, 1);
     await tab.confirm();
+    await tab.unroute();
     const [bought] = await history();
     tokens = Number(bought.tokens);
     assert.ok(
@@ -125,6 +129,17 @@ export function journey(world, browser) {
   });
 
   step("through selling part by keyboard alone, with a locked wallet", async () => {
+    // The demo's own bids end or are taken at any moment, so the order is held to one that stays.
+    const [buyer, price] = [await world.trader("", 1), "440000"];
+    await buyer.call("/v1/market/quotes", { side: "buy", tokens: "40", price, fee_budget: "0" });
+    const { id: row } = await eventually(async () => {
+      /** @type {Book} */
+      const { bids } = await node.call("/v1/market/book");
+      return bids.find((bid) => bid.price === price);
+    });
+    await tab.page.route("**/v1/market/sell", (route) =>
+      route.continue({ postData: { ...route.request().postDataJSON(), row } }),
+    );
     await tab.visit("Wallet");
     await tab.press("Lock now");
     await tab.sees(/^Locked$/);
@@ -145,13 +160,8 @@ export function journey(world, browser) {
     await tab.sees("not the wallet's passphrase");
     await keyboard.press("ControlOrMeta+a");
     await tab.enter(PASSPHRASE);
-    // The demo's quotes move, and an order that they have outrun gets a new preview.
-    await eventually(async () => {
-      const isRenewed = await tab.dialog.getByText("new preview").isVisible();
-      if (isRenewed) await tab.button("Confirm and sign").press("Enter", { timeout: 1_000 });
-      assert.match(await tab.dialog.innerText(), /Order placed/);
-      return true;
-    });
+    await tab.titled("Order placed");
+    await tab.unroute();
     await keyboard.press("Enter");
     await holds((tokens -= 40));
   });
@@ -165,9 +175,7 @@ export function journey(world, browser) {
     await tab.fill({ To: ` ${to} ` });
     await tab.press("Preview");
     await tab.sees(to, tab.dialog);
-    await tab.page.route("**/v1/wallet/send", (route) => route.fetch().then(() => route.abort()), {
-      times: 1,
-    });
+    await tab.loseReply("**/v1/wallet/send");
     const sent = tab.page.waitForRequest("**/v1/wallet/send");
     await tab.press("Confirm and sign");
     assert.match((await sent).headers()["idempotency-key"], /^kstkey1/);
@@ -204,6 +212,7 @@ export function journey(world, browser) {
       await eventually(async () =>
         (await node.call("/v1/market/book"))[side].some((/** @type {BookRow} */ row) => row.own),
       );
+      await node.settled();
       await tab.press(`${action} #${id}`);
       await tab.press("Cancel");
       await tab.confirm(ended, method === "quote" ? "Withdraw the quote" : undefined);
@@ -215,12 +224,12 @@ export function journey(world, browser) {
   });
 
   step("to a final swap, a chart and an exported history", async () => {
-    await tab.sees(/^Final$/, tab.page.getByRole("row", { name: "Buy #2" }));
     await tab.region("Price").getByRole("img").waitFor();
     await tab.page.getByLabel("How").selectOption("now");
     await tab.fill({ Amount: "100", "Highest price (optional)": "" });
     await tab.review("trade");
     await tab.visit("History");
+    await tab.sees(/^Final$/, tab.page.getByRole("row", { name: "Buy #2" }));
     const rows = (await tab.download("Export CSV")).trim().split("\n");
     assert.equal(rows.length, 1 + (await history()).length);
     assert.match(rows.join("\n"), /^2,.*,buy,\d+,-0\.\d+,0\.\d+,final,/m);
@@ -232,17 +241,20 @@ export function journey(world, browser) {
     await tab.sees("wrong ledger hash", tab.page.getByRole("row", { name: /provider 7 Lying/ }));
     await tab.page.getByRole("row", { name: /provider 11 (Behind|Silent)/ }).waitFor();
     await tab.review("network");
-    await tab.page
-      .getByRole("row", { name: /provider 7 / })
-      .getByRole("button")
-      .click();
+    await tab.click(tab.page.getByRole("row", { name: /provider 7 / }).getByRole("button"));
     await tab.page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
-    await tab.press("Copy the evidence");
-    await tab.sees("Copied", tab.dialog);
+    // The word stays for only a moment.
+    await eventually(async () => {
+      await tab.press("Copy the evidence");
+      return tab.dialog
+        .getByText("Copied")
+        .waitFor({ timeout: 5_000 })
+        .then(() => true);
+    });
     const copied = JSON.parse(await tab.page.evaluate(() => navigator.clipboard.readText()));
     assert.equal(copied.provider.name, "provider 7");
     await tab.review("evidence");
-    await tab.dialog.getByText("The full record", { exact: true }).click();
+    await tab.click(tab.dialog.getByText("The full record", { exact: true }));
     await tab.sees("wrong_ledger", tab.dialog);
     await tab.page.keyboard.press("Escape");
   });
@@ -253,11 +265,14 @@ export function journey(world, browser) {
     await tab.fill({ To: world.told(/address=(\w+)/), Amount: "1" });
     await tab.press("Preview");
     await tab.sees("Network fee", tab.dialog);
+    await tab.page.evaluate("hasOwnLimits = true");
+    await tab.page.waitForRequest("**/v1/status*");
     node.process?.kill("SIGSTOP");
     await tab.sees("Node unreachable. Trading is off");
     assert.ok(await tab.button("Confirm and sign").isDisabled());
     await tab.press("Close");
     await tab.review("frozen");
+    await tab.page.evaluate("hasOwnLimits = false");
     node.process?.kill("SIGCONT");
     await holds(tokens);
 
@@ -267,7 +282,7 @@ export function journey(world, browser) {
     assert.ok(await tab.button("Trading is off").isDisabled());
     await node.start();
     // The tab has been reloaded, so all that it had was a token for the last run.
-    await tab.fill({ Link: node.link });
+    await tab.fill({ Link: await node.link });
     await tab.press("Open");
     await holds(tokens);
   });
@@ -298,7 +313,7 @@ export function journey(world, browser) {
     await holds(tokens, other);
     await other.visit("Wallet");
     await other.sees("This wallet was restored or copied");
-    await other.pressOnceSearched("This is the only copy", "/v1/wallet/only-copy");
+    await other.pressFor("This is the only copy", "/v1/wallet/only-copy");
     await other.button("This is the only copy").waitFor({ state: "detached" });
     await other.page.close();
   });
@@ -306,7 +321,7 @@ export function journey(world, browser) {
   step("to them again, by way of a mistyped extension", async () => {
     const other = await Tab.open(await browser, (await world.join()).link);
     await other.press("From seed words");
-    await other.page.getByText("The words came from another wallet").click();
+    await other.toggle("The words came from another wallet");
     const secrets = { "Choose a passphrase": "new", "Repeat it": "new" };
     await other.fill({ "Seed words": words, ...secrets, "BIP39 extension, if any": "slip" });
     await other.press("Restore");
@@ -314,10 +329,9 @@ export function journey(world, browser) {
     await other.fill({ "Repeat the extension": "slip" });
     await other.press("Restore");
     await other.visit("Did you expect funds here?");
-    const typed = { "This wallet’s passphrase": "new" };
-    await other.fill(typed);
+    await other.fill({ "This wallet’s passphrase": "new" });
     await other.review("extension");
-    await other.pressOnceSearched("Restore again", "/v1/wallet/extension", typed);
+    await other.pressFor("Restore again", "/v1/wallet/extension");
     await other.visit("Trade");
     await holds(tokens, other);
     await other.close();
@@ -332,6 +346,7 @@ export function journey(world, browser) {
     await other.fill({ "Its passphrase, if it has one": PASSPHRASE });
     await other.press("Restore");
     await holds(tokens, other);
+    await other.visit("History");
     await other.sees("Buy #2");
     await Promise.all([other.page.close(), tab.page.close()]);
   });

@@ -15,15 +15,9 @@ export function limitOrders(world, browser) {
   /** @type {Tab} */
   let tab;
 
-  before(async () => {
-    node = await world.trader("", 1);
-    await eventually(async () => {
-      /** @type {Outputs} */
-      const { outputs } = await node.call("/v1/wallet/outputs");
-      return outputs.some((it) => it.tokens === "0") && outputs.some((it) => it.tokens !== "0");
-    });
-  });
+  before(async () => (node = await world.trader("", 1)));
   beforeEach(async () => {
+    await node.settled();
     tab = await Tab.open(await browser, node.link);
     await tab.sees("Confirmed", tab.region("Balance"));
   });
@@ -46,6 +40,8 @@ export function limitOrders(world, browser) {
     await tab.confirm("Order placed");
     const { id } = await newestOrder();
     const lots = async () => (await items()).filter((item) => item.part_of === id);
+    // The block that opens the lots would outdate a preview of their cancellation.
+    await eventually(async () => (await lots()).filter(({ offer }) => offer?.open).length === 4);
     assert.equal((await lots()).filter(({ offer }) => offer?.ends).length, 4);
 
     const cancelLot = `/v1/wallet/history/${(await lots())[0].id}/cancel`;
@@ -131,12 +127,10 @@ export function limitOrders(world, browser) {
     const owner = await world.trader("secret");
     const sale = { tokens: "20", price: "900000000" };
     const { id } = await eventually(() => owner.call("/v1/wallet/sell", sale));
+    await eventually(async () => (await owner.call(`/v1/wallet/history/${id}`)).offer.open);
     const own = await Tab.open(await browser, owner.link);
     // Only a wallet of an early release has one.
-    await own.page.route("**/v1/wallet", async (route) => {
-      const wallet = await (await route.fetch()).json();
-      await route.fulfill({ json: { ...wallet, offers_without_reserve: [id] } });
-    });
+    await own.alter("/v1/wallet", () => ({ offers_without_reserve: [id] }));
     await own.press(`Remake offer #${id}`);
     await own.press("Confirm and sign");
     await own.sees("Offer the tokens again", own.dialog);
@@ -145,7 +139,6 @@ export function limitOrders(world, browser) {
       const [{ id: newest, tokens, coin }] = (await owner.call("/v1/wallet/history")).items;
       return newest > id && tokens === "-20" && coin === sale.price;
     });
-    await own.page.unrouteAll({ behavior: "ignoreErrors" });
     await own.close();
   });
 
@@ -154,11 +147,12 @@ export function limitOrders(world, browser) {
     const { id } = (await eventually(() => node.call("/v1/market/buy", wish))).order;
     await tab.press(`Limit order to buy #${id}`);
     await tab.press("Cancel", tab.dialog);
-    await tab.page.route(`**/v1/wallet/history/${id}`, async (route) => {
-      const item = await (await route.fetch()).json();
-      const refusal = { of: "cancellation", reason: "min relay fee not met" };
-      await route.fulfill({ json: { ...item, state: "cancelling", refusal, paused: null } });
-    });
+    const refusal = { of: "cancellation", reason: "min relay fee not met" };
+    await tab.alter(`/v1/wallet/history/${id}`, () => ({
+      state: "cancelling",
+      refusal,
+      paused: null,
+    }));
     await tab.press("Cancel the order");
     await tab.sees(/^Providers refuse the cancellation$/, tab.dialog);
   });
@@ -167,11 +161,9 @@ export function limitOrders(world, browser) {
     const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
     const { id } = (await eventually(() => node.call("/v1/market/buy", wish))).order;
     // Nobody sells at this price.
-    await tab.page.route(`**/v1/wallet/history/${id}`, async (route) => {
-      const item = await (await route.fetch()).json();
-      const order = { ...item.order, traded: "7", price: "210" };
-      await route.fulfill({ json: { ...item, order } });
-    });
+    await tab.alter(`/v1/wallet/history/${id}`, ({ order }) => ({
+      order: { ...order, traded: "7", price: "210" },
+    }));
     await tab.press(`Limit order to buy #${id}`);
     await tab.press("Cancel", tab.dialog);
     await tab.press("Cancel the order");

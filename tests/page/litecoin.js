@@ -2,33 +2,15 @@
 
 import { spawn } from "node:child_process";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { BINARY, end, eventually, kestrel, LiteNode } from "./world.js";
+import { BINARY, end, eventually, freePort, kestrel, LiteNode } from "./world.js";
 
 /** Regtest enforces relative locks from this height, and by then has coins to spend. */
 const FIRST_BLOCKS = 432;
 /** The least that `litecoind` allows, so that a test can fill it. */
 const MEMPOOL_MB = 5;
 const FILLER_BYTES = 99_000;
-
-let portsTried = 0;
-
-/**
- * Its range is neither the system's own nor that of the Rust tests, so nothing takes it before its use.
- * `fetch` refuses some lower ports.
- */
-async function freePort() {
-  for (;;) {
-    const port = 7_500 + (((process.pid % 25) * 100 + portsTried++) % 2_500);
-    const isFree = await new Promise((resolve) => {
-      const probe = createServer().on("error", () => resolve(false));
-      probe.listen(port, "127.0.0.1", () => probe.close(() => resolve(true)));
-    });
-    if (isFree) return port;
-  }
-}
 
 export class Litecoin {
   folder = "";

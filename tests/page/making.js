@@ -17,6 +17,7 @@ export function making(world, browser) {
 
   before(async () => (node = await world.trader("", 1)));
   beforeEach(async () => {
+    await node.settled();
     tab = await Tab.open(await browser, node.link);
     await tab.sees("Confirmed", tab.region("Balance"));
   });
@@ -28,15 +29,8 @@ export function making(world, browser) {
     const { items } = await node.call("/v1/wallet/history?open=true");
     return items.filter(({ state }) => state === "negotiating");
   };
-  const settled = () =>
-    eventually(async () => {
-      /** @type {Outputs} */
-      const { outputs } = await node.call("/v1/wallet/outputs");
-      return outputs.every(({ confirmed }) => confirmed) && outputs.some((it) => it.tokens !== "0");
-    });
 
   it("lists, splits and merges outputs", async () => {
-    await settled();
     await tab.visit("Wallet");
     const card = tab.region("Outputs");
     await tab.sees("1 output.", card);
@@ -49,6 +43,7 @@ export function making(world, browser) {
     await tab.confirm("Split sent");
     await tab.sees("4 outputs.", card);
     await tab.review("outputs");
+    await node.settled();
     await tab.press("Merge all");
     await tab.confirm("Merge sent");
     await tab.sees("1 output.", card);
@@ -58,10 +53,9 @@ export function making(world, browser) {
   });
 
   it("shows a quote's fee budget, changes the quote in one step, and withdraws all", async () => {
-    await settled();
     await tab.order("Sell");
     await tab.page.getByLabel("How").selectOption("quote");
-    await tab.page.getByText("Takers and fees").click();
+    await tab.toggle("Takers and fees");
     await tab.fill({
       Amount: "50",
       Price: "0.002",
@@ -107,7 +101,6 @@ export function making(world, browser) {
   });
 
   it("sets a ladder of 64 quotes, and moves it in one step", async () => {
-    await settled();
     for (const [view, ask, lowest] of [
       ["Wallet", "0.002", 2000000],
       ["Trade", "0.003", 3000000],

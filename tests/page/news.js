@@ -78,6 +78,8 @@ export function news(world, browser) {
       String(await tab.page.evaluate("told.join('|')")),
       /^Received 1 coin \(item[^|]*$/,
     );
+    // The browser fetches the tab's icon when it likes.
+    paths.delete("/page/icon.svg");
     assert.deepEqual([...paths], ["/v1/wallet/news"]);
     await tab.close();
   });

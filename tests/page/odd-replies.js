@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, it } from "node:test";
 import { NARROW, Tab } from "./browser.js";
-import { eventually } from "./world.js";
+import { eventually, gate } from "./world.js";
 
 const MARKUP = `<img src=x onerror="document.title='run'"><b>bold</b>`;
 
@@ -30,21 +30,8 @@ export function oddReplies(world, browser) {
   });
   afterEach(() => tab.close());
 
-  /**
-   * @param {string} path
-   * @param {(real: any, query: URLSearchParams) => object} changes
-   */
-  const alter = (path, changes) =>
-    tab.page.route(
-      ({ pathname }) => pathname.replace(/\d+$/, "ID") === path,
-      async (route) => {
-        const response = await route.fetch();
-        if (!response.ok()) return route.fulfill({ response });
-        const real = await response.json();
-        const { searchParams } = new URL(route.request().url());
-        await route.fulfill({ json: { ...real, ...changes(real, searchParams) } });
-      },
-    );
+  /** @type {Tab["alter"]} */
+  const alter = (path, changes) => tab.alter(path, changes);
 
   it("says that a release is not signed, whether or not the node is synced", async () => {
     let height = 1_000;
@@ -121,9 +108,36 @@ export function oddReplies(world, browser) {
     assert.equal(await tab.box("Amount").inputValue(), "5");
   });
 
+  it("keeps what is typed in the Wallet view while the node is unsynced or silent", async () => {
+    const typed = { "Parts to split the largest into": "4", Payees: "half a list" };
+    await tab.visit("Wallet");
+    await tab.fill(typed);
+    await alter("/v1/status", () => ({ state: "unsynced" }));
+    await tab.sees("Not synced. Trading is off");
+    assert.doesNotMatch(await tab.region("Outputs").innerText(), /\d/);
+    await tab.page.route("**/v1/status*", (route) => route.abort());
+    await tab.sees("“kestrel open” starts it", tab.region("Alarm"));
+    assert.deepEqual(await tab.page.locator("main h2:visible").allInnerTexts(), ["Wallet"]);
+    await tab.unroute();
+    for (const [label, text] of Object.entries(typed)) {
+      assert.equal(await tab.box(label).inputValue(), text);
+    }
+  });
+
+  it("keeps a half-typed payment link while the wallet can't be read", async () => {
+    await tab.order("Receive");
+    await tab.toggle("Ask for a payment");
+    await tab.fill({ "Amount to ask for (optional)": "7" });
+    await tab.page.route("**/v1/wallet", (route) => route.abort());
+    await tab.sees("Unknown: the node does not answer", tab.region("Order"));
+    await tab.unroute();
+    await tab.sees("For KST");
+    assert.equal(await tab.page.getByLabel("Amount to ask for").inputValue(), "7");
+  });
+
   it("names the providers that the base coin or a start waits for", async () => {
     await alter("/v1/wallet/balance", () => ({ waiting_for: [MARKUP] }));
-    await tab.sees(`Waiting for the provider ${MARKUP}.`, tab.region("Balance"));
+    await tab.sees(`Waiting for 1 provider: ${MARKUP}.`, tab.region("Balance"));
     await alter("/v1/status", () => ({
       state: "unsynced",
       code: "starting",
@@ -222,7 +236,7 @@ export function oddReplies(world, browser) {
     await alter("/v1/wallet/history/ID", () => ({ refusal: { of: "order", reason: MARKUP } }));
     await tab.sees("18 446 744 073 709 551 615 KST");
     await tab.sees(/^unknown$/, tab.region("Recent activity"));
-    await tab.region("Recent activity").getByRole("button").click();
+    await tab.click(tab.region("Recent activity").getByRole("button"));
     await tab.sees(MARKUP, tab.dialog);
     await tab.review("item");
   });
@@ -253,7 +267,7 @@ export function oddReplies(world, browser) {
     await tab.sees("may be missing");
     await tab.press("Export CSV");
     await tab.sees("No export yet");
-    await tab.page.unrouteAll({ behavior: "ignoreErrors" });
+    await tab.unroute();
     await tab.misses("No export yet");
   });
 
@@ -344,14 +358,21 @@ export function oddReplies(world, browser) {
   });
 
   it("says when an address is reused, and renews one kind once the other has run out", async () => {
+    let reused = false;
+    const [begun, begin] = gate();
+    await alter("/v1/wallet/receive", () => ({ token_reused: reused }));
     await tab.page.route("**/v1/wallet/receive", async (route) => {
       const { fresh, only } = route.request().postDataJSON();
       const error = { code: "no_fresh_address", message: "all addresses have been used" };
       if (fresh && !only) return route.fulfill({ status: 409, json: error });
-      const real = await (await route.fetch()).json();
-      return route.fulfill({ json: { ...real, token_reused: only === "token" } });
+      reused = only === "token";
+      await begun;
+      return route.fallback();
     });
     await tab.press("Receive");
+    // A press would do nothing while the first addresses are on their way.
+    await tab.button("New addresses").and(tab.page.locator("[aria-disabled=true]")).waitFor();
+    begin();
     await tab.sees("For KST");
     await tab.press("New addresses");
     await tab.sees("have been used");
@@ -388,6 +409,14 @@ export function oddReplies(world, browser) {
     assert.ok((await tab.page.getByRole("row").count()) < 50);
   });
 
+  it("gives a price that rounds up to a power of ten no further figure", async () => {
+    const row = { id: "1", tokens: "1", least: "1", price: "1", unit_price: 9_999.96, own: false };
+    await alter("/v1/market/book", () => ({ asks: [row] }));
+    await tab.button(/^Buy 1 KST/).waitFor();
+    const price = tab.page.getByRole("table", { name: "For sale" }).getByRole("cell").first();
+    assert.equal(await price.innerText(), "0.00010000");
+  });
+
   it("turns back from a page of the book or the history that is no longer there", async () => {
     let [offers, items] = [20, 26];
     await alter("/v1/market/book", (_, query) => {
@@ -399,8 +428,7 @@ export function oddReplies(world, browser) {
     });
     await tab.sees("20 offers");
     // Both presses count, though the node answers neither until the second is made.
-    let answer = () => {};
-    const pressed = new Promise((resolve) => (answer = () => resolve(true)));
+    const [pressed, answer] = gate();
     await tab.page.route(
       ({ pathname }) => pathname === "/v1/market/book",
       (route) => pressed.then(() => route.fallback()),
@@ -477,7 +505,20 @@ export function oddReplies(world, browser) {
     await tab.press("Close");
     await tab.press("Send #1");
     await tab.dialog.getByLabel("New fee rate").fill("9,5");
+    // The node falls silent once before the press, and once between the press and the preview.
+    let isSilent = false;
+    await tab.page.route("**/v1/status*", (route) => (isSilent ? route.abort() : route.continue()));
+    const silence = async () => {
+      isSilent = true;
+      await tab.sees("Unknown: the node does not answer", tab.dialog);
+    };
+    await silence();
+    isSilent = false;
+    const [read, letRead] = gate();
+    await tab.page.route("**/v1/number?*", (route) => read.then(() => route.continue()));
     await tab.press("Raise the fee");
+    await silence();
+    letRead();
     await tab.sees(/^0.000015 coin$/, tab.dialog);
     await tab.sees("9.5 units a virtual byte", tab.dialog);
 

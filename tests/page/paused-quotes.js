@@ -27,7 +27,6 @@ export function pausedQuotes(world, browser) {
 
   before(async () => {
     node = await world.trader(PASSPHRASE, 1);
-    await eventually(async () => (await node.call("/v1/wallet/balance")).tokens.total > 0);
     await node.call("/v1/wallet/unlock", { passphrase: PASSPHRASE });
     const bid = { side: "buy", tokens: "20", price: "400", seconds: 86400 };
     await eventually(() => node.call("/v1/market/quotes", bid));

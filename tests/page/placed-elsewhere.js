@@ -38,7 +38,7 @@ export function placedElsewhere(test) {
     await submit();
     await tab.sees("Unknown:", tab.dialog);
     assert.doesNotMatch(await tab.dialog.innerText(), /Nothing is placed|no longer waits/);
-    await tab.page.unrouteAll();
+    await tab.unroute();
     await tab.sees("This order no longer waits", tab.dialog);
     assert.doesNotMatch(await tab.dialog.innerText(), /Nothing is placed|Have your signer/);
   });

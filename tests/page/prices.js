@@ -54,6 +54,7 @@ export function prices(world, browser) {
     await tab.sees("must be above zero", tab.dialog);
     await tab.fill({ "One base coin is worth": "85,20" });
     await tab.press("Use this rate");
+    await tab.dialog.waitFor({ state: "hidden" });
     await tab.page.reload();
     await eventually(async () => {
       const printed = await kestrel("price", "--rate", "85,20", "EUR", "--data-dir", node.folder);
@@ -75,7 +76,9 @@ export function prices(world, browser) {
     await tab.press("Latest swaps");
     await tab.dialog.getByRole("row").nth(2).waitFor();
     await tab.review("swaps");
-    const answered = tab.page.waitForResponse(/trades\?.*before=/);
+    const answered = tab.page.waitForResponse(
+      (it) => it.ok() && /trades\?.*before=/.test(it.url()),
+    );
     await tab.press("Older");
     /** @type {Trades} */
     const { trades } = await (await answered).json();
@@ -87,11 +90,12 @@ export function prices(world, browser) {
 
   it("marks what is unknown or unverified, and reads each candle out by keyboard and pointer", async () => {
     const candles = halfYear();
-    await tab.page.route("**/v1/market/candles?interval=1d*", async (route) => {
-      const real = await (await route.fetch()).json();
-      await route.fulfill({ json: { ...real, complete: true, candles, reported_by: [MARKUP] } });
-    });
+    await tab.alter("/v1/market/candles", (_, query) =>
+      query.get("interval") === "1d" ? { complete: true, candles, reported_by: [MARKUP] } : {},
+    );
     await tab.press("6M");
+    // A banner that comes or goes could move the chart under the pointer, or away from it.
+    await tab.page.mouse.move(0, 0);
     await tab.sees(`Unverified: the word of ${MARKUP}`);
     await tab.sees("Unknown: neither this node nor a provider");
     const slider = tab.page.getByRole("slider", { name: "Candle" });
@@ -107,8 +111,10 @@ export function prices(world, browser) {
       await slider.press(key);
       await says(text);
     }
-    await slider.hover();
-    await says(/in 91 swaps$/);
+    await eventually(async () => {
+      await slider.hover();
+      return /in 91 swaps$/.test(String(await slider.getAttribute("aria-valuetext")));
+    });
     const levels = await tab.page.locator(".prices text").allTextContents();
     assert.ok(levels.length > 1 && Number(levels[0]) > 0.0001, String(levels));
     await tab.review("chart");

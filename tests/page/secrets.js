@@ -90,24 +90,17 @@ export function secrets(world, browser) {
     await assertLocksSoon();
     assert.equal((await node.call("/v1/wallet/words", { passphrase: PASSPHRASE })).words, EMPTY);
 
-    await tab.page.unrouteAll();
+    await tab.unroute();
     /** @type {number | null} */
     let from = 1;
-    await tab.page.route("**/v1/wallet", async (route) => {
-      const real = await (await route.fetch()).json();
-      await route.fulfill({ json: { ...real, gaps: ["some are unread"], rescanning_from: from } });
-    });
+    await tab.alter("/v1/wallet", () => ({ gaps: ["some are unread"], rescanning_from: from }));
     await tab.page.waitForResponse(async (reply) =>
       /some are unread/.test(await reply.text().catch(() => "")),
     );
     await tab.sees("Searching the chain");
     await tab.page.getByRole("group", { name: "KST balance" }).waitFor();
     assert.doesNotMatch(await tab.region("Balance").innerText(), /gaps/);
-    await tab.page.route("**/v1/wallet/balance", async (route) => {
-      const response = await route.fetch();
-      const json = { ...(await response.json()), not_counted: "Not counted: 5 KST elsewhere." };
-      await route.fulfill({ response, json });
-    });
+    await tab.alter("/v1/wallet/balance", () => ({ not_counted: "Not counted: 5 KST elsewhere." }));
     await tab.sees("Not counted: 5 KST elsewhere.");
     from = null;
     await tab.sees("gaps", tab.region("Balance"));
@@ -126,10 +119,13 @@ export function secrets(world, browser) {
     await searched();
     await tab.visit("Did you expect funds here?");
     await tab.press("Other words");
-    const typed = { "Seed words": FUNDED, ...CHOSEN };
-    await tab.fill(typed);
+    await tab.fill({ "Seed words": FUNDED, ...CHOSEN });
     await tab.review("other-words");
-    await tab.pressOnceSearched("Restore", "/v1/wallet/restore", typed);
+    await tab.alter("/v1/status", () => ({ state: "unsynced" }));
+    await tab.region("Nothing found").waitFor({ state: "hidden" });
+    await tab.unroute();
+    assert.equal(await tab.box("Seed words").inputValue(), FUNDED);
+    await tab.pressFor("Restore", "/v1/wallet/restore");
     assert.deepEqual((await info()).descriptors, descriptors);
     await tab.visit("Trade");
     await tab.sees(/^[1-9][\d\s]* KST$/, tab.page.getByRole("group", { name: "KST balance" }));
@@ -146,7 +142,8 @@ export function secrets(world, browser) {
       "Repeat the extension": "guess",
       "This wallet’s passphrase": PASSPHRASE,
     };
-    await tab.pressOnceSearched("Restore again", "/v1/wallet/extension", typed);
+    await tab.fill(typed);
+    await tab.pressFor("Restore again", "/v1/wallet/extension");
     await tab.button("Restore again").waitFor();
     for (const label of Object.keys(typed)) assert.equal(await tab.box(label).inputValue(), "");
     assert.ok((await info()).locked);
@@ -201,6 +198,7 @@ export function secrets(world, browser) {
       node.origin = "";
       await node.start();
       mayRelay = true;
+      await eventually(async () => [...taken].filter(Boolean).length >= 2);
       for (let calls = 0; calls < 6; calls++) await tab.page.waitForResponse("**/v1/**");
       await tab.page.reload();
       const stored = await tab.page.evaluate(() =>

@@ -52,7 +52,7 @@ export function shops(world, browser) {
     const node = await world.trader("", 2);
     const tab = await Tab.open(await browser, node.link);
     await tab.order("Receive");
-    await tab.page.getByText("Ask for a payment").click();
+    await tab.toggle("Ask for a payment");
     await tab.fill({
       "Amount to ask for (optional)": "7",
       "Message to the payer (optional)": "<i>Order</i> 9",
@@ -110,6 +110,7 @@ export function shops(world, browser) {
     await tab.fill({
       Payees: `address\tamount\n${received[0].address}\t2\n${received[0].address}\t3`,
     });
+    await node.settled();
     await tab.press("Preview the payments");
     await tab.sees("2 payees", tab.dialog);
     await tab.confirm("Payments sent");
@@ -122,13 +123,10 @@ export function shops(world, browser) {
 
     await tab.visit("Trade");
     await tab.order("Receive");
-    await tab.page.getByText("Look up a payment").click();
+    await tab.toggle("Look up a payment");
     await tab.fill({ "Transaction id, from the payer": "ab".repeat(32) });
     // The demo mines too soon for a real payment to stay unmined.
-    await tab.page.route("**/v1/wallet/unmined?*", async (route) => {
-      const real = await (await route.fetch()).json();
-      return route.fulfill({ json: { ...real, unverified: received } });
-    });
+    await tab.alter("/v1/wallet/unmined", () => ({ unverified: received }));
     await tab.press("Look it up");
     await tab.sees("Unverified.", tab.dialog);
     await tab.sees("As of", tab.dialog);
@@ -171,7 +169,6 @@ export function shops(world, browser) {
 
   it("shows no address that has been given a payer's label", async () => {
     const node = await world.trader("", 1);
-    await eventually(async () => (await node.call("/v1/wallet/balance")).tokens.total > 0);
     const tab = await Tab.open(await browser, node.link);
     const usual = async () => (await node.call("/v1/wallet/receive", {})).token_address;
     const first = await usual();

@@ -25,6 +25,7 @@ export function slips(world, browser) {
     to = world.told(/address=(\w+)/);
   });
   beforeEach(async () => {
+    await Promise.all([node.settled(), maker.settled()]);
     await node.call("/v1/wallet/unlock", { passphrase: PASSPHRASE });
     tab = await Tab.open(await browser, node.link, { hasTouch: true });
     await tab.sees("Confirmed", tab.region("Balance"));
@@ -87,8 +88,12 @@ export function slips(world, browser) {
   it("follows an item that leaves the list from which it was opened", async () => {
     await tab.visit("History");
     await tab.press("Open");
-    const { id } = await pay();
-    await tab.press(`Send #${id}`);
+    const item = await pay();
+    // Quick blocks could otherwise make it final before it is pressed.
+    await tab.alter("/v1/wallet/history", () => ({ items: [item] }));
+    await tab.press(`Send #${item.id}`);
+    await tab.unroute();
+    await tab.region("History").getByText(`Send #${item.id}`).waitFor({ state: "detached" });
     await tab.sees(/^Final$/, tab.dialog);
   });
 
@@ -108,7 +113,7 @@ export function slips(world, browser) {
     await tab.sees("in odd places", tab.region("Order"));
     await tab.fill({ Amount: "1" });
     await tab.misses("in odd places");
-    await tab.page.getByText("Network fee").click();
+    await tab.toggle("Network fee");
     await tab.page.getByLabel("Base units for a virtual byte").pressSequentially("1,5");
     await tab.press("Preview");
     await tab.sees("1.5 units a virtual byte", tab.dialog);
@@ -116,15 +121,16 @@ export function slips(world, browser) {
 
   it("names a bad fee rate that is folded away", async () => {
     await fillPayment({ Amount: "1" });
-    await tab.page.getByText("Network fee").click();
+    await tab.toggle("Network fee");
     await tab.page.getByLabel("Base units for a virtual byte").fill("0.2");
-    await tab.page.getByText("Network fee").click();
+    await tab.toggle("Network fee");
     await tab.press("Preview");
     await tab.sees("A fee rate is 1 to", tab.region("Order"));
   });
 
   it("gives a new preview in words when the quote has moved", async () => {
     const { id } = await bid(maker, "100000");
+    await tab.narrowBook(({ price }) => price === "100000");
     await tab.press("Sell up to 20 KST for 0.001 coin");
     await tab.dialog.getByLabel("Amount").fill("10");
     await tab.press("Preview", tab.dialog);
@@ -170,8 +176,7 @@ export function slips(world, browser) {
     await tab.fill({ "Passphrase (unlocks for 24 h)": PASSPHRASE });
     await tab.press("Confirm and sign");
     await tab.sees(/^Quoted$/, tab.dialog);
-    const id = await newestItem();
-    const { expires } = await node.call(`/v1/wallet/history/${id}`);
+    const [{ id, expires }] = (await node.call("/v1/market/quotes")).items;
     assert.ok((await node.call("/v1/wallet")).locks_at >= expires);
     await node.call("/v1/wallet/lock", {});
     await tab.sees(/Nobody can take it now, because .*locked/, tab.dialog);
@@ -182,6 +187,7 @@ export function slips(world, browser) {
     const offer = await eventually(() =>
       node.call("/v1/wallet/sell", { tokens: "7", price: "700000" }),
     );
+    await node.settled();
     await tab.narrowBook(({ own }) => own);
     await tab.press("Cancel your offer of 7 KST for 0.007 coin");
     for (const text of [`Cancel Sell #${offer.id}`, "−7 KST", "Fee so far", "Fee to cancel"]) {
@@ -233,7 +239,7 @@ export function slips(world, browser) {
       await tab.sees("Node unreachable");
       await tab.press(action);
       await tab.region(card).getByRole("alert").waitFor();
-      await tab.page.unrouteAll();
+      await tab.unroute();
       await tab.region(card).getByRole("alert").waitFor({ state: "detached" });
     }
     await tab.page.getByRole("group", { name: "coin address" }).waitFor();
@@ -241,10 +247,7 @@ export function slips(world, browser) {
 
   it("closes a dialog on Back", async () => {
     await tab.visit("History");
-    await tab
-      .button(/^Receive #/)
-      .first()
-      .click();
+    await tab.click(tab.button(/^Receive #/).first());
     await tab.dialog.waitFor();
     await tab.page.goBack();
     await tab.dialog.waitFor({ state: "hidden" });
@@ -253,6 +256,7 @@ export function slips(world, browser) {
   it("leaves a paused quote paused after a payment, and warns if a new quote resumes it", async () => {
     const { id } = await bid(node, "90000");
     await node.call("/v1/wallet/lock", {});
+    await node.settled();
     await fillPayment({ Amount: "3" });
     await tab.press("Preview");
     await tab.dialog.getByLabel(/^Passphrase/).fill(PASSPHRASE);
@@ -301,7 +305,7 @@ export function slips(world, browser) {
 
   it("reminds of the seed words after a reload and a restart, until they are checked", async () => {
     const fresh = await world.join();
-    await tab.page.goto(fresh.link);
+    await tab.page.goto(await fresh.link);
     await tab.fill({ "Choose a passphrase": PASSPHRASE, "Repeat it": PASSPHRASE });
     await tab.press("Create the wallet");
     await tab.sees("Write down your seed words");
@@ -309,7 +313,7 @@ export function slips(world, browser) {
     await fresh.kill();
     await fresh.start();
     await tab.page.goto("about:blank");
-    await tab.page.goto(fresh.link);
+    await tab.page.goto(await fresh.link);
     await tab.sees("not written down yet");
     await tab.review("reminder");
     await tab.visit("Write them down");

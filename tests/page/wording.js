@@ -85,7 +85,7 @@ export function wording(test) {
     const node = await chain.trader();
     const tab = await open(node);
     await tab.order("Receive");
-    await tab.page.getByText("Ask for a payment").click();
+    await tab.toggle("Ask for a payment");
     await tab.page.getByLabel("To be paid in").selectOption("coin");
     await tab.fill({
       "Amount to ask for (optional)": "0.000001",

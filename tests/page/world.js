@@ -1,9 +1,10 @@
 // Real processes for the page to talk to: the demo's network, and lite nodes that join it.
 
-import { execFile, execFileSync, spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
@@ -15,6 +16,10 @@ export const BINARY =
 
 /** How long anything may take, on however slow a machine. */
 export const PATIENCE_MS = 120_000;
+
+/** The refusals that a new block or a busy machine can bring about, and after which nothing is signed. */
+export const PASSING =
+  /"code":"(unsynced|rescanning|busy)"|"no_match".*(maker can't be reached|no provider said whether)/;
 
 /**
  * Gives the first result that is neither a failure nor false.
@@ -31,6 +36,15 @@ export async function eventually(attempt) {
   }
 }
 
+/**
+ * Something to wait for, and the function that ends the wait.
+ * @returns {[Promise<void>, () => void]}
+ */
+export function gate() {
+  let open = () => {};
+  return [new Promise((resolve) => (open = resolve)), () => open()];
+}
+
 /** @param {string[]} args */
 export async function kestrel(...args) {
   return (await promisify(execFile)(BINARY, args)).stdout;
@@ -42,6 +56,31 @@ export async function kestrel(...args) {
  */
 export async function end(child, signal) {
   if (child?.kill(signal)) await once(child, "exit");
+}
+
+/** This range is neither the system's own nor that of the Rust tests. `fetch` refuses some lower ports. */
+let nextPort = 7_500;
+
+/**
+ * @param {number} port
+ * @returns {Promise<import("node:net").Server | undefined>}
+ */
+function listen(port) {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(undefined));
+    server.unref().listen(port, "127.0.0.1", () => resolve(server));
+  });
+}
+
+/** No other test takes it, even while it is unused, since this process holds the port above it. */
+export async function freePort() {
+  for (;;) {
+    const port = (nextPort += 2);
+    const probe = (await listen(port + 1)) && (await listen(port));
+    if (!probe) continue;
+    await once(probe.close(), "close");
+    return port;
+  }
 }
 
 export class World {
@@ -112,7 +151,10 @@ export class World {
     await node.call("/v1/wallet/words/backed-up", {});
     const { token_address, coin_address } = await node.call("/v1/wallet/receive", {});
     await this.faucet(...Array(outputs).fill([token_address, coin_address]).flat());
-    await eventually(async () => (await node.call("/v1/wallet/balance")).coin.spendable !== "0");
+    await eventually(async () => {
+      const { tokens, coin } = await node.call("/v1/wallet/balance");
+      return tokens.spendable !== "0" && coin.spendable !== "0";
+    });
     return node;
   }
 
@@ -152,16 +194,15 @@ export class LiteNode {
 
   /** What `kestrel page` prints, which is another link each time. */
   get link() {
-    const args = ["page", "--data-dir", this.folder];
-    return execFileSync(BINARY, args, { encoding: "utf8", stdio: "pipe" }).trim();
+    return kestrel("page", "--data-dir", this.folder).then((link) => link.trim());
   }
 
   /** It comes back on the port that it had. */
   async start() {
-    const api = this.origin ? new URL(this.origin).host : "127.0.0.1:0";
+    const api = this.origin ? new URL(this.origin).host : `127.0.0.1:${await freePort()}`;
     const args = ["node", "--data-dir", this.folder, "--network", this.network, "--api", api];
     this.process = spawn(BINARY, args, { stdio: "ignore" });
-    this.origin = new URL(await eventually(async () => this.link)).origin;
+    this.origin = new URL(await eventually(() => this.link)).origin;
   }
 
   kill() {
@@ -180,6 +221,15 @@ export class LiteNode {
     return eventually(() => this.call(path, body, key));
   }
 
+  /** Waits until blocks hold all of its transactions, since such a block can outdate a preview. */
+  settled() {
+    return eventually(async () => {
+      /** @type {Outputs} */
+      const { outputs } = await this.call("/v1/wallet/outputs");
+      return outputs.every(({ confirmed }) => confirmed);
+    });
+  }
+
   /** @returns {Promise<Activity>} */
   async newest() {
     return (await this.call("/v1/wallet/history")).items[0];
@@ -195,7 +245,7 @@ export class LiteNode {
   }
 
   /**
-   * Asks the API directly, to check what the page shows. It waits while the node is unsynced.
+   * Asks the API directly, to check what the page shows. It waits while the node says to try again.
    * @param {string} path
    * @param {object} [body]
    * @param {string} [key]
@@ -203,14 +253,17 @@ export class LiteNode {
    */
   async call(path, body, key) {
     const token = (await readFile(join(this.folder, "api.token"), "utf8")).trim();
-    const headers = { Authorization: `Bearer ${token}`, ...(key && { "Idempotency-Key": key }) };
+    const headers = {
+      Authorization: `Bearer ${token}`,
+      Connection: "close",
+      ...(key && { "Idempotency-Key": key }),
+    };
     const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
     for (const end = Date.now() + PATIENCE_MS; ; await sleep(200)) {
       const reply = await fetch(this.origin + path, options);
       if (reply.ok) return reply.json();
       const refusal = await reply.text();
-      const isUnsynced = refusal.includes('"code":"unsynced"');
-      if (!isUnsynced || Date.now() > end) throw new Error(`${path}: ${refusal}`);
+      if (!PASSING.test(refusal) || Date.now() > end) throw new Error(`${path}: ${refusal}`);
     }
   }
 }

@@ -10,10 +10,13 @@ use crate::limits::{FAR_PRICE_FACTOR, ODD_PRICE_SHARE};
 const UNCOMPARED: &str =
     "The node could not get all of the recent swaps, and so may not warn you of a bad price.";
 
+/// From this share of a power of ten, five digits round up to that power.
+const ROUNDS_UP: f64 = 0.999_995;
+
 /// Whole coins for one token, to the base unit and to at least five significant digits. The page does the same.
 pub fn coins_each(unit_price: f64) -> String {
     let coins = unit_price / 1e8;
-    format!("{coins:.*}", (4.0 - coins.log10().floor()).clamp(8.0, 30.0) as usize)
+    format!("{coins:.*}", (4.0 - (coins / ROUNDS_UP).log10().floor()).clamp(8.0, 30.0) as usize)
 }
 
 /// The prices of one token in the latest swaps.
@@ -110,6 +113,12 @@ mod tests {
         let mut advice = Advice::default();
         Benchmarks { swaps: swaps.into(), at_once, rivals }.weigh(side, price, &mut advice);
         advice
+    }
+
+    #[test]
+    fn a_price_that_rounds_up_to_a_power_of_ten_gains_no_digit() {
+        let shown = [9_999.94, 9_999.96, 10_000.0].map(coins_each);
+        assert_eq!(shown, ["0.000099999", "0.00010000", "0.00010000"]);
     }
 
     #[test]

@@ -120,7 +120,8 @@ function update(kept, model) {
     if (kept.getAttribute(name) !== value) kept.setAttribute(name, value);
   }
   for (const handler of HANDLERS) Reflect.set(kept, handler, Reflect.get(model, handler));
-  patch(kept, [...model.childNodes]);
+  // What is hidden stays as it was, with all that was typed in it.
+  if (!model.hasAttribute("hidden")) patch(kept, [...model.childNodes]);
 }
 
 /**

@@ -5,6 +5,8 @@ const COIN_DECIMALS = 8;
 const GROUP_MARK = "\u202f";
 /** The end of a block's hash tells blocks apart; its start is mostly zeros. */
 const SHORT_HASH = 8;
+/** From this share of a power of ten, five figures round up to that power. */
+const ROUNDS_UP = 0.999995;
 
 export const ASSET_NAMES = { token: "KST", coin: "coin" };
 
@@ -59,7 +61,7 @@ export function change(units, asset) {
  * @param {number} units
  */
 export function unitPrice(units) {
-  const extra = units > 0 ? Math.max(0, 4 - Math.floor(Math.log10(units))) : 0;
+  const extra = units > 0 ? Math.max(0, 4 - Math.floor(Math.log10(units / ROUNDS_UP))) : 0;
   return (units / 10 ** COIN_DECIMALS).toFixed(COIN_DECIMALS + extra);
 }
 

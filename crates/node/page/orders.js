@@ -1,6 +1,6 @@
 // Each kind of order: how the node previews it, what the trader is shown, and what is then placed.
 
-import { post } from "./api.js";
+import { get, post } from "./api.js";
 import { h } from "./dom.js";
 import { amount, change, dateTime, duration } from "./format.js";
 import { leftOut, tradeReceipt, walletReceipt, withdrawalReceipt } from "./receipts.js";
@@ -57,8 +57,8 @@ export function walletOrder(title, path, body, moved = []) {
  */
 export function amendment(verb, subject, namedRate) {
   return async () => {
-    const item = subject.value;
-    if (!item) throw subject.error ?? new Error("the node does not answer");
+    /** @type {Activity} */
+    const item = subject.value ?? (await get(subject.path()));
     if (item.state === "negotiating") return withdrawal(item, subject);
     const [action, newFee] =
       verb === "cancel"

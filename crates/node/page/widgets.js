@@ -1,7 +1,7 @@
 // The small parts that views share.
 
 import { h } from "./dom.js";
-import { shortHash } from "./format.js";
+import { count, shortHash } from "./format.js";
 import { redraw, state } from "./state.js";
 
 /** @typedef {import("./dom.js").Attributes} Attributes */
@@ -211,7 +211,7 @@ export function note(text, attributes = {}) {
 
 /** @param {string[]} providers The names of those that a figure waits for. */
 export function waitingFor(providers = []) {
-  const whom = providers.length === 1 ? "the provider" : `${providers.length} providers:`;
+  const whom = `${count(providers.length, "provider")}:`;
   return providers.length > 0 && h("p", {}, `Waiting for ${whom} ${providers.join(", ")}.`);
 }
 
@@ -229,6 +229,16 @@ export function blockTag(block) {
     `block ${block.height} `,
     h("code", {}, shortHash(block)),
   );
+}
+
+/**
+ * Forms that rest on a value. While it is unknown they are hidden and not removed, so that what was typed stays.
+ * @template T
+ * @param {T | undefined} value
+ * @param {(value: T) => Child} draw
+ */
+export function whileKnown(value, draw) {
+  return h("div.known", { key: "known", hidden: !value }, value ? draw(value) : null);
 }
 
 /**

@@ -16,7 +16,8 @@ const accepting = new Task();
 export function condition() {
   const { status, unreachable } = state;
   if (unreachable) {
-    const reason = "The node does not answer. Is “kestrel node” running? This page keeps trying.";
+    const reason =
+      "The node does not answer. If it has stopped, “kestrel open” starts it. This page keeps trying.";
     return { tone: "bad", label: "Node unreachable", reason };
   }
   if (!status) return { tone: "plain", label: "Connecting", reason: "" };

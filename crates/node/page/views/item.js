@@ -9,7 +9,17 @@ import { amendment } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
-import { badge, blockTag, button, copyable, facts, field, form, unknown } from "../widgets.js";
+import {
+  badge,
+  blockTag,
+  button,
+  copyable,
+  facts,
+  field,
+  form,
+  unknown,
+  whileKnown,
+} from "../widgets.js";
 import { payeeList } from "./batch.js";
 import { itemLabelForm, labelled } from "./labels.js";
 import { askChange } from "./quotes.js";
@@ -18,15 +28,11 @@ import { describeState, FINAL_DEPTH, figures, movedLegs, timeOf, titleOf } from 
 /** @param {Activity} item */
 export function inspect(item) {
   const [feed, task, labelling] = [itemFeed(item), new Task(), new Task()];
-  const content = () =>
-    feed.value
-      ? [
-          details(feed.value, task),
-          task.problem(),
-          actions(feed, task),
-          itemLabelForm(feed, labelling),
-        ]
-      : unknown(feed);
+  const content = () => [
+    feed.value ? details(feed.value, task) : unknown(feed),
+    task.problem(),
+    whileKnown(feed.value, () => [actions(feed, task), itemLabelForm(feed, labelling)]),
+  ];
   openDialog(titleOf(item), content, [feed]);
 }
 

@@ -34,9 +34,6 @@ function showMore() {
 
 export function outputsCard() {
   const all = isSynced() ? feeds.outputs.value?.outputs : undefined;
-  if (!all) return card("Outputs", null, unknown(feeds.outputs));
-  const incomplete = feeds.outputs.value?.incomplete;
-  const outputs = all.filter(({ tokens }) => (tokens !== "0") === (asset === "tokens"));
   const split = (/** @type {Record<string, string>} */ { parts }) => {
     if (!/^\d{1,4}$/.test(parts.trim()))
       throw new Error("the parts are a whole number, such as 12");
@@ -56,6 +53,28 @@ export function outputsCard() {
   return card(
     "Outputs",
     segments("Asset", ASSETS, asset, (value) => ([asset, rows] = [value, ROWS])),
+    all ? list(all) : unknown(feeds.outputs),
+    form(
+      "split",
+      splitting,
+      split,
+      field("Parts to split the largest into", "parts", { inputmode: "numeric" }),
+      splitting.problem(),
+      h(
+        "div.actions",
+        {},
+        button("Merge all", merge, { disabled: !canTrade() }),
+        submitButton("Split", splitting, canTrade()),
+      ),
+    ),
+  );
+}
+
+/** @param {Output[]} all */
+function list(all) {
+  const incomplete = feeds.outputs.value?.incomplete;
+  const outputs = all.filter(({ tokens }) => (tokens !== "0") === (asset === "tokens"));
+  return [
     outputs.length > 0 &&
       h(
         "div.outputs",
@@ -71,20 +90,7 @@ export function outputsCard() {
       incomplete && ` This list may be wrong. ${incomplete}`,
     ),
     outputs.length > rows && button("Show more outputs", showMore, { key: "more" }),
-    form(
-      "split",
-      splitting,
-      split,
-      field("Parts to split the largest into", "parts", { inputmode: "numeric" }),
-      splitting.problem(),
-      h(
-        "div.actions",
-        {},
-        button("Merge all", merge, { disabled: !canTrade() }),
-        submitButton("Split", splitting, canTrade()),
-      ),
-    ),
-  );
+  ];
 }
 
 /** @param {Output} output */

@@ -4,7 +4,7 @@ import { post } from "../api.js";
 import { h } from "../dom.js";
 import { feeds, redraw, state } from "../state.js";
 import { Task } from "../task.js";
-import { button, copyable, note, unknown } from "../widgets.js";
+import { button, copyable, note, unknown, whileKnown } from "../widgets.js";
 import { requestForm } from "./link.js";
 import { resumeForm } from "./resume.js";
 import { unminedForm } from "./unmined.js";
@@ -44,7 +44,11 @@ async function recheck(shown) {
 
 export function receive() {
   const wallet = feeds.wallet.value?.descriptors[0];
-  if (!wallet) return unknown(feeds.wallet);
+  return [!wallet && unknown(feeds.wallet), whileKnown(wallet, addressesOf)];
+}
+
+/** @param {string} wallet */
+function addressesOf(wallet) {
   const occasion = `${wallet} ${state.visit}`;
   const shown = last?.occasion === occasion ? last : undefined;
   const addresses = shown?.addresses;
@@ -71,7 +75,10 @@ export function receive() {
       h("p.hint", {}, "A payment shows once it is in a block. Old addresses keep working."),
     task.problem(),
     resumeForm("resume", task),
-    button("New addresses", () => ask({ fresh: true }), { key: "fresh" }),
+    button("New addresses", () => ask({ fresh: true }), {
+      key: "fresh",
+      "aria-disabled": task.busy,
+    }),
     task.code === "no_fresh_address" && [
       button("New KST address only", () => ask({ fresh: true, only: "token" })),
       button("New base-coin address only", () => ask({ fresh: true, only: "coin" })),

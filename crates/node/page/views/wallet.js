@@ -3,7 +3,7 @@
 import { get, post, readNumber } from "../api.js";
 import { h, saveFile } from "../dom.js";
 import { dateTime, sentence } from "../format.js";
-import { feeds, foundNothing, state } from "../state.js";
+import { confirmedBalance, feeds, foundNothing, state } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
 import {
@@ -18,6 +18,7 @@ import {
   segments,
   submitButton,
   unknown,
+  whileKnown,
 } from "../widgets.js";
 import { batchCard } from "./batch.js";
 import { labelsCard } from "./labels.js";
@@ -37,14 +38,21 @@ let retrying = new Task();
 let retryWith = "extension";
 
 export function walletView() {
-  const info = feeds.wallet.value;
-  if (!info || state.unreachable) return card("Wallet", null, unknown(feeds.wallet));
-  const [first, second] = [lock(info), seedCard(info)];
-  const urgentFirst = info.words_backed_up ? [first, second] : [second, first];
+  const info = state.unreachable ? undefined : feeds.wallet.value;
   return h(
     "div.stack.narrow",
     {},
-    foundNothing() && retry(info),
+    !info && card("Wallet", null, unknown(feeds.wallet)),
+    whileKnown(info, cards),
+  );
+}
+
+/** @param {WalletInfo} info */
+function cards(info) {
+  const [first, second] = [lock(info), seedCard(info)];
+  const urgentFirst = info.words_backed_up ? [first, second] : [second, first];
+  return [
+    whileKnown(feeds.recent.value && confirmedBalance(), () => foundNothing() && retry(info)),
     info.watch_only ? unsignedCard() : [urgentFirst, quotesCard()],
     outputsCard(),
     batchCard(),
@@ -54,7 +62,7 @@ export function walletView() {
     descriptorsCard(info),
     !info.takes_bare_keys && otherCopies(info.other_copy),
     rescan(info),
-  );
+  ];
 }
 
 /**
