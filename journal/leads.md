@@ -141,4 +141,3 @@ None of these has a test yet.
 - A trade token's `--daily-fees` counts an offer's opening and not its ending, so a thief can waste about 4.4 times the cap on fees. `trading_fees_since` should count open offers' reserves.
 - While the search after `deposits open` runs, `credit.py` can print totals that lack deposits, and only warns. A reader with no cursor gets an empty feed from a restored wallet that has not been opened.
 - An `on_event` that names no program is noticed only in the log, at each notice. `kestrel status` forgets a stuck item once the news is read, and some notices are dated by their order.
-- No probe leaves while a poll awaits that provider, and a cookie puts the poll's dial off to 8 s. A poll that opens over 10 s into a silence, and loses every repeat, may keep a node on a stale block for over 20 s.

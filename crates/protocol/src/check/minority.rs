@@ -13,8 +13,8 @@ use super::reports::Reports;
 use super::roster::Roster;
 use super::side::narrow;
 use super::watch::Watch;
-use crate::limits::ROUND_DEADLINE;
-use crate::sync::tree::Tree;
+use crate::limits::{OUT_OF_TOUCH, ROUND_DEADLINE};
+use crate::sync::tree::{Tree, outruns};
 use crate::timing::Alarm;
 
 pub(super) struct Minority<'a> {
@@ -22,6 +22,7 @@ pub(super) struct Minority<'a> {
     pub online_since: Duration,
     pub roster: &'a Roster,
     pub target: &'a Chain,
+    pub shown: &'a Chain,
     pub tree: &'a Tree,
     pub reports: &'a Reports,
     /// A node that follows the chain has seen the target's last blocks arrive, so they are only news to a
@@ -30,15 +31,20 @@ pub(super) struct Minority<'a> {
 }
 
 impl Minority<'_> {
-    pub fn is_stale(&self) -> bool {
+    /// Until when the node believes that no newer block exists, if it does now. The word that is recent must also be
+    /// the one that is not stale, or a frozen provider's heartbeats would stretch what the others said long ago.
+    pub fn believed_until(&self, alarm: &mut Alarm) -> Option<Duration> {
         let is_stale =
             |watch: &Watch| self.is_outworked(watch) || !self.is_following && self.lags(watch);
-        self.roster.current().all(is_stale) && !self.roster.most_are_near(self.now, self.target)
+        let sound = self.roster.current().filter(|watch| !is_stale(watch));
+        let most = self.roster.most_vouched(self.now, self.target);
+        let until = sound.filter_map(Watch::vouched_at).chain(most).max()? + OUT_OF_TOUCH;
+        (!alarm.reached(self.now, until) && !self.awaits_headers(alarm)).then_some(until)
     }
 
     /// Providers that all admit to lagging may be frozen, however many they are. Only headers can tell by
     /// how much, so those get a round's time to reach a node that has been away.
-    pub fn awaits_headers(&self, alarm: &mut Alarm) -> bool {
+    fn awaits_headers(&self, alarm: &mut Alarm) -> bool {
         !self.is_following
             && self.roster.current().all(Watch::admits_lag)
             && !alarm.reached(self.now, self.online_since + ROUND_DEADLINE)
@@ -46,7 +52,10 @@ impl Minority<'_> {
 
     /// No rejection excuses the first, or one frozen liar could take a node back from blocks that most have signed.
     fn is_outworked(&self, watch: &Watch) -> bool {
-        watch.tip.as_ref().is_some_and(|tip| narrow(tip.work()) < self.roster.majority_work)
+        let is_low = |tip: &Chain| {
+            narrow(tip.work()) < self.roster.majority_work || outruns(self.shown, tip)
+        };
+        watch.tip.as_ref().is_some_and(is_low)
             || self.reports.call_stale(self.now, watch, self.tree)
     }
 

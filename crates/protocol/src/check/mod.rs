@@ -664,11 +664,12 @@ impl CrossCheck {
             self.events.extend(self.showing.advance(view, &self.audit, &verdict));
         }
         self.reports.follow(self.polls.online_since(), &mut self.roster);
-        let is_believed = wanted.is_some() && !self.may_be_stale(view, &choice);
+        let believed_until = wanted.and_then(|_| self.believed_until(view, &choice));
         let offset = self.showing.age.clock.review(view.now, &self.roster);
         self.events.extend(offset.map(CheckEvent::ClockOffset));
         self.showing.age.measure_fast_clocks(view.now, &mut self.roster);
-        let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &verdict, is_believed);
+        let shown =
+            self.showing.judge(view, &mut self.alarm, &self.roster, &verdict, believed_until);
         let is_agreed = self.polls.knows_tip() && self.roster.most_are_near(now, &choice.target);
         let is_chosen = wanted.is_some_and(|wanted| wanted.contains(self.showing.block().id()));
         let standing = self.showing.confirmed().filter(|_| is_chosen && verdict.is_near);
@@ -780,18 +781,18 @@ impl CrossCheck {
         dossier.tend_notes(&mut self.roster, earlier);
     }
 
-    /// Whether the node has reason to doubt the providers' word that no newer block exists.
-    fn may_be_stale(&mut self, view: &View, choice: &Choice) -> bool {
+    fn believed_until(&mut self, view: &View, choice: &Choice) -> Option<Duration> {
         let minority = Minority {
             now: view.now.elapsed,
             online_since: self.polls.online_since(),
             roster: &self.roster,
             target: &choice.target,
+            shown: self.showing.block(),
             tree: view.tree,
             reports: &self.reports,
             is_following: self.showing.is_following(),
         };
-        minority.is_stale() || minority.awaits_headers(&mut self.alarm)
+        minority.believed_until(&mut self.alarm)
     }
 
     /// Returns whether the ledger rests on proofs that are false, or may yet be shown to be.

@@ -115,13 +115,23 @@ impl Roster {
     /// Whether most of the roster are credible, and have tips near `target`. One that is absent or owes a
     /// header may have left its last known tip, which can date from before a sleep or an outage.
     pub(super) fn most_are_near(&self, now: Duration, target: &Chain) -> bool {
-        let near = self.those(|watch| {
+        self.is_majority(self.near(now, target).count())
+    }
+
+    /// The latest time since which most of the roster have all signed such tips.
+    pub(super) fn most_vouched(&self, now: Duration, target: &Chain) -> Option<Duration> {
+        let mut times = Vec::from_iter(self.near(now, target).filter_map(Watch::vouched_at));
+        times.sort_unstable();
+        times.into_iter().nth_back(self.watches.len() / 2)
+    }
+
+    fn near(&self, now: Duration, target: &Chain) -> impl Iterator<Item = &Watch> {
+        self.watches.iter().filter(move |watch| {
             watch.is_credible(now)
                 && !watch.is_absent()
                 && !watch.owes_header(now)
                 && watch.tip.as_ref().is_some_and(|tip| distance(tip, target) <= MAX_LAG)
-        });
-        self.is_majority(near.len())
+        })
     }
 
     /// How a provider's own tip keeps up with those that most of the credible others have proved.
@@ -156,7 +166,7 @@ impl Roster {
         self.current().filter_map(|watch| watch.heard).max()
     }
 
-    /// The same among those whose tips the node has placed, which alone keep it synced.
+    /// The same among those whose tips the node has placed.
     pub fn last_vouched(&self) -> Option<Duration> {
         self.current().filter_map(Watch::vouched_at).max()
     }

@@ -93,17 +93,17 @@ impl Showing {
         self.is_following.then(|| CheckEvent::Advanced(block.height()))
     }
 
-    /// `is_believed` says that the node knows where the chain stands, and has no reason to doubt the providers.
+    /// Until `believed_until` the node knows where the chain stands, and has no reason to doubt the providers.
     pub fn judge(
         &mut self,
         view: &View,
         alarm: &mut Alarm,
         roster: &Roster,
         verdict: &Verdict,
-        is_believed: bool,
+        believed_until: Option<Duration>,
     ) -> Shown {
         let (now, shown) = (view.now.elapsed, &self.block);
-        let wanted = verdict.chosen.as_ref().filter(|_| is_believed);
+        let wanted = verdict.chosen.as_ref().filter(|_| believed_until.is_some());
         let lacked = wanted.filter(|it| verdict.shown != Fate::Passes || !shown.contains(it.id()));
         let trails = lacked.is_some();
         self.trailing_since = trails.then(|| self.trailing_since.unwrap_or(now));
@@ -118,7 +118,7 @@ impl Showing {
         }
         self.is_following = true;
         match self.age.judge(view.now, alarm, shown, roster) {
-            Ok(until) => Shown::Recent { until },
+            Ok(until) => Shown::Recent { until: until.min(believed_until.unwrap_or(now)) },
             Err(reason) => Shown::Old(reason),
         }
     }

@@ -57,7 +57,7 @@ pub(crate) struct Watch {
     pub(super) early_tip: Option<Chain>,
     /// That block and its work, while the node has yet to find the header again, as after a restart.
     pub(super) kept_tip: Option<Box<(BlockId, u128)>>,
-    /// When it had last been heard at the time that a tip of its was last placed.
+    /// When it had last signed at the time that a tip of its was last placed.
     placed_at: Option<Duration>,
     pub(super) deep_fork: Option<Box<DeepFork>>,
     pub(super) objections: Option<Box<Objections>>,
@@ -156,9 +156,18 @@ impl Watch {
         self.is_heard(now) && self.blamed.is_none()
     }
 
-    /// When it was last heard at a tip that the node has placed. A later word at another says that this one is old.
+    /// When it last signed a tip that the node has placed. A later word at another says that this one is old.
     pub(super) fn vouched_at(&self) -> Option<Duration> {
-        if self.unresolved_since.is_some() { self.placed_at.min(self.heard) } else { self.heard }
+        match self.unresolved_since {
+            Some(_) => self.placed_at.min(self.heard),
+            None => self.word_made_at(),
+        }
+    }
+
+    /// That is before it was heard, if its responder has answered from an old briefing.
+    fn word_made_at(&self) -> Option<Duration> {
+        let made_at = self.latest.as_ref().and_then(|it| self.signed_at(&it.claim));
+        self.heard.min(made_at.or(self.heard))
     }
 
     /// Whether only the answer to a nonce can show this claim to be later than the notes on it.
@@ -335,7 +344,7 @@ impl Watch {
         }
         let has_moved = self.last_tip().is_none_or(|(last, _)| last != tip.id());
         (self.tip, self.early_tip, self.kept_tip) = (Some(tip.clone()), None, None);
-        (self.unresolved_since, self.placed_at) = (None, self.heard);
+        (self.unresolved_since, self.placed_at) = (None, self.word_made_at());
         self.deep_fork.take_if(|fork| !tip.contains(fork.tip));
         if let Some(objections) = &mut self.objections {
             // An older tip would lengthen the lead over it.

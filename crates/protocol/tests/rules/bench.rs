@@ -68,6 +68,8 @@ pub struct Script {
     pub answer_takes: Duration,
     /// It spends that time waiting for its full node, and signs only then.
     pub holds_nonces: bool,
+    /// Its machine has hung since then, and its responder answers blocks' polls from the last briefing.
+    pub hung_at: Option<Duration>,
     pub clock_error_s: i64,
     pub restarts: u32,
     /// It has the next roster, in which its place is one lower.
@@ -533,7 +535,7 @@ impl Bench {
         let script = self.providers[usize::from(provider)].clone();
         let tip = self.blocks[&script.tip].clone();
         match message {
-            _ if script.mute => vec![],
+            _ if script.mute || script.hung_at.is_some() => vec![],
             Message::Hello(hello) => {
                 let held = if script.holds_nonces { script.answer_takes } else { Duration::ZERO };
                 let before = (self.now, self.signed);

@@ -15,6 +15,7 @@ mod downtime;
 mod false_dissents;
 mod gate;
 mod joining;
+mod late_words;
 mod monitors;
 mod noes;
 mod notes;

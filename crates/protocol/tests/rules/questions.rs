@@ -580,3 +580,59 @@ fn a_heartbeat_that_spares_a_dial_keeps_no_node_on_a_stale_block_for_20_s() {
         assert_ne!(bench.shows(), Ok("a0"), "seed {seed}, {is_busy}");
     }
 }
+
+/// The other two sign a rival of its block so many seconds into its silence, and the node polls that.
+#[test]
+fn a_poll_that_draws_a_cookie_keeps_no_node_on_a_stale_block_for_20_s() {
+    for (seed, opens_s) in (0..8).flat_map(|seed| (8..16).map(move |at| (seed, at))) {
+        let mut bench = behind_a_relay(seed, 0);
+        bench.fork("b", "a0", 1);
+        hear(&mut bench, 0..3, 10);
+        let heard_at = bench.now - Duration::from_secs(1);
+        (bench.providers[2].lacks_udp, bench.providers[2].tip) = (true, "a6".into());
+        hear(&mut bench, 0..2, opens_s - 1);
+        let (peer, block) = (bench.relay_link(), bench.block("b1"));
+        let message = Message::Tip { tip: block.id(), headers: vec![*block.header()] };
+        bench.give(Input::Received { peer, message });
+        (bench.providers[0].tip, bench.providers[1].waives) = ("b1".into(), true);
+        bench.udp.asked.clear();
+        while bench.now < heard_at + Duration::from_secs(20) {
+            for asked in std::mem::take(&mut bench.udp.asked) {
+                if asked.to == Listed::Provider(2) && asked.question.cookie != Some([9; 8]) {
+                    bench.give(asked.reply(Datagram::encode_cookie(asked.question.tag(), [9; 8])));
+                }
+            }
+            hear(&mut bench, 0..2, 1);
+        }
+        assert!(!matches!(bench.shows(), Ok("a0" | "b1")), "seed {seed}, {opens_s} s");
+    }
+}
+
+#[test]
+fn an_answer_from_an_old_briefing_vouches_only_for_that_briefings_time() {
+    let mut bench = behind_a_relay(1, 0);
+    bench.fork("b", "a0", 1);
+    hear(&mut bench, 0..3, 10);
+    bench.providers[0].tip = "b1".into();
+    let (held, hung_at) = (bench.sign(0, None), bench.now);
+    bench.providers.iter_mut().for_each(|it| it.hung_at = Some(hung_at));
+    bench.wait(4);
+    let (peer, block) = (bench.relay_link(), bench.block("b1"));
+    let tip = Message::Tip { tip: block.id(), headers: vec![*block.header()] };
+    bench.udp.asked.clear();
+    for message in [tip, Message::Statements(vec![held.into()])] {
+        bench.give(Input::Received { peer, message });
+    }
+    // The poll is its last news.
+    while bench.udp.asked.is_empty() {
+        bench.wait_tenths(1);
+    }
+    assert!(bench.udp.asked.iter().all(|it| !it.question.waits));
+    bench.providers.iter_mut().for_each(|it| it.mute = true);
+    for (after_s, is_synced) in [(18, true), (19, false)] {
+        bench.wait_tenths(
+            (hung_at + Duration::from_secs(after_s) - bench.now).as_millis() as u64 / 100,
+        );
+        assert_eq!(bench.shows().is_ok(), is_synced, "after {after_s} s");
+    }
+}

@@ -434,24 +434,34 @@ fn backers_that_take_turns_are_never_believed_behind_a_proxy_that_buffers() {
     assert!(!(0..150).any(is_believed));
 }
 
-/// The proxy lets one turn's bytes out at half their speed, which fills the other backer's turn.
+/// The line holds each byte until its backer's turn, and then until it is `delay` old. Both are in tenths of a second.
+fn are_paced_turns_believed(turn: u32, delay: u32) -> bool {
+    let mut bench = far_from_backers([0, 0]);
+    bench.providers[..2].iter_mut().for_each(|it| (it.tip, it.lacks_udp) = ("a5".into(), true));
+    (0..2_400).any(|tenth| {
+        for (script, backer) in bench.providers.iter_mut().zip(0..2) {
+            let until_turn = turn.saturating_sub((tenth + backer * turn) % (2 * turn));
+            script.is_unrelayed = until_turn > 0;
+            script.dial_takes = HEARTBEAT / 100 * (until_turn + 3);
+            script.answer_takes = HEARTBEAT / 100 * until_turn.max(delay);
+        }
+        bench.wait_tenths(1);
+        bench.shows() == Ok("a5")
+    })
+}
+
 #[test]
 #[should_panic(expected = "open bug buffered-echoes-count-together")]
 fn backers_that_take_turns_are_never_believed_behind_a_proxy_that_paces_their_bytes() {
-    for seed in 0..50 {
-        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut bench = far_from_backers([300, 300]);
-        bench.retransmits = true;
-        bench.providers[..2].iter_mut().for_each(|it| (it.tip, it.lacks_udp) = ("a5".into(), true));
-        for backer in [0, 1].into_iter().cycle().take(480) {
-            split(&mut bench, &[backer, 2], false);
-            for tenth in 0..rng.random_range(3..8) {
-                bench.providers[usize::from(backer)].answer_takes = HEARTBEAT / 100 * tenth;
-                bench.wait_tenths(1);
-                assert_ne!(bench.shows(), Ok("a5"), "open bug buffered-echoes-count-together");
-            }
-        }
-    }
+    let believed = Vec::from_iter((3..20).filter(|turn| are_paced_turns_believed(*turn, *turn)));
+    assert_eq!(believed, [0; 0], "open bug buffered-echoes-count-together");
+}
+
+#[test]
+fn no_pacing_hides_a_turn_that_outlasts_the_lines_delay_by_200_ms() {
+    let cases = (3..20).flat_map(|turn| [0, turn / 3, turn - 2].map(|delay| (turn, delay)));
+    let believed = cases.filter(|&(turn, delay)| are_paced_turns_believed(turn, delay));
+    assert_eq!(Vec::from_iter(believed), []);
 }
 
 #[test]

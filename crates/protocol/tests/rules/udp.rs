@@ -69,8 +69,9 @@ impl Bench {
     pub fn answer(&mut self, provider: ProviderId, asked: &Asked) -> Input {
         // A question that does not wait gets a word that is up to a second old.
         let unsigned_for = (at(self.now).unix.as_millis() as u64).saturating_sub(self.signed);
-        let age_ms = if asked.question.waits { 0 } else { unsigned_for.min(1_000) };
         let script = &self.providers[usize::from(provider)];
+        let oldest = script.hung_at.map_or(1_000, |at| (self.now - at).as_millis() as u64);
+        let age_ms = if asked.question.waits { 0 } else { unsigned_for.min(oldest) };
         let is_inviting = !script.full || script.evidence.is_some();
         let remarks = Remarks {
             roster_number: script.has_newer_roster.into(),

@@ -464,9 +464,14 @@ impl ProviderVisits {
             None => overdue_at.min(unproven).max(backoff.next),
         };
         let is_under_way = |peer: &Peer| peer.nonce.is_some() || peer.headers.is_busy();
-        if !plan.alarm.reached(view.now, due)
+        // A poll may put its dial off until the node has been on a stale block for too long.
+        let stands_in = |began: Duration| {
+            watch.heard.is_none_or(|heard| began >= heard + OUT_OF_TOUCH)
+                || !plan.alarm.reached(view.now, overdue_at)
+        };
+        if view.sendings.awaits_since(provider).is_some_and(stands_in)
+            || !plan.alarm.reached(view.now, due)
             || connections(view, provider).any(is_under_way)
-            || view.sendings.awaits_since(provider).is_some()
         {
             return None;
         }
