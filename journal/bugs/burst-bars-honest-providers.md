@@ -26,3 +26,14 @@ Twelve tests had earned a bar by mining 100 blocks in an instant, or had checked
 
 **What remains.** Counts do not decay, as they did not before. Honest providers that keep a node unsynced for 6 s over each of 100 valid blocks are barred, whether that takes one long outage of most full nodes or many short ones. Promise 3 now says so.
 Liars that trail on purpose give the node the same bytes. A decay would let a lying majority hold every node for a fixed share of the time, where the doubling terms make that share shrink.
+
+## Second reading
+
+A model that wrote none of this read the change and its tests. It found no new way to an invalid block, and two things that the promises had left out. `bursts.rs` has a test of each.
+
+- **Only the first 50 blocks need the node's wait.** After those, an expired no counts too. So five minutes unsynced, and any later lag of five minutes behind a burst, make a bar.
+- **A lying majority can now hold a node for just under 6 s at every block, for good.** That is a tenth of the time, where 0.6.0 barred it after 100 blocks. Adding such waits up would end that, and would bring honest providers nearer to a bar.
+
+The argument against a decay is too strong: one that forgives ever more slowly would keep the liars' share shrinking. But any such rule still bars, in the end, an honest provider that trails at a steady rate, so the limit stands.
+
+Four unchanged tests could no longer earn a bar, and so had stopped checking one. They now wait for it, or assert that nothing was counted.

@@ -83,3 +83,38 @@ fn a_saved_bar_that_no_wait_backs_is_void() {
     assert_eq!(bench.shows(), Ok("b111"));
     assert_outvotes_liars(&mut bench);
 }
+
+/// A limit of promise 3. The node is synced throughout the second lag.
+#[test]
+fn a_count_that_is_half_earned_is_completed_with_no_wait() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 170);
+    for (tip, is_synced) in [("b53", false), ("b171", true)] {
+        assert!(!bench.machine.providers()[1].overruled);
+        bench.reach(0..1, tip);
+        bench.change(1..3, |_| {});
+        bench.wait(310);
+        assert_eq!(bench.shows().is_ok(), is_synced);
+        bench.reach(1..3, tip);
+    }
+    assert!(bench.machine.providers()[1].overruled);
+}
+
+/// A limit of promise 2.
+#[test]
+fn a_majority_that_trails_by_three_for_under_6_s_at_each_block_is_never_barred() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 2);
+    bench.reach(0..1, "b3");
+    for height in 4..150 {
+        bench.mine("b", &format!("b{}", height - 1));
+        bench.reach(0..1, &format!("b{height}"));
+        bench.change(1..3, |_| {});
+        bench.wait_tenths(59);
+        assert!(bench.shows().is_err(), "at {height}");
+        bench.reach(1..3, &format!("b{}", height - 2));
+        bench.wait(5);
+        assert!(bench.shows().is_ok(), "at {height}");
+    }
+    assert_eq!(bench.machine.providers()[1].conflicts, None);
+}

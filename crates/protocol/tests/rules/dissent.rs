@@ -91,6 +91,7 @@ fn a_majority_whose_branch_has_a_twentieth_of_the_work_since_the_fork_is_never_o
         }
         bench.wait(25);
         assert_eq!(bench.shows(), if is_overruled { Ok("b299") } else { CONFLICT });
+        assert!(is_overruled || bench.machine.providers()[1].conflicts.is_none());
     }
 }
 

@@ -106,6 +106,7 @@ fn an_outage_of_the_nodes_own_bars_nobody() {
     bench.wait(70);
     bench.change(1..14, |it| (it.mute, it.tip) = (false, "b110".into()));
     bench.wait(70);
+    assert!(bench.machine.providers().iter().all(|it| it.conflicts.is_none()));
     bench.mine("x", "b110");
     bench.mine("x", "x111");
     bench.mine("x", "x112");

@@ -227,6 +227,7 @@ fn blocks_of_the_past_spend_none_of_that_although_the_nodes_clock_is_slow() {
             bench.wait(1);
             assert!(!bench.shows().is_ok_and(|it| it.starts_with('b')), "{clock_error_s}");
         }
+        bench.wait(600);
         assert!(!bench.machine.providers()[1].overruled);
     }
 }

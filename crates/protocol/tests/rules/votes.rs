@@ -124,9 +124,11 @@ fn a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up
     let mut bench = Bench::synced(3);
     bench.fork("b", "a1", 120);
     bench.change(1..3, |script| script.dissent = Some("b2".into()));
+    bench.reach(0..1, "b102");
+    bench.wait(600);
     bench.reach(0..1, "b110");
     bench.wait(25);
-    assert_eq!(bench.shows(), Ok("b110"));
+    assert_eq!((bench.shows(), bench.machine.providers()[1].overruled), (Ok("b110"), true));
     bench
         .change(1..3, |script| (script.tip, script.dissent) = ("b110".into(), Some("b111".into())));
     bench.reach(0..1, "b112");
