@@ -443,3 +443,10 @@ The median machine and the busiest server were fully busy from about second 30 t
 | Capped links | 68 | 45 |
 
 Merging the full fleet's 150 MB of records took 100 s.
+
+## Lost answers, and the main job on idle hosts
+
+About 23 core-hours were left, which is a thirty-seventh of what the last full fleet cost. One machine could not answer these, since its processes share one loopback and it was saturated by other work:
+
+1. Does the jam appear in a scaled fleet when the providers' links, too, are capped and lossy at a full block? Do the cures end it, and keep every promise?
+2. [Where does the main job's time go](where-the-time-goes.md) among more than a thousand real nodes with cores to spare?

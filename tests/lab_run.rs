@@ -100,6 +100,8 @@ fn in_the_home_world_every_router_gets_blocks_and_every_wallet_finds_its_money()
     let folder = scenario(HOMES);
     let run = lab(folder.path(), "run test.toml --out out --proofs off").output().unwrap();
     check_homes(&report(folder.path(), run));
+    let phases = fs::read_to_string(folder.path().join("out/phases.md")).unwrap();
+    assert!(phases.contains("| All data |") && phases.contains("| cable | "), "{phases}");
 
     let record = lab(folder.path(), "record out/machine-0.record").output().unwrap();
     let lines = record.stdout.lines().map(|line| line.unwrap().parse::<Value>().unwrap());

@@ -2,10 +2,11 @@
 //!
 //! The runner may be another build than the process, so fields are only ever added, with defaults.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use kestrel_scenario::{Calls, Counters, Hash, Lying, RpcFault, ServerLoad};
+use kestrel_scenario::{Calls, Counters, Hash, Lying, Phase, RpcFault, ServerLoad, Spent};
 use kestrel_wallet::Offer;
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +140,8 @@ pub enum Notice {
     },
     /// A node's calls since the last such notice.
     Calls(Calls),
+    /// A node is synced after a start or a wake. Each phase has the Unix millisecond of its end.
+    Laps(BTreeMap<Phase, (u64, Spent)>),
 }
 
 /// Totals since the process started.
@@ -150,4 +153,6 @@ pub struct Tally {
     /// The most copies of one new block that it has sent.
     pub most_copies: f64,
     pub load: Option<ServerLoad>,
+    /// Only a node tells, and only on Linux.
+    pub spent: Option<Spent>,
 }

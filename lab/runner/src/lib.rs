@@ -26,6 +26,7 @@ mod market;
 mod member;
 mod merge;
 mod own_full_nodes;
+mod phases;
 pub mod play;
 mod pressure;
 mod process;

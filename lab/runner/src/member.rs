@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_scenario::{Hash, Host, HostEvent, Millis, Reply, Seen, ServerLoad};
+use kestrel_scenario::{Hash, Host, HostEvent, Millis, Phase, Reply, Seen, ServerLoad};
 use kestrel_wallet::Offer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -44,6 +44,8 @@ pub enum Cue {
     TimeZero,
     /// Has a provider put these in its book.
     List(Vec<Offer>),
+    /// Records what a node has spent, now that it has ended this phase.
+    Reached(Phase),
     /// Ends its process.
     Leave,
     /// Records its counters and stops watching it.
@@ -185,6 +187,7 @@ impl Actor {
                 self.begun = false;
             }
             Cue::List(offers) => self.order(Order::List(offers)).await?,
+            Cue::Reached(phase) => drop(self.reached(phase).await?),
             Cue::Nothing => {}
             Cue::Leave => self.end().await,
         }
@@ -333,10 +336,19 @@ impl Actor {
         self.wait_for(tally).await.map(Some)
     }
 
+    async fn reached(&mut self, phase: Phase) -> Result<Option<Tally>> {
+        let (at, tally) = (self.stage.watch.now(), self.tally().await?);
+        if let (Host::Node(node), Some(spent)) = (self.role.host, tally.and_then(|it| it.spent)) {
+            self.stage.recorder.observe(at, Seen::Reached { node, phase, spent });
+        }
+        Ok(tally)
+    }
+
     /// Records what a node's return has cost, now that it is ready at `height`.
     async fn caught_up(&mut self, height: u32) -> Result<()> {
         let Some(absence) = self.absence.take().filter(|_| self.begun) else { return Ok(()) };
-        if let (Host::Node(node), Some(tally)) = (self.role.host, self.tally().await?) {
+        if let (Host::Node(node), Some(tally)) = (self.role.host, self.reached(Phase::Ready).await?)
+        {
             let bytes = tally.traffic.received - absence.received;
             let blocks = height.saturating_sub(absence.height);
             self.stage.observe(Seen::CaughtUp { node, bytes, blocks });
@@ -346,7 +358,8 @@ impl Actor {
 
     /// Records a running process's counters, and returns its traffic.
     async fn count(&mut self, at: Millis) -> Result<Option<Traffic>> {
-        let Some(Tally { mut counters, traffic, most_copies, load }) = self.tally().await? else {
+        let Some(Tally { mut counters, traffic, most_copies, load, .. }) = self.tally().await?
+        else {
             return Ok(None);
         };
         if at == 0 {
@@ -396,6 +409,12 @@ impl Actor {
             (Host::Node(node), &Notice::Resumed { block, ledger_hash, height }) => {
                 self.absence = height.map(|height| Absence { height, received: 0 });
                 self.stage.observe(Seen::Resumed { node, block, ledger_hash });
+            }
+            (Host::Node(node), Notice::Laps(laps)) if self.begun => {
+                for (&phase, &(unix_ms, spent)) in laps {
+                    let at = self.stage.watch.at_unix_ms(unix_ms).min(self.stage.watch.now());
+                    self.stage.recorder.observe(at, Seen::Reached { node, phase, spent });
+                }
             }
             (_, Notice::Calls(calls)) => self.stage.pulse().calls.add(calls),
             (host, &Notice::Woke { after_ms }) => {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_scenario::{Observation, Report};
 
 use crate::machine_figures::{self, EventWaits};
+use crate::phases;
 use crate::play::{digest, load};
 use crate::record::{self, Record};
 use crate::verdict::{self, Evidence, OutsideFaults};
@@ -37,13 +38,24 @@ pub fn merge(
     ensure!(digest(&timeline)? == run.digest, "these records are not of {}", scenario.display());
     let evidence = Evidence::gather(&mut timeline, records, outside)?;
     let report = Report::new(evidence.timeline, &evidence.judge());
+    let phases = phases_on(&evidence, sample.as_ref());
     let sample = sample.map(|it| machine_figures::waits_on(&evidence, it)).unwrap_or_default();
     let machines = machine_figures::all(&evidence, &sample);
     fs::create_dir_all(out)
         .and_then(|()| report.write(out))
         .and_then(|()| fs::write(out.join("machines.json"), format!("{machines:#}\n")))
+        .and_then(|()| fs::write(out.join("phases.md"), phases))
         .with_context(|| format!("cannot write to {}", out.display()))?;
     Ok(Merged { report, sample })
+}
+
+/// Of the timed sample if there is one. Machine 0 knows what reached the miners.
+fn phases_on(evidence: &Evidence, sample: Option<&RangeInclusive<u32>>) -> String {
+    let is_wanted = |machine| machine == 0 || sample.is_none_or(|it| it.contains(&machine));
+    let records = evidence.records.iter().filter(|record| is_wanted(record.head.machine));
+    let mut all = Vec::from_iter(records.flat_map(|record| &record.observations));
+    all.sort_by_key(|observation| verdict::order(observation));
+    phases::tables(evidence.timeline, &all)
 }
 
 /// What one record holds, in order of time.

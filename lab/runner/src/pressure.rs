@@ -5,12 +5,12 @@
 //! threads, sockets and cores.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fs::{read_dir, read_to_string};
+use std::fs::read_to_string;
 
 use kestrel_scenario::{Host, MachineLoad};
 
 use crate::layout::Layout;
-use crate::usage::{CpuTime, allowed_cores};
+use crate::usage::{CpuTime, allowed_cores, queued_ns};
 
 /// The threads of about so many nodes are watched, beside those of the runner and of every server.
 const WATCHED_NODES: usize = 32;
@@ -34,7 +34,8 @@ impl Reading {
         let stride = layout.my_nodes().len().div_ceil(WATCHED_NODES).max(1) as u32;
         let is_watched = |host: &Host| !matches!(host, Host::Node(node) if node % stride != 0);
         let watched = running.iter().filter(|(host, _)| is_watched(host)).map(|(_, pid)| *pid);
-        let queued: HashMap<_, _> = watched.chain([std::process::id()]).flat_map(queued).collect();
+        let queued: HashMap<_, _> =
+            watched.chain([std::process::id()]).flat_map(queued_ns).collect();
         let ports =
             |&host: &Host| [layout.peer_address(host).port(), layout.api_address(host).port()];
         let ports = running.keys().flat_map(ports).collect();
@@ -63,14 +64,6 @@ impl Reading {
             dropped: drops.sum::<u64>() + self.other_drops.saturating_sub(earlier.other_drops),
         }
     }
-}
-
-fn queued(pid: u32) -> impl Iterator<Item = (u32, u64)> {
-    let threads = read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads.filter_map(|thread| {
-        let stat = read_to_string(thread.path().join("schedstat")).ok()?;
-        Some((thread.file_name().to_str()?.parse().ok()?, field(&stat, 1)?.parse().ok()?))
-    })
 }
 
 fn field(line: &str, index: usize) -> Option<&str> {

@@ -46,6 +46,26 @@ pub fn thread_cpu_seconds(pid: u32, name: &str) -> Option<f64> {
     seconds_in(&stats.find(|stat| stat.contains(&format!("({name})")))?)
 }
 
+/// The CPU time of this process, more finely than in ticks.
+pub fn own_cpu_us() -> Option<u64> {
+    #[cfg(target_os = "linux")]
+    {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        u64::try_from(time.tv_sec * 1_000_000 + time.tv_nsec / 1_000).ok()
+    }
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
+/// Each thread of a process, with the time that it has stood in a run queue.
+pub fn queued_ns(pid: u32) -> impl Iterator<Item = (u32, u64)> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(|thread| {
+        let stat = read_to_string(thread.path().join("schedstat")).ok()?;
+        Some((thread.file_name().to_str()?.parse().ok()?, stat.split(' ').nth(1)?.parse().ok()?))
+    })
+}
+
 fn seconds_in(stat: &str) -> Option<f64> {
     // User and system time are the 12th and 13th fields after the name.
     let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);

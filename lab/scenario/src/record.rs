@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Books, Calls, Delivery, Host, MachineLoad, Millis, Movement, Placed, Purchase, Receipt,
-    ServerLoad, WalletBalance, WalletHistory,
+    Books, Calls, Delivery, Host, MachineLoad, Millis, Movement, Phase, Placed, Purchase, Receipt,
+    ServerLoad, Spent, WalletBalance, WalletHistory,
 };
 
 /// A block hash or txid, in hash order. Its text is reversed, as the base chain prints it.
@@ -229,6 +229,12 @@ pub enum Seen {
     MachineLoad {
         second: u64,
         load: MachineLoad,
+    },
+    /// A node has ended a phase of its return. No check rests on this, since the process itself says it.
+    Reached {
+        node: u32,
+        phase: Phase,
+        spent: Spent,
     },
 }
 

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use bytes::Bytes;
 use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, Folder};
@@ -20,8 +22,20 @@ pub struct FaultyDisk {
     /// Whether unsynced changes are tracked.
     fragile: bool,
     state: Arc<Mutex<State>>,
+    waited: Waited,
     /// Told each name that a rename has made, once that is durable.
     published: Box<dyn Fn(&str) + Send + Sync>,
+}
+
+/// The microseconds that syncs have taken. Every other call ends in the system's cache.
+#[derive(Clone, Default)]
+struct Waited(Arc<AtomicU64>);
+
+impl Waited {
+    fn time(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let began = Instant::now();
+        sync().inspect(|()| _ = self.0.fetch_add(began.elapsed().as_micros() as u64, Relaxed))
+    }
 }
 
 /// Every change to the folder holds this lock, so a power cut falls between two of them.
@@ -63,7 +77,12 @@ impl FaultyDisk {
             let _ = fs::remove_dir_all(&limbo);
             fs::create_dir(&limbo)?;
         }
-        Ok(Self { folder, limbo, fragile, state: Arc::default(), published: Box::new(published) })
+        let (state, waited) = Default::default();
+        Ok(Self { folder, limbo, fragile, state, waited, published: Box::new(published) })
+    }
+
+    pub fn waited_us(&self) -> u64 {
+        self.waited.0.load(Relaxed)
     }
 
     pub fn set_full(&self, full: bool) {
@@ -125,7 +144,8 @@ impl Disk for FaultyDisk {
             let handle = File::options().write(true).open(self.folder.path().join(name))?;
             state.written.insert(id, (handle, 0));
         }
-        Ok(Box::new(FaultyFile { file, id, unsynced: false, state: self.state.clone() }))
+        let (state, waited) = (self.state.clone(), self.waited.clone());
+        Ok(Box::new(FaultyFile { file, id, unsynced: false, state, waited }))
     }
 
     fn map(&self, name: &str) -> io::Result<Bytes> {
@@ -153,7 +173,7 @@ impl Disk for FaultyDisk {
             let state = lock(&self.state);
             (state.undo.len(), state.renamed.len())
         };
-        self.folder.sync_names()?;
+        self.waited.time(|| self.folder.sync_names())?;
         let state = &mut *lock(&self.state);
         for (from, _) in state.undo.drain(..changes.min(state.undo.len())).flatten() {
             if from.starts_with(&self.limbo) {
@@ -170,6 +190,7 @@ struct FaultyFile {
     id: u64,
     unsynced: bool,
     state: Arc<Mutex<State>>,
+    waited: Waited,
 }
 
 impl Appender for FaultyFile {
@@ -190,7 +211,7 @@ impl Appender for FaultyFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.file.sync()?;
+        self.waited.time(|| self.file.sync())?;
         if let Some((file, synced)) = lock(&self.state).written.get_mut(&self.id) {
             *synced = file.metadata()?.len();
         }

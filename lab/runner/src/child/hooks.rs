@@ -20,6 +20,7 @@ use kestrel_worker::Observer;
 use tokio::net::TcpStream;
 
 use super::Circle;
+use super::laps::Laps;
 use super::members::Members;
 use crate::control::{Notice, Tally};
 use crate::line::{Front, Line, Traffic};
@@ -119,6 +120,7 @@ impl Meter {
             traffic,
             most_copies: self.most_copies_percent.load(Relaxed) as f64 / 100.0,
             load: None,
+            spent: None,
         }
     }
 }
@@ -129,6 +131,7 @@ pub enum Part {
     Node {
         circle: Option<Circle>,
         told: CallCounts,
+        laps: Laps,
     },
     Server {
         provider: Option<ProviderId>,
@@ -236,8 +239,10 @@ impl Tap for MeteredTap {
         if let (Input::Woke | Input::Stalled, Some(polled)) = (&input, self.polled) {
             super::tell(&Notice::Woke { after_ms: (now.elapsed - polled).as_millis() as u64 });
         }
-        if let Part::Server { members: Some(members), .. } = &mut self.part {
-            members.on_input(machine, &input);
+        match &mut self.part {
+            Part::Server { members: Some(members), .. } => members.on_input(machine, &input),
+            Part::Node { laps, .. } => laps.on_input(&input),
+            Part::Server { .. } => {}
         }
         self.liar.handle(machine, now, input);
     }
@@ -245,10 +250,10 @@ impl Tap for MeteredTap {
     fn poll(&mut self, machine: &mut Machine, now: Now) -> Option<Output> {
         self.polled = Some(now.elapsed);
         let output = self.next_output(machine, now);
-        if let (Part::Server { members: Some(members), .. }, Some(output)) =
-            (&mut self.part, &output)
-        {
-            members.on_output(output);
+        match (&mut self.part, &output) {
+            (Part::Server { members: Some(it), .. }, Some(output)) => it.on_output(output),
+            (Part::Node { laps, .. }, Some(output)) => laps.on_output(output),
+            _ => {}
         }
         match &output {
             None => self.report(machine, now.elapsed),

@@ -5,6 +5,7 @@ mod circle;
 mod disk;
 mod feeder;
 mod hooks;
+mod laps;
 mod members;
 mod prepare;
 mod proofs;
@@ -35,6 +36,7 @@ use crate::line::{Line, Way};
 use crate::{process, product};
 use disk::FaultyDisk;
 use hooks::{Meter, MeteredTap, Part, ShiftedClock};
+use laps::{Gauges, Laps};
 use members::Members;
 use switchboard::Switchboard;
 
@@ -119,7 +121,11 @@ pub fn run() -> Result<()> {
     let part = match &signer {
         Some((id, _)) => Part::Server { provider: Some(*id), front, members },
         None if monitor_key.is_some() => Part::Server { provider: None, front, members },
-        None => Part::Node { circle: launch.circle, told: Default::default() },
+        None => Part::Node {
+            circle: launch.circle,
+            told: Default::default(),
+            laps: Laps::new(controls.gauges()),
+        },
     };
 
     let hooks = Hooks {
@@ -234,6 +240,11 @@ impl Controls {
     fn tally(&self) -> Tally {
         let [received, sent] = [Way::In, Way::Out].map(|way| self.line.passage(way));
         let load = self.meter.door().map(|door| ServerLoad { received, sent, ..door });
-        Tally { load, ..self.meter.tally(self.line.traffic()) }
+        let spent = if load.is_none() { self.gauges().read() } else { None };
+        Tally { load, spent, ..self.meter.tally(self.line.traffic()) }
+    }
+
+    fn gauges(&self) -> Gauges {
+        Gauges { line: self.line.clone(), disk: self.disk.clone(), meter: self.meter.clone() }
     }
 }

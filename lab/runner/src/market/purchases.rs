@@ -10,7 +10,7 @@ use bitcoin::{Block, OutPoint};
 use kestrel_basechain::{Client, Credentials};
 use kestrel_market::api::{Order, Traded};
 use kestrel_node::api::ErrorBody;
-use kestrel_scenario::{Hash, Seen};
+use kestrel_scenario::{Hash, Phase, Seen};
 use kestrel_traders::{Stock, pay_out, purchased};
 use kestrel_wallet::Offer;
 use serde_json::json;
@@ -98,7 +98,7 @@ pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) 
         member.latest.wait_for(|reply| confirmed(reply).is_some()).await?;
         let began = Instant::now();
         loop {
-            match preview_and_buy(&desk).await? {
+            match preview_and_buy(&desk, &member).await? {
                 Err(refusal) if matches!(refusal.code.as_str(), "unsynced" | "rescanning") => {
                     sleep(gap_after(began.elapsed())).await
                 }
@@ -110,12 +110,14 @@ pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) 
 }
 
 /// Orders with its preview's key, as the command and the page do.
-async fn preview_and_buy(desk: &Desk) -> Result<Result<Traded, ErrorBody>> {
+async fn preview_and_buy(desk: &Desk, member: &Member) -> Result<Result<Traded, ErrorBody>> {
     let preview = match post(desk, None).await? {
         Ok(preview) => preview,
         refused => return Ok(refused),
     };
-    post(desk, Some(&preview.key.context("the preview has no key")?.to_string())).await
+    drop(member.cue(Cue::Reached(Phase::Previewed)));
+    let key = preview.key.context("the preview has no key")?.to_string();
+    Ok(post(desk, Some(&key)).await?.inspect(|_| drop(member.cue(Cue::Reached(Phase::Ordered)))))
 }
 
 /// Without a key the order is a dry run.

@@ -206,6 +206,7 @@ impl<'a> Checker<'a> {
             Seen::MachineLoad { second, load } => {
                 self.judge.meter.summary.seconds.note_machine(*second, *load);
             }
+            Seen::Reached { .. } => {}
             Seen::HostCpu { busy } => {
                 raise(&mut self.judge.meter.summary.busiest_host_cpu, Some(*busy));
             }
