@@ -136,7 +136,7 @@ None of these has a test yet.
 - At three times the scaled fleet, 88 of 165 orders failed, and one wait with seven providers down never ended. Those runs were void.
 - Beside 0.6.0, the median reorganisation on a good day is 25 to 30% slower, in void runs, and one seed of `reorg-storm` was 16% slower. A node sends two to three times the bytes for a mean block. One nap on a bad day took 10 s on cable.
 - `home-fleet-outage` with 2,400 nodes on saturated machines left nodes unsynced for over 120 s 139 times.
-- The lab's report names five violations for each promise and not for each kind, which hid the stale replies of the large run. Its `host_loss` does not see a tunnel's loss, and a starved runner dates calls up to 20 s early.
+- The lab's `host_loss` does not see a tunnel's loss.
 - In the model's `all-wake` at 10,000 nodes, a provider sent 228 copies of a block.
 - A trade token's `--daily-fees` counts an offer's opening and not its ending, so a thief can waste about 4.4 times the cap on fees. `trading_fees_since` should count open offers' reserves.
 - While the search after `deposits open` runs, `credit.py` can print totals that lack deposits, and only warns. A reader with no cursor gets an empty feed from a restored wallet that has not been opened.

@@ -416,7 +416,10 @@ impl Actor {
                     self.stage.recorder.observe(at, Seen::Reached { node, phase, spent });
                 }
             }
-            (_, Notice::Calls(calls)) => self.stage.pulse().calls.add(calls),
+            (_, Notice::Calls(calls)) => {
+                let second = self.stage.watch.now() / 1000;
+                self.stage.pulse().calls.entry(second).or_default().add(calls);
+            }
             (host, &Notice::Woke { after_ms }) => {
                 // The machine may have had nothing to do for seconds before a step paused it.
                 let since_pause = self.resumed.map(|at| self.stage.watch.now().saturating_sub(at));

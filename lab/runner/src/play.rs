@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use kestrel_scenario::{
-    Action, Calls, FullNodes, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start,
-    Step, Timeline, millis,
+    Action, FullNodes, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start, Step,
+    Timeline, millis,
 };
 use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep};
@@ -315,7 +315,7 @@ pub async fn keep_record(stage: &Stage) -> anyhow::Error {
         block_in_place(|| Reading::take(&running, &stage.layout))
     };
     let mut pressure = read_pressure();
-    stage.pulse().calls = Calls::default();
+    stage.pulse().calls.clear();
     loop {
         ticks.tick().await;
         let now = stage.watch.now();
@@ -330,9 +330,7 @@ pub async fn keep_record(stage: &Stage) -> anyhow::Error {
             stage.observe(Seen::MachineLoad { second, load: new.since(&earlier) });
         }
         let calls = std::mem::take(&mut stage.pulse().calls);
-        if calls != Calls::default() {
-            stage.observe(Seen::Calls { second, calls });
-        }
+        calls.into_iter().for_each(|(second, calls)| stage.observe(Seen::Calls { second, calls }));
         if let Err(error) = stage.recorder.flush(stage.watch.now()) {
             return error;
         }

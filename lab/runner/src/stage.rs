@@ -40,8 +40,9 @@ pub struct Stage {
 pub struct Pulse {
     /// The process of each host that runs and is not paused.
     pub running: BTreeMap<Host, u32>,
-    /// The nodes' calls since the last reading. One line for each would make a record large.
-    pub calls: Calls,
+    /// The nodes' calls since the last reading, by the second in which they were told. A starved runner's
+    /// readings are far apart, and one line for each call would make a record large.
+    pub calls: BTreeMap<u64, Calls>,
 }
 
 impl Stage {

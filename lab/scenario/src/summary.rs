@@ -6,8 +6,9 @@ use serde::Serialize;
 
 use crate::{Home, Millis, Router, load::Seconds, validity::Spans, waits::Waits};
 
-/// Violations of one promise that are kept in words. The rest are only counted.
-const EXAMPLES: usize = 5;
+/// Violations that are kept in words, of one kind and of one promise. The rest are only counted.
+const EXAMPLES_OF_KIND: usize = 5;
+const EXAMPLES: usize = 40;
 
 /// `docs/promises.md` states each one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -66,8 +67,10 @@ pub struct Summary {
 pub(crate) struct Tally {
     pub checks: u64,
     pub violations: u64,
-    /// The earliest ones.
+    /// The earliest ones of each kind.
     pub examples: Vec<(Millis, String)>,
+    /// How many of those each kind has. A kind is a reason without its figures.
+    kinds: BTreeMap<String, usize>,
 }
 
 /// What limits apply to, for the whole run or for one event.
@@ -127,7 +130,12 @@ impl Summary {
         let Err(reason) = verdict else { return true };
         tally.violations += 1;
         if tally.examples.len() < EXAMPLES {
-            tally.examples.push((at, format!("{who} {reason}")));
+            let words = reason.split(' ').filter(|it| !it.contains(|c: char| c.is_ascii_digit()));
+            let named = tally.kinds.entry(words.collect()).or_default();
+            if *named < EXAMPLES_OF_KIND {
+                *named += 1;
+                tally.examples.push((at, format!("{who} {reason}")));
+            }
         }
         false
     }
@@ -136,4 +144,21 @@ impl Summary {
 /// Keeps the higher of two figures, either of which may not have been measured.
 pub(crate) fn raise(highest: &mut Option<f64>, figure: Option<f64>) {
     *highest = highest.iter().copied().chain(figure).reduce(f64::max);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_one_kind_of_violation_hides_no_other() {
+        let mut summary = Summary::default();
+        let floods = (120..1_000).map(|seconds| format!("is not synced after {seconds} s"));
+        for reason in floods.chain(["is synced at block 7".into()]) {
+            summary.judge(Promise::Freshness, 0, "node 1", Err(reason));
+        }
+        let examples = &summary.promises[&Promise::Freshness].examples;
+        assert_eq!(examples.len(), EXAMPLES_OF_KIND + 1);
+        assert_eq!(examples[EXAMPLES_OF_KIND].1, "node 1 is synced at block 7");
+    }
 }
