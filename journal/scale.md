@@ -450,3 +450,4 @@ About 23 core-hours were left, which is a thirty-seventh of what the last full f
 
 1. Does the jam appear in a scaled fleet when the providers' links, too, are capped and lossy at a full block? Do the cures end it, and keep every promise?
 2. [Where does the main job's time go](where-the-time-goes.md) among more than a thousand real nodes with cores to spare?
+3. Does the model's `all-wake` hold at 200,000? On the shared machine it got under one core, and it needs about four core-hours and 60 GB.

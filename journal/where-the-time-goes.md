@@ -1,0 +1,54 @@
+# Where the time goes
+
+The main job: a laptop wakes after ten blocks, gets a verified ledger and both balances, and buys. Its wait ends when the swap is in a miner's mempool.
+One command plays it with real processes, and writes the tables to `out/phases.md`:
+
+```sh
+kestrel lab run scenarios/nap-and-buy.toml --out out --nodes 100
+```
+
+**The full size is 200,000 nodes, and no real run here has it.** The machines that we could still borrow came to 23 core-hours, and the last real run of that size took 870.
+
+## How it is counted
+
+A node's own process reads its CPU time, its bytes, its time in `fsync` and its threads' time in run queues at the end of each phase. The runner adds the moments of both balances, of the preview and of the mempool.
+Bytes count at the line's full speed, in the busier direction. These four overlap, so they fill a phase in that order, and what is left is the least *waiting* that there was. *Queued* is the test machine's share: a laptop has cores to spare.
+
+**The limit** is one round trip to a provider for a handshake, one to ask for the blocks, their bytes at the line's full speed, and half a trip for the swap. It allows nothing for loss, slow start or computing.
+It also takes the blocks from a provider, where 200,000 nodes must find relays. Counting the trips that today's protocol makes gives 0.52 s on cable and 1.56 s on a mobile line.
+
+## 1,000 real nodes
+
+This is `ea6ccd31` with seed 1, on four borrowed machines with 30 cores in all. It has 1,200 wakes, at 15 a second. Every promise held. The fleet's hosts were about 60% busy, so **the lab calls these waits void.**
+
+| Phase | Half | 90% | 99% | Last | Mean ms, up to the 90% | Computing | On the line | Disk | Queued | Waiting | For what |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Running | 0.00 | 0.01 | 0.02 | 0.11 | 4 | 0 | 0 | 0 | 0 | 4 | The thaw |
+| First answer | 0.10 | 0.18 | 0.31 | 0.39 | 104 | 10 | 12 | 0 | 15 | 68 | A round trip to a provider |
+| Headers | 0.20 | 0.35 | 0.57 | 1.02 | 104 | 13 | 12 | 7 | 22 | 51 | Another, and relays' handshakes |
+| First data | 0.44 | 0.81 | 1.22 | 1.49 | 237 | 33 | 72 | 5 | 52 | 75 | The first whole bundle from a relay |
+| All data | 0.90 | 1.70 | 2.39 | 2.94 | 471 | 62 | 102 | 3 | 106 | 198 | The slowest relay's bundle |
+| Synced | 0.91 | 1.70 | 2.39 | 2.94 | 1 | 0 | 0 | 0 | 0 | 1 | |
+| Both balances | 0.93 | 1.72 | 2.40 | 3.05 | 21 | 13 | 2 | 5 | 2 | 0 | |
+| Preview | 1.05 | 1.88 | 2.57 | 3.20 | 117 | 26 | 9 | 0 | 40 | 41 | A round trip for the best offers |
+| **Bought** | **1.09** | **1.97** | **2.80** | **3.29** | 44 | 17 | 8 | 2 | 12 | 5 | Half a trip to a provider |
+| All | | | | | 1,104 | 16% | 20% | 2% | 23% | 40% | |
+
+| Line | Half | Last | Limit | Half, over the limit |
+|---|---|---|---|---|
+| Fibre | 0.79 | 3.29 | 0.17 | 4.6 |
+| Cable | 1.07 | 2.46 | 0.29 | 3.7 |
+| DSL | 1.11 | 2.95 | 0.50 | 2.2 |
+| Mobile | 2.22 | 3.24 | 1.25 | 1.8 |
+
+**Nodes mostly wait, and nearly two thirds of the time goes on the blocks.** The providers' statements, the wallet and the disk cost almost nothing. A wake received 1.28 MB and sent 0.13 MB.
+
+**Why the last were last.** Ten of the slowest twelve had a mobile line, which is a slower machine. The slowest of all was a dialable relay that queued 1.3 s for a core.
+The other was on DSL, and sat idle for 1.9 s while it lacked a block. Nine of the twelve lost most in that phase.
+
+| The same run | Half | 90% | 99% | Last | Computing | On the line | Disk | Queued | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Four providers bad | 1.20 | 2.26 | 3.46 | 5.92 | 14% | 20% | 3% | 30% | 32% |
+| A new process, which also lacks the lab's funding blocks | 2.13 | 3.76 | 5.41 | 7.80 | 12% | 14% | 3% | 41% | 30% |
+
+On the bad day, all of the six slowest lost their time on the blocks too. The last had no UDP, and sat idle for 4.7 s. We did not trace which relay it waited for.
