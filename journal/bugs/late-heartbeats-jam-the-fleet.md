@@ -1,7 +1,7 @@
 # late-heartbeats-jam-the-fleet: when every relay's heartbeats are late, the fleet's calls keep it unsynced
 
 - **State:** open
-- **Test:** none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines. With 5,400 nodes, `scale = 37` and six machines' links capped at 140 Mbit/s, a full block sets off the probes but not the jam
+- **Test:** `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail
 - **Found by:** [200,000 real nodes](../scale.md#two-hundred-thousand-nodes-again) on saturated machines
 
 A full block filled the machines' links. Within 16 s nine nodes in ten were unsynced, and 135,041 nodes were at some time unsynced for over 120 s, which breaks promise 2. Of 2,000 purchases, 262 bought. No balance was wrong.

@@ -236,3 +236,30 @@ fn a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day() {
     assert!(report.passed() && report.waits["back"].never == 0, "{report}");
     assert!(report.waits["late"].max_s < 10.0, "{report}");
 }
+
+/// For 90 s every home's line is so thin and lossy that heartbeats and answers come late.
+#[test]
+#[should_panic(expected = "open bug late-heartbeats-jam-the-fleet")]
+fn a_full_fleet_is_synced_within_a_minute_of_a_jams_end() {
+    let scenario = "
+        run = { scale = 667, give_up_s = 200 }
+        homes = { wallets = false }
+        world = { live_outputs = 20000, snapshot_age_blocks = 2, mean_transfers = 1, other_transactions = 1 }
+        fleet = [{ start = { away = { blocks = 1 } } }]
+        step = [
+            { at_s = 0, do = 'kill', providers = [3] },
+            { at_s = 0, do = 'pause', providers = [6] },
+            { at_s = 1, do = 'start', nodes = 'all', over_s = 320 },
+            { at_s = 5, do = 'mine', every_s = 60, repeat = 6 },
+            { at_s = 350, do = 'line', nodes = 'all', down_mbit = 0.005, up_mbit = 0.005, round_trip_ms = 80, loss = 0.2 },
+            { at_s = 351, do = 'mine', size = 'mean', event = 'during' },
+            { at_s = 411, do = 'mine', every_s = 60, repeat = 4 },
+            { at_s = 440, do = 'line', nodes = 'all', down_mbit = 100, up_mbit = 20, round_trip_ms = 80 },
+            { at_s = 441, do = 'mine', event = 'back' },
+            { at_s = 640, do = 'mine', event = 'main' },
+        ]";
+    let report = report(scenario, 300);
+    assert_eq!(report.wrong_balances, 0, "{report}");
+    let is_quick = report.passed() && report.waits["back"].max_s < 60.0;
+    assert!(is_quick, "open bug late-heartbeats-jam-the-fleet\n{report}");
+}

@@ -90,6 +90,9 @@ pub struct Bench {
     pub outage: Option<CloseReason>,
     /// A dial to a mute provider is tried again every second, as TCP does.
     pub retransmits: bool,
+    /// It loses datagrams, and the first packets of dials to providers, which are sent again after a second.
+    pub loss: Option<crate::udp::Loss>,
+    pub relay_dials: usize,
     pub ledger: ProvenLedger,
     /// The statuses that named a block at which the node's ledger was false.
     pub false_statuses: usize,
@@ -135,6 +138,8 @@ impl Bench {
             heartbeat: limits::HEARTBEAT,
             outage: None,
             retransmits: false,
+            loss: None,
+            relay_dials: 0,
             ledger: ProvenLedger::default(),
             false_statuses: 0,
             past_hashes_asked: 0,
@@ -480,11 +485,13 @@ impl Bench {
                 tcp_only,
             } => {
                 self.dialled.push((self.now, provider, tcp_only));
+                let lost = (0..60).take_while(|_| self.loses_round_trip()).count();
+                let leaves_at = Duration::from_secs(lost as u64) + self.now;
                 let script = &self.providers[usize::from(provider)];
                 if script.refuses {
                     self.inputs.push_back(Input::Closed { peer, reason: CloseReason::Refused });
                 } else if !script.mute {
-                    self.dials.push((self.now + script.dial_takes, peer, provider));
+                    self.dials.push((leaves_at + script.dial_takes, peer, provider));
                 } else if self.retransmits {
                     self.dials.push((self.now, peer, provider));
                 }
@@ -492,6 +499,7 @@ impl Bench {
             Output::Dial { peer, target, .. } => {
                 let (_, link) = self.relay.as_mut().unwrap_or_else(|| panic!("dialled {target:?}"));
                 *link = Some(peer);
+                self.relay_dials += 1;
                 let message = welcome(Admission::Admitted, Vec::new());
                 self.inputs.extend([Input::Connected { peer }, Input::Received { peer, message }]);
             }

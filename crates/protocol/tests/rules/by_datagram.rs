@@ -12,6 +12,7 @@ mod dissent;
 mod downtime;
 mod false_dissents;
 mod hearings;
+mod jams;
 mod late_words;
 mod monitors;
 mod noes;

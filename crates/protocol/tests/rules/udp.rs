@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use kestrel_protocol::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::bench::Bench;
 use crate::world::{at, seen};
@@ -26,7 +28,21 @@ pub struct Udp {
     pub flying: Vec<(Duration, ProviderId, Asked)>,
 }
 
+/// A line that loses this share of its packets, each way.
+pub struct Loss(f64, ChaCha8Rng);
+
+impl Loss {
+    pub fn new(share: f64, seed: u8) -> Self {
+        Self(share, ChaCha8Rng::seed_from_u64(seed.into()))
+    }
+}
+
 impl Bench {
+    /// Whether a packet or its reply is lost.
+    pub fn loses_round_trip(&mut self) -> bool {
+        self.loss.as_mut().is_some_and(|Loss(share, rng)| !rng.random_bool((1.0 - *share).powi(2)))
+    }
+
     /// A datagram takes as long as a dial. Monitors are left to connections.
     pub fn send_datagram(&mut self, socket: SocketId, to: Listed, bytes: &[u8]) -> Option<Input> {
         let question = match Datagram::decode(bytes) {
@@ -43,6 +59,9 @@ impl Bench {
         else {
             return Some(Input::HeldUp { socket, to, is_lost: true });
         };
+        if self.loses_round_trip() {
+            return None;
+        }
         let script = &self.providers[usize::from(provider)];
         // A host that refuses dials is down, or behind a firewall.
         if self.outage.is_none() && !script.mute && !script.refuses && !script.lacks_udp {
