@@ -210,7 +210,7 @@ impl Computer {
             HostEvent::Sleep {} => self.freeze(true, context),
             HostEvent::Resume {} | HostEvent::Wake {} => self.thaw(context),
             HostEvent::Clock { offset_s } => host.clock_offset_s = offset_s,
-            HostEvent::Line(line) => host.sockets.wire.set_line(&line),
+            HostEvent::Line(line) => host.sockets.wire.set_line(context.now, &line),
             HostEvent::Flood { mbit } => host.sockets.wire.set_flood(mbit),
             HostEvent::SlowCpu { times } => host.slowdown = times.get().into(),
             HostEvent::FillDisk {} => host.storage.set_full(true),

@@ -61,8 +61,14 @@ impl Pipe {
         self.bits_per_s
     }
 
-    pub fn set_speed(&mut self, bits_per_s: u64) {
-        self.bits_per_s = bits_per_s.max(1);
+    /// What waits on the line holds it up only for as long as that takes at the new speed.
+    pub fn set_speed(&mut self, now: Nanos, bits_per_s: u64) {
+        let bits_per_s = bits_per_s.max(1);
+        if let Some(backlog) = self.free_at.checked_sub(now) {
+            let bit_nanos = u128::from(backlog) * u128::from(self.bits_per_s);
+            self.free_at = now + (bit_nanos / u128::from(bits_per_s)) as Nanos;
+        }
+        self.bits_per_s = bits_per_s;
     }
 
     fn time_for(&self, bytes: u64) -> Nanos {
@@ -102,6 +108,14 @@ mod tests {
         assert_eq!(uplink.send(5 * MS, 1_000), 6 * MS);
         assert_eq!(uplink.send(5 * MS, 2_000), 8 * MS);
         assert_eq!(uplink.send(20 * MS, 1_000), 21 * MS);
+    }
+
+    #[test]
+    fn a_mended_line_works_off_its_queue_at_the_new_speed() {
+        let mut uplink = Pipe::new(8_000);
+        assert_eq!(uplink.send(0, 60_000), 60_000 * MS);
+        uplink.set_speed(10_000 * MS, 8_000_000);
+        assert_eq!(uplink.send(10_000 * MS, 1_000), 10_051 * MS);
     }
 
     #[test]

@@ -56,9 +56,9 @@ impl Wire {
         }
     }
 
-    pub fn set_line(&mut self, line: &Line) {
-        self.uplink.set_speed(bits_per_s(line.up_mbit));
-        self.downlink.set_speed(bits_per_s(line.down_mbit));
+    pub fn set_line(&mut self, now: Nanos, line: &Line) {
+        self.uplink.set_speed(now, bits_per_s(line.up_mbit));
+        self.downlink.set_speed(now, bits_per_s(line.down_mbit));
     }
 
     /// What the line has carried since the last call.
