@@ -1,7 +1,7 @@
 # late-heartbeats-jam-the-fleet: when every relay's heartbeats are late, the fleet's calls keep it unsynced
 
 - **State:** open
-- **Test:** `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail
+- **Test:** none shows what may remain, which takes crowded machines. `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` bound the calls
 - **Found by:** [200,000 real nodes](../scale.md#two-hundred-thousand-nodes-again) on saturated machines
 
 A full block filled the machines' links. Within 16 s nine nodes in ten were unsynced, and 135,041 nodes were at some time unsynced for over 120 s, which breaks promise 2. Of 2,000 purchases, 262 bought. No balance was wrong.
@@ -14,7 +14,6 @@ They reached 336,000 probes and 157,000 dials a second, and kept the links full 
 
 [An earlier jam](full-fleet-does-not-recover.md) came at the same step of the scenario, and did not end. Its fix bounds each node's dials, and 200,000 such budgets are still more than a provider can serve.
 
-## A first attempt
+## The cure
 
-In [this patch](../attempts/rests.patch), a node of a large network that has no timely heartbeats and loses its probes *rests:* it is unsynced for 20 to 40 s, and sends little. The patch has a modelled jam and a scripted one, which both show this bug.
-It cut one node's dials from 104 to 7, and the model's median recovery from 71-84 s to 49-59 s. But three seeds of four still broke promise 2, providers' peak inflow rose, and milder jams got slower. Tip rounds are then most of the load, and have no bound. It is not in the product.
+A node now has a ration of those dials, and [rests](../rests.md) when it would overdraw it. The bug stays open until real nodes on crowded machines have shown that this ends the jam.

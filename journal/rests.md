@@ -1,0 +1,67 @@
+# A node rests in a jam
+
+[Connections](../docs/spec/connections.md#rests) has the rules. Every figure is for a fleet of 200,000.
+
+## The problem
+
+When heartbeats were late everywhere, [200,000 nodes](scale.md#two-hundred-thousand-nodes-again) sent 336,000 probes and 157,000 dials a second, and stayed unsynced for minutes.
+
+| A provider on 100 Mbit/s | Serves in a second | So each node may send it one in |
+|---|---|---|
+| Questions | 26,000 | 7.7 s |
+| Dials | 3,000 | 67 s |
+
+A fleet with no relays can therefore stay synced on datagrams, at half of what providers can answer. But it sends its first probes within 2 s, loses most, and dials for each. The gate allows one failed dial in 14 s, which is five times too many.
+
+Those dials can't simply be put off. The provider that a synced node misses may be the only honest one, with its UDP port closed, and [a later dial](turns.md#probes-take-no-turns) kept a node on a stale block for 23 s. So a node that saves a dial must give up being synced.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Probe only a few providers | No. One honest provider's word is enough, but the node does not know whose that is |
+| Ration only while providers sign `busy` | No. It would leave a lone node just as it was, but packets that are lost before a provider's line make nobody busy |
+| Heartbeats overtake blocks at relays | They do already, since small messages skip the upload queue. They waited in the links |
+| Let each served dial release two more | No. The fleet would settle at twice what the doors can serve |
+| Hold an open round's dials until they can be paid | No. Its early answers would be old when it ended |
+| [Rest for 20 to 40 s, and then hold a whole round](attempts/rests.patch) | Built first. The rounds had no bound, and every mild jam cost a whole rest |
+| **Rest until few enough are missing, and pay for the round** | Chosen. Sweeps find out cheaply what a round would cost, and a node whose relays resume needs none |
+
+A swamped provider's door was not changed. The model's serves 2,300 callers a second throughout, and [the real ones' 15 to 50](scale.md#what-kept-it-going) have not been explained.
+
+## One node
+
+In `crates/protocol/tests/rules/jams.rs`, forty nodes get no heartbeats for 210 s, and lose a share of their datagrams and of their dials' first packets, each way. The figures are what one provider would get in a second.
+
+| Lost | Dials before | With the first attempt | Now | Questions, before and now | Synced, before and now | Longest unsynced |
+|---|---|---|---|---|---|---|
+| A quarter | 8,250 | 560 | 1,460 | 11,900 and 20,000 | 100 and 80% | 49 s |
+| Half | 10,600 | 2,260 | 1,360 | 11,300 and 24,700 | 100 and 20% | 86 s |
+| Four fifths | 13,900 | 7,450 | 2,830 | 14,000 and 25,000 | 100 and 5% | 110 s |
+
+The first attempt was synced for 32% of the time with a quarter lost. These steps each mended one fault of the chosen design:
+
+| Change | Alone |
+|---|---|
+| The round after a rest does not wait for relays | A line's return was found within 1.1 s, and not 4.0. It took 2.0 s before rests |
+| A provider counts as down only after 20 s | With four fifths lost, 5,590 dials became 3,970, together with a longer pause between tests of UDP. Those whose heartbeats were due first had escaped the ration |
+| Rests of up to 100 s in place of 75, and a longer gap between sweeps | 3,970 became 3,030, and 30,500 questions 25,900 |
+| A test of UDP only after a datagram is lost | With half lost, 2,250 became 1,390. Between two sweeps, two served dials had passed for a firewall |
+
+## The model
+
+**We took the model's slow recovery for the jam, and that was wrong.** For 90 s every home had 5 kbit/s, and the old fleet then needed a median of 76 s and up to 160 s. Rests cut that to 26 and 88 s. A trace of the slowest node showed it deaf on a sound line:
+the model kept a queue's end from the old speed. With that mended, the old fleet recovers as soon as its relays do. So the model shows the load of a jam, but no jam that keeps itself going, which needs links or cores that nodes share.
+
+## The price
+
+- A node with silent relays on a very lossy line is unsynced for much of the time, though its own dials would have harmed nobody. With a twentieth lost it never is.
+- Thirteen providers can feign a jam for a node whose relays bring nothing. If they also withhold blocks, it was unsynced for under 120 s in each of 56 seeds.
+- A lone provider that returns with its UDP port closed can take 100 s to be dialled.
+- The first probes leave 2 s sooner, so heartbeats that are 3 to 5 s late everywhere now set them off.
+
+## What has no ration
+
+- Any node that gets one timely heartbeat, and a block's poll in the first 13 s of a jam.
+- Nodes without UDP, and the first round of a start or a wake. The gate bounds those.
+- Visits for blocks and for relays, which take [turns](turns.md) and can fill the doors by themselves, and wallets' lookups.
