@@ -143,3 +143,27 @@ fn an_offer_whose_ending_would_cost_more_than_agreed_is_refused() {
     let refusal = seller.wallet.place(&world.shown(), NOW, &order);
     assert!(matches!(&refusal, Err(Error::Changed(why)) if why.contains("ending")), "{refusal:?}");
 }
+
+#[test]
+fn the_fees_of_a_days_trades_cover_what_their_offers_go_on_to_pay() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, before) = seller.audit(&mut world);
+    let fees = |seller: &Trader| seller.wallet.trading_fees_since(NOW).0;
+    offer_for_ten_minutes(&mut world, &mut seller);
+    let (foreseen, ending) = (fees(&seller), ending_of(&seller).transaction().clone());
+    world.mine(21);
+    world.send(ending).unwrap();
+    world.mine(1);
+    let (_, after) = seller.audit(&mut world);
+    assert_eq!((foreseen, fees(&seller)), (before - after, before - after));
+
+    let sold = offer_for_ten_minutes(&mut world, &mut seller);
+    assert!(fees(&seller) > foreseen + sold.fee.unwrap().0);
+    world.mine(1);
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer_of(&sold)));
+    world.mine(1);
+    seller.sync(&mut world);
+    assert_eq!(fees(&seller), foreseen + sold.fee.unwrap().0, "a sale returns the reserve");
+    assert_eq!(seller.wallet.trading_fees_since(NOW + 1), Units(0));
+}

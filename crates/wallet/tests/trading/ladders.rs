@@ -52,3 +52,14 @@ fn a_change_hears_of_a_fill_since_its_preview_though_the_ladder_has_expired() {
     let change = previewed(&world, &mut maker, 61);
     set(&world, &mut maker, 61, (&change, None)).unwrap();
 }
+
+#[test]
+fn the_fees_of_a_days_trades_count_a_ladders_budget_once_and_while_it_is_open() {
+    let (world, mut maker, _) = market();
+    let mut ladder = Ladder { fee_budget: Some(Units(5_000)), ..one_ask() };
+    ladder.quotes.push(Rung { price: Units(95_000), ..ladder.quotes[0] });
+    set(&world, &mut maker, 0, (&ladder, None)).unwrap();
+    assert_eq!(maker.wallet.trading_fees_since(0), Units(5_000));
+    set(&world, &mut maker, 0, (&Ladder::default(), None)).unwrap();
+    assert_eq!(maker.wallet.trading_fees_since(0), Units(0));
+}

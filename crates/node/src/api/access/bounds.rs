@@ -21,7 +21,7 @@ pub struct Bounds {
     pub sell_at_least: Option<Units>,
     /// The default is 1.
     pub per: Option<Units>,
-    /// It places nothing new while the wallet's trades of the last 24 hours have cost this much in fees.
+    /// It places nothing new while the wallet's trades of the last 24 hours can cost this much in fees.
     pub daily_fees: Units,
 }
 
@@ -33,7 +33,7 @@ pub(super) struct Ask {
     pub fee_rate: Option<f64>,
     pub max_fee: Option<Units>,
     pub fee_budget: Option<Units>,
-    /// Whether it signs a trade or an offer at once.
+    /// Whether it adds to the day's fees. The ladder has only one budget, however often it is placed.
     pub pays_fee: bool,
     pub dry_run: bool,
 }
@@ -103,7 +103,7 @@ impl Bounds {
             }
             _ if ask.max_fee > Some(cap) => "`max_fee` is over this token's fees for a day".into(),
             _ if !ask.prices.is_empty() && fees_today >= cap => format!(
-                "the last day's trades have cost {} in fees, and this token stops at {}",
+                "the last day's trades can cost {} in fees, and this token stops at {}",
                 fees_today.named(Asset::COIN),
                 cap.named(Asset::COIN)
             ),

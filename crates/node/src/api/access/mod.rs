@@ -79,7 +79,8 @@ fn work_of(method: &Method, path: &str) -> Option<Work> {
         ("POST", _, Some("/sell")) => Work::Trading(|body| market_order(Side::Sell, body)),
         ("POST", _, Some("/quotes")) => Work::Trading(|body| {
             let Quote { side, tokens, price, fee_budget, dry_run, .. } = from_json(body)?;
-            Ok(Ask { fee_budget, dry_run, ..Ask::at(Some(side), tokens, price) })
+            let pays_fee = fee_budget.is_none();
+            Ok(Ask { fee_budget, dry_run, pays_fee, ..Ask::at(Some(side), tokens, price) })
         }),
         ("POST", _, Some("/quotes/{id}/change")) => Work::Trading(|body| {
             let Requote { price, per, tokens, fee_budget, dry_run, .. } = from_json(body)?;

@@ -1,10 +1,11 @@
 //! Figures for the programs that watch over a wallet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::{KeyedOrder, Kind, Units};
 use crate::base::{Ledger, Result};
-use crate::facts::sum;
+use crate::facts::{Known, sum};
+use crate::intents::Role;
 use crate::wallet::Wallet;
 
 impl KeyedOrder {
@@ -23,15 +24,36 @@ impl KeyedOrder {
 }
 
 impl Wallet {
-    /// The most that the trades which were ordered since a Unix time can have cost in fees.
+    /// The most that the trades which were ordered since a Unix time can cost in fees: what is signed, and
+    /// what open offers and quotes may yet pay with no further order.
     pub fn trading_fees_since(&self, time: u64) -> Units {
         let items = (1..=self.activities.last_id()).flat_map(|id| self.activities.get(id));
         let trades = items.filter(|item| {
             item.time >= time
                 && (item.is_restock || matches!(item.kind, Some(Kind::Buy | Kind::Sell)))
         });
-        let signed = trades.flat_map(|item| &item.txs).map(|(txid, _)| &self.graph.txs[txid]);
-        sum(signed.filter(|known| !known.dead).filter_map(|known| Some(known.made.as_ref()?.fee)))
+        let fee =
+            |known: &Known| known.made.as_ref().filter(|_| !known.dead).map_or(0, |it| it.fee);
+        let fees = trades.map(|item| {
+            let of = |role| item.versions(&self.graph, role).map(|it| fee(it.1)).sum::<u64>();
+            // An offer's ending pays its whole reserve, but for the least change.
+            let threats = item.threats(&self.graph).into_iter();
+            let lots = threats.filter_map(|it| self.graph.output(&it.lot?));
+            let ending = lots.map(|lot| lot.value.to_sat().saturating_sub(2 * self.network.dust));
+            of(Role::Deal) + of(Role::Split) + of(Role::Cancel).max(ending.max().unwrap_or(0))
+        });
+
+        let under_way = self.activities.unsettled.iter();
+        let quotes = under_way.filter_map(|&id| {
+            let item = self.activities.get(id).ok().filter(|it| it.time >= time)?;
+            item.quote.or(self.postings.of_item(id))
+        });
+        // The quotes of the ladder share one budget.
+        let budgets = quotes.filter_map(|quote| {
+            let left = self.listings().fee_budget_left(self.postings.get(quote)?);
+            Some((Some(quote).filter(|_| !self.postings.is_rung(quote)), left))
+        });
+        sum(fees.chain(BTreeMap::from_iter(budgets).into_values()))
     }
 
     /// Each metric's name, meaning and value. An unknown one is left out.
