@@ -785,3 +785,10 @@ Three models that wrote none of these read them.
 | The test of compaction after that | **Was weaker,** and has a round in which events are lost again |
 | The test of a stream that is far behind makes 750 events by posting quotes, for 500 by re-pricing | The same assertions. Read by nobody else |
 | The page's test counts an `aria-disabled` button as disabled | Read by nobody else |
+
+## The wallet's fresh cases
+
+| Change | Verdict |
+|---|---|
+| `a_reader_that_keeps_each_last_row_…` takes a deposit's true tokens from the entries that its block made, and not from those that were left at its end | The check was wrong, in about one fresh case of 250. A fork had put a deposit and its sweep into one block, and it expected 0 tokens where the feed rightly gave 1. Read by nobody else |
+| The crediting program's test repeats a run that gives no totals | The program now refuses while they could lack deposits. Every total is checked as before. Read by nobody else |

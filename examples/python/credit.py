@@ -21,8 +21,9 @@ ON CONFLICT (outpoint) DO UPDATE SET state = :state, tokens = coalesce(:tokens, 
 """
 # The little coin that carries KST is no deposit of coin.
 CREDITS = """
-SELECT customer, sum(tokens), sum(CASE tokens WHEN 0 THEN coin ELSE 0 END)
-FROM deposits WHERE state = 'final' AND tokens IS NOT NULL GROUP BY customer
+SELECT customer, coalesce(sum(tokens), 0), sum(CASE tokens WHEN 0 THEN coin ELSE 0 END),
+    sum(tokens IS NULL)
+FROM deposits WHERE state = 'final' GROUP BY customer
 """
 
 
@@ -40,8 +41,9 @@ def follow(node: Node, books: sqlite3.Connection) -> None:
             books.execute("DELETE FROM feed")
             books.execute("INSERT INTO feed VALUES (?)", (page["cursor"],))
         has_more = page["more"]
-    if page["incomplete"]:
-        print(page["incomplete"], file=sys.stderr)
+    if page["final_to"] is None:
+        why = page["incomplete"] or "The node can't yet tell which deposits are final."
+        sys.exit(f"No totals, since they could lack deposits. {why}")
 
 
 def main() -> None:
@@ -53,8 +55,9 @@ def main() -> None:
         follow(Node(), books)
     except (RefusalError, OSError) as error:
         sys.exit(str(error))
-    for customer, tokens, coin in books.execute(CREDITS):
-        print(f"customer {customer}: {tokens} KST, {coin} base units")
+    for customer, tokens, coin, unproved in books.execute(CREDITS):
+        more = f", and deposits of unknown amount: {unproved}" if unproved else ""
+        print(f"customer {customer}: {tokens} KST, {coin} base units{more}")
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 
 use kestrel_market::api::Traded;
 use kestrel_node::folder::read_address;
-use kestrel_wallet::api::{Activity, Customer};
+use kestrel_wallet::api::{Activity, Created, Customer};
 use serde_json::Value;
 
 use crate::floor::{Floor, Trader};
@@ -57,7 +57,8 @@ fn the_crediting_program_credits_each_final_deposit_once() {
     desk.run::<Value>("deposits open 1000");
     let (token, ann) =
         (desk.token("receive shop"), desk.run::<Customer>("deposits address --index 999"));
-    let credits = || text(python(&desk, &token, "credit.py books.db").output().unwrap()).unwrap();
+    let credits =
+        || eventually(|| text(python(&desk, &token, "credit.py books.db").output().unwrap()));
     for (to, amount) in
         [(&ann.token_address, "40"), (&ann.token_address, "2"), (&ann.coin_address, "0.0005")]
     {
@@ -73,4 +74,16 @@ fn the_crediting_program_credits_each_final_deposit_once() {
     floor.mine(1);
     assert_eq!((desk.holdings().0, credits()), (1_042, expected.into()));
     assert_eq!(desk.text("deposits list").unwrap().matches("\n999 ").count(), 3);
+}
+
+#[test]
+fn the_crediting_program_gives_no_totals_from_a_restored_wallet_that_lacks_its_addresses() {
+    let floor = Floor::new();
+    let [desk, copy] = ["desk", "copy"].map(|name| floor.newcomer(name));
+    let created: Created = desk.run("wallet create --no-passphrase");
+    std::fs::write(copy.folder().join("words.txt"), created.words.as_str()).unwrap();
+    copy.run::<Value>("wallet restore words.txt --no-passphrase");
+    let token = copy.token("receive shop");
+    let refusal = text(python(&copy, &token, "credit.py books.db").output().unwrap()).unwrap_err();
+    assert!(refusal.starts_with("No totals") && refusal.contains("deposits open"), "{refusal}");
 }

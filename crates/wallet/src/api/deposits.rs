@@ -68,6 +68,9 @@ pub struct Deposits {
     /// The history's block.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,
+    /// Once `more` is false, every deposit up to this height has had a `final` row. It is null while the
+    /// wallet can't say that, and a customer's sum may then lack deposits.
+    pub final_to: Option<u32>,
     /// Deposits from this height on may have yet to be found, and `incomplete` says why.
     pub incomplete_from: Option<u32>,
     pub incomplete: Option<String>,

@@ -281,6 +281,31 @@ fn a_copy_with_fewer_deposit_addresses_refuses_the_cursor() {
 }
 
 #[test]
+fn a_restored_wallet_vouches_for_no_sum_until_it_has_its_addresses_and_has_searched_for_them() {
+    let (mut world, mut desk) = desk();
+    pay(&mut world, &mut desk, 7, 9_000, 0);
+    world.mine(FINAL_DEPTH + 1);
+    let read = |trader: &mut Trader, world: &World| {
+        trader.wallet.follow(&Certified(world.shown(), u32::MAX));
+        let page = Deposits::after(&trader.wallet, None, 100).unwrap();
+        let rows = page.deposits.iter().filter(|row| row.deposit_address).count();
+        (rows, page.final_to, page.incomplete)
+    };
+    let whole = (1, Some(world.height() - FINAL_DEPTH), None);
+    desk.sync(&mut world);
+    assert_eq!(read(&mut desk, &world), whole);
+
+    let mut words = desk.restored(&mut world, 0);
+    let (rows, final_to, why) = read(&mut words, &world);
+    assert_eq!((rows, final_to), (0, None));
+    assert!(why.unwrap().contains("deposits open"));
+    open(&mut words, CUSTOMERS).unwrap();
+    assert!(matches!(read(&mut words, &world), (0, None, Some(_))));
+    words.sync(&mut world);
+    assert_eq!(read(&mut words, &world), whole);
+}
+
+#[test]
 fn one_honest_provider_shows_a_deposit_that_the_others_hide_however_late_it_answers() {
     let ((mut world, mut desk), mut books) = (desk(), Books::default());
     pay(&mut world, &mut desk, 44, 9_000, 0);
@@ -380,69 +405,88 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
     prop::collection::vec(any_move, 10..50)
 }
 
+fn read_beside(moves: Vec<Move>) {
+    let ((mut world, mut desk), mut books) = (desk(), Books::default());
+    let (first, mut paid) = (world.height(), BTreeSet::new());
+    for next in moves {
+        match next {
+            Move::Pay(index, is_token) => {
+                paid.insert(index);
+                pay(&mut world, &mut desk, index, 9_000, u64::from(is_token));
+            }
+            Move::Withdraw(index) => {
+                paid.insert(index);
+                let to = give(&mut desk, Some(index), "").unwrap().token_address;
+                _ = desk.order(&mut world, send(&to, 1));
+            }
+            Move::Mine(count) => world.mine(count),
+            Move::Fork(depth) => world.reorganise(depth.min(world.height() - first), Vec::new()),
+            Move::Sync { skips } => {
+                skips.then(|| desk.skip(&world));
+                desk.sync(&mut world);
+            }
+            Move::Restart => desk.restart(&world),
+            Move::Sweep => _ = desk.order(&mut world, Action::SweepDeposits),
+            Move::ReadPage(lag) => {
+                let certified = world.height().saturating_sub(lag);
+                desk.wallet.follow(&Certified(world.shown(), certified));
+                desk.save();
+                for row in books.read_page(&desk, 1).deposits {
+                    let is_safe = row.block.is_some_and(|block| {
+                        world.shown().contains(block) == Some(true)
+                            && block.height
+                                <= certified.min(world.height().saturating_sub(FINAL_DEPTH))
+                    });
+                    assert!(row.state != DepositState::Final || is_safe, "{row:?}");
+                }
+            }
+        }
+    }
+    desk.sync(&mut world);
+    world.mine(FINAL_DEPTH + 1);
+    desk.sync(&mut world);
+    books.read(&mut desk, &world, u32::MAX);
+
+    let addresses = paid.into_iter().flat_map(|index| {
+        let to = give(&mut desk, Some(index), "").unwrap();
+        [to.token_address, to.coin_address].map(|address| (script(&world, &address), index))
+    });
+    let (addresses, mut mined) = (BTreeMap::from_iter(addresses), BTreeMap::new());
+    for block in (first..=world.height()).map(|height| world.shown_at(height)) {
+        for tx in &block.at.transactions {
+            for (vout, output) in (0..).zip(&tx.output) {
+                let at = OutPoint::new(tx.compute_txid(), vout);
+                let mut made = block.at.delta.created.iter().chain(&block.at.delta.transient);
+                let tokens = made.find(|it| it.0 == at).map_or(0, |it| it.1.amount.0);
+                let row = |&index| {
+                    (at, (index, DepositState::Final, Some(block.block()), Some(tokens.into())))
+                };
+                mined.extend(addresses.get(&output.script_pubkey).map(row));
+            }
+        }
+    }
+    let rows = books
+        .rows
+        .iter()
+        .filter(|(_, row)| row.deposit_address && row.state != DepositState::Reorged);
+    let rows = rows.map(|(at, row)| {
+        (*at, (row.index, row.state, row.block, row.deposit.tokens.or(row.deposit.claimed_tokens)))
+    });
+    assert_eq!(BTreeMap::from_iter(rows), mined);
+    assert_eq!(books.restarts, 0);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
     #[test]
     fn a_reader_that_keeps_each_last_row_agrees_with_the_chain(moves in moves()) {
-        let ((mut world, mut desk), mut books) = (desk(), Books::default());
-        let (first, mut paid) = (world.height(), BTreeSet::new());
-        for next in moves {
-            match next {
-                Move::Pay(index, is_token) => {
-                    paid.insert(index);
-                    pay(&mut world, &mut desk, index, 9_000, u64::from(is_token));
-                }
-                Move::Withdraw(index) => {
-                    paid.insert(index);
-                    let to = give(&mut desk, Some(index), "").unwrap().token_address;
-                    _ = desk.order(&mut world, send(&to, 1));
-                }
-                Move::Mine(count) => world.mine(count),
-                Move::Fork(depth) => world.reorganise(depth.min(world.height() - first), Vec::new()),
-                Move::Sync { skips } => {
-                    skips.then(|| desk.skip(&world));
-                    desk.sync(&mut world);
-                }
-                Move::Restart => desk.restart(&world),
-                Move::Sweep => _ = desk.order(&mut world, Action::SweepDeposits),
-                Move::ReadPage(lag) => {
-                    let certified = world.height().saturating_sub(lag);
-                    desk.wallet.follow(&Certified(world.shown(), certified));
-                    desk.save();
-                    for row in books.read_page(&desk, 1).deposits {
-                        let is_safe = row.block.is_some_and(|block| {
-                            world.shown().contains(block) == Some(true)
-                                && block.height <= certified.min(world.height().saturating_sub(FINAL_DEPTH))
-                        });
-                        prop_assert!(row.state != DepositState::Final || is_safe, "{row:?}");
-                    }
-                }
-            }
-        }
-        desk.sync(&mut world);
-        world.mine(FINAL_DEPTH + 1);
-        desk.sync(&mut world);
-        books.read(&mut desk, &world, u32::MAX);
-
-        let addresses = paid.into_iter().flat_map(|index| {
-            let to = give(&mut desk, Some(index), "").unwrap();
-            [to.token_address, to.coin_address].map(|address| (script(&world, &address), index))
-        });
-        let (addresses, mut mined) = (BTreeMap::from_iter(addresses), BTreeMap::new());
-        for block in (first..=world.height()).map(|height| world.shown_at(height)) {
-            for tx in &block.at.transactions {
-                for (vout, output) in (0..).zip(&tx.output) {
-                    let at = OutPoint::new(tx.compute_txid(), vout);
-                    let tokens = block.entry(&at).map_or(0, |entry| entry.amount.0);
-                    let row = |&index| (at, (index, DepositState::Final, Some(block.block()), Some(tokens.into())));
-                    mined.extend(addresses.get(&output.script_pubkey).map(row));
-                }
-            }
-        }
-        let rows = books.rows.iter().filter(|(_, row)| row.deposit_address && row.state != DepositState::Reorged);
-        let rows = rows.map(|(at, row)| (*at, (row.index, row.state, row.block, row.deposit.tokens.or(row.deposit.claimed_tokens))));
-        prop_assert_eq!(BTreeMap::from_iter(rows), mined);
-        prop_assert_eq!(books.restarts, 0);
+        read_beside(moves);
     }
+}
+
+#[test]
+fn a_deposit_keeps_its_tokens_if_a_fork_puts_its_sweep_into_the_same_block() {
+    use Move::*;
+    read_beside(vec![Pay(0, true), Mine(7), Sync { skips: false }, Sweep, Fork(7)]);
 }

@@ -10,6 +10,9 @@ use crate::base::{Error, FINAL_DEPTH, Result};
 use crate::facts::txid_of;
 use crate::wallet::{Report, Wallet};
 
+const UNOPENED: &str = "This wallet is a restored copy, and can't tell whether it has had deposit addresses. \
+    Run `kestrel deposits open` with their number, or with 1 if it has had none.";
+
 #[derive(Clone, Copy, Default)]
 struct Place {
     /// How many moves the reader has seen.
@@ -29,13 +32,18 @@ impl Deposits {
         let (mut deposits, limit) = (Vec::new(), limit.max(1));
         let more = feed.add_final(&mut place, &mut deposits, limit)
             || feed.add_moved(&mut place, &mut deposits, limit);
-        let (incomplete_from, incomplete) = feed.report.incomplete().unzip();
+        // Descriptors always have the number.
+        let is_restored = wallet.customers.is_resumed.is_some() && wallet.custody.vault().is_ok();
+        let may_lack_addresses = is_restored && wallet.keys.deposit_count() == 0;
+        let unopened = may_lack_addresses.then(|| (wallet.network.genesis_height, UNOPENED.into()));
+        let (incomplete_from, incomplete) = unopened.or_else(|| feed.report.incomplete()).unzip();
         Ok(Self {
             deposits,
             cursor: feed.cursor(place).expect("the place is among the moves"),
             more,
             restarted: matches!(resumed, Some(None)),
             block: feed.report.history_block(),
+            final_to: feed.final_height.filter(|&to| incomplete_from.is_none_or(|from| to < from)),
             incomplete_from,
             incomplete,
         })
