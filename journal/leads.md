@@ -138,6 +138,4 @@ None of these has a test yet.
 - `home-fleet-outage` with 2,400 nodes on saturated machines left nodes unsynced for over 120 s 139 times.
 - The lab's `host_loss` does not see a tunnel's loss.
 - In the model's `all-wake` at 10,000 nodes, a provider sent 228 copies of a block.
-- A trade token's `--daily-fees` counts an offer's opening and not its ending, so a thief can waste about 4.4 times the cap on fees. `trading_fees_since` should count open offers' reserves.
-- While the search after `deposits open` runs, `credit.py` can print totals that lack deposits, and only warns. A reader with no cursor gets an empty feed from a restored wallet that has not been opened.
-- An `on_event` that names no program is noticed only in the log, at each notice. `kestrel status` forgets a stuck item once the news is read, and some notices are dated by their order.
+- Some notices are dated by their order.

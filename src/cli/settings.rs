@@ -354,6 +354,13 @@ impl Settings {
         config.api = Some(self.api.unwrap_or(USUAL_API));
         config.api_on_any_port = self.api.is_none();
         config.verify_release = self.verify_release.unwrap_or(false);
+        if let Some(program) = &self.on_event {
+            ensure!(
+                kestrel_os::file::is_program(program),
+                "the setting `on_event` names no program that can be run: `{}`; give a name or a path, with no arguments",
+                program.display()
+            );
+        }
         config.on_event.clone_from(&self.on_event);
         config.listen = self.listen;
         config.public_port = self.public_port;

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use kestrel_market::api::OpenQuotes;
-use kestrel_wallet::api::{Activity, Kind, News, Notice, Seen};
+use kestrel_wallet::api::{Activity, Info, Kind, News, Notice, Seen};
 use kestrel_wallet::utc;
 use serde::de::DeserializeOwned;
 
@@ -99,5 +99,9 @@ pub fn status_lines(context: &Context) -> Vec<String> {
         format!("new: {}{others}; see `kestrel news`", newest.text.trim_end_matches('.'))
     });
     let warning = |quotes| format!("warning: a restart has paused your {quotes}; {RESUME}");
-    news.into_iter().chain(counted(&paused).map(warning)).collect()
+    let stuck = glance(context, "/v1/wallet").map_or(Vec::new(), |Info { stuck, .. }| stuck);
+    let stuck = stuck
+        .iter()
+        .map(|id| format!("warning: item {id} is stuck; `kestrel history {id}` says what to do"));
+    news.into_iter().chain(counted(&paused).map(warning)).chain(stuck).collect()
 }

@@ -97,6 +97,11 @@ fn a_stuck_payment_and_a_stuck_cancellation_are_told_apart_and_with_their_remedy
     assert_eq!(told(&payer), ["The payment of 7 KST is stuck; raise its fee"]);
     let cancellation = "The cancellation of the sale of 100 KST is stuck; raise its fee";
     assert_eq!(told(&seller), [cancellation]);
+    // `status` leaves out a wallet that does not answer at once.
+    eventually(|| {
+        let status = seller.text("status").unwrap();
+        status.contains(&format!("item {} is stuck", offer.id)).then_some(()).ok_or(status)
+    });
 }
 
 #[test]

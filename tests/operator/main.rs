@@ -264,6 +264,10 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
         &mut site.command("node --data-dir t --network network.toml --upload-mbit NaN"),
         "upload cap",
     );
+    refuses(
+        &mut site.command("node --data-dir t --network network.toml --on-event no-such-program"),
+        "`on_event` names no program",
+    );
 }
 
 #[test]

@@ -45,6 +45,26 @@ pub fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Whether there is a program at this path, or by this name in a folder of `PATH`.
+pub fn is_program(program: &Path) -> bool {
+    let can_run = |path: &Path| {
+        let Ok(file) = path.metadata() else { return false };
+        #[cfg(unix)]
+        if std::os::unix::fs::MetadataExt::mode(&file) & 0o111 == 0 {
+            return false;
+        }
+        file.is_file()
+    };
+    let is_at = |path: &Path| {
+        can_run(path) || can_run(&path.with_added_extension(std::env::consts::EXE_EXTENSION))
+    };
+    if program.file_name() != Some(program.as_os_str()) {
+        return is_at(program);
+    }
+    let folders = std::env::var_os("PATH").unwrap_or_else(|| "/bin:/usr/bin".into());
+    std::env::split_paths(&folders).any(|folder| is_at(&folder.join(program)))
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs;
@@ -60,6 +80,16 @@ mod tests {
         assert_eq!((mapped.exists(), folder.path().read_dir().unwrap().count()), (false, 2));
         remove_or_set_aside(&other, |path| fs::remove_file(path)).unwrap();
         assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_program_is_found_by_its_name_or_path_and_nothing_else_is() {
+        let (own, folder) = (std::env::current_exe().unwrap(), tempfile::tempdir().unwrap());
+        let shell = if cfg!(windows) { "cmd" } else { "sh" };
+        assert!(is_program(&own) && is_program(Path::new(shell)));
+        assert!(!is_program(folder.path()) && !is_program(Path::new(&format!("{shell} -c"))));
+        fs::write(folder.path().join("text"), "").unwrap();
+        assert_eq!(is_program(&folder.path().join("text")), cfg!(windows));
     }
 
     #[test]
