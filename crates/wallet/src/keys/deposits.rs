@@ -9,7 +9,7 @@ use std::ops::Range;
 use bitcoin::bip32::Xpub;
 
 use crate::base::{Error, MAX_DEPOSIT_ADDRESSES, Result};
-use crate::keys::{Branch, Keychain, OutputKey, output_key};
+use crate::keys::{Branch, Deriver, Keychain, OutputKey};
 
 /// The deposit keys that a wallet lacks. Deriving them takes seconds, and needs no wallet.
 #[derive(Clone)]
@@ -44,8 +44,9 @@ impl DepositKeys {
         mut self,
         map: impl FnOnce(Range<u32>, &(dyn Fn(u32) -> [OutputKey; 2] + Sync)) -> Vec<[OutputKey; 2]>,
     ) -> Self {
-        let chains = self.chains;
-        self.derived = map(self.indexes.clone(), &|index| chains.map(|it| output_key(&it, index)));
+        let (chains, deriver) = (self.chains, Deriver::for_keys(2 * self.indexes.len()));
+        self.derived =
+            map(self.indexes.clone(), &|index| chains.map(|it| deriver.output_key(&it, index)));
         self
     }
 }

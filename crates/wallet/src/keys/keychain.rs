@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
-use bitcoin::key::TapTweak;
 use bitcoin::{NetworkKind, OutPoint, Script, ScriptBuf, Transaction};
 use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
@@ -18,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::api::AddressKind;
 use crate::base::{Derivation, GAP, LOOKAHEAD, SECP, TOKEN_ACCOUNT, Table};
-use crate::keys::{Ring, Signer};
+use crate::keys::{Deriver, Ring, Signer};
 
 /// Base coin lives in BIP86's first account, where any taproot wallet finds it. Tokens live in an
 /// account where none looks, so that none detaches them by accident.
@@ -373,7 +372,8 @@ impl Keychain {
     pub fn further(&self, branch: Branch, count: u32) -> Vec<OutputKey> {
         let Some(chain) = self.public.get(branch as usize) else { return Vec::new() };
         let first = self.branches[branch as usize].derived.len() as u32;
-        self.derivation.0(first..first + count, &|index| output_key(chain, index))
+        let deriver = Deriver::for_keys(count as usize);
+        self.derivation.0(first..first + count, &|index| deriver.output_key(chain, index))
     }
 
     /// None for a deposit chain of a wallet that lacks its accounts' keys.
@@ -457,10 +457,6 @@ impl Keychain {
 
 fn child(parent: &Xpub, index: u32) -> Xpub {
     parent.ckd_pub(&SECP, ChildNumber::Normal { index }).expect("odds of 2^-127")
-}
-
-pub(crate) fn output_key(chain: &Xpub, index: u32) -> OutputKey {
-    child(chain, index).to_x_only_pub().tap_tweak(&SECP, None).0.serialize()
 }
 
 /// A version 1 witness program: `OP_1`, and a push of the key.

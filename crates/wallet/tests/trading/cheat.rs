@@ -60,9 +60,10 @@ impl Cheat {
         let master =
             Xpriv::new_master(NetworkKind::Test, trader.seed().bytes().as_slice()).unwrap();
         for branch in ["0'/0", "0'/1", "4936532'/0", "4936532'/1", "4936532'/2"] {
+            let path: DerivationPath = format!("m/86'/1'/{branch}").parse().unwrap();
+            let chain = master.derive_priv(&secp, &path).unwrap();
             for index in 0..RING_KEYS {
-                let path: DerivationPath = format!("m/86'/1'/{branch}/{index}").parse().unwrap();
-                let key = master.derive_priv(&secp, &path).unwrap().to_keypair(&secp);
+                let key = chain.derive_priv(&secp, &[index.into()]).unwrap().to_keypair(&secp);
                 let script = ScriptBuf::new_p2tr(&secp, key.x_only_public_key().0, None);
                 keys.insert(script, key.tap_tweak(&secp, None).to_keypair());
             }

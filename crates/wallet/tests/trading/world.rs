@@ -1,7 +1,8 @@
 //! A base chain whose every block a test chooses, with the token ledger after each.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 
 use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
@@ -13,7 +14,7 @@ use kestrel_messages::{Refusal, RelayedTags, Verdict};
 use kestrel_traffic::{Block, History, Load, Payment, Recipe};
 use kestrel_wallet::Parcel;
 use kestrel_wallet::proofs::Proofs;
-use kestrel_wallet::{Indexed, Ledger, Network, Wallet};
+use kestrel_wallet::{Derivation, Indexed, Ledger, Network, Wallet};
 
 pub const MARK: u8 = 0x4b;
 pub const RING_KEYS: u32 = 50;
@@ -188,6 +189,7 @@ impl World {
         let mut network = Network::new([7; 32], "bcrt", MARK, 1).unwrap();
         // These tests restore thousands of times, and deriving keys would be most of their work.
         (network.ring_keys, network.far_keys) = (RING_KEYS, 20);
+        network.derivation = Derivation(derive_once);
         let mut world = Self {
             base: FullNode::new(&history),
             network,
@@ -414,4 +416,13 @@ impl World {
         self.apply(&block);
         block.chain.hash()
     }
+}
+
+/// The first key names the chain, and the place in it.
+fn derive_once(indexes: Range<u32>, key: &(dyn Fn(u32) -> [u8; 32] + Sync)) -> Vec<[u8; 32]> {
+    type Derived = BTreeMap<(Option<[u8; 32]>, usize), Vec<[u8; 32]>>;
+    thread_local!(static DERIVED: RefCell<Derived> = RefCell::default());
+    let name = (indexes.clone().next().map(key), indexes.len());
+    DERIVED
+        .with_borrow_mut(|it| it.entry(name).or_insert_with(|| indexes.map(key).collect()).clone())
 }
