@@ -71,7 +71,7 @@ pub enum Change {
         state: State,
         block: Option<BlockId>,
         #[serde(flatten)]
-        item: Option<Summary>,
+        item: Option<Box<Summary>>,
     },
     /// The chain no longer holds `from`. Events for the items that this touches follow.
     Reorganisation { from: BlockId, to: BlockId },

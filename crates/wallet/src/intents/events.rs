@@ -37,12 +37,14 @@ impl EventLog {
         };
         let hash = blake3::hash(&bytes.expect("plain data always encodes"));
         let hash = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
-        self.kept.push_back((change, hash));
-        if self.kept.len() > MAX_EVENTS
+        if self.kept.len() == MAX_EVENTS
             && let Some((_, hash)) = self.kept.pop_front()
         {
             self.dropped = (self.dropped.0 + 1, hash);
+            // A ring goes through all the room that it has.
+            self.kept.shrink_to(MAX_EVENTS);
         }
+        self.kept.push_back((change, hash));
     }
 
     /// How many events are no longer kept, and the hash after them.

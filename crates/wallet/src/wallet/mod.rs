@@ -255,6 +255,8 @@ impl Wallet {
                 self.graph.txs.get_mut(&txid)?.activity = Some(id);
                 let txs = &mut self.activities.edit(id)?.txs;
                 txs.retain(|(other, _)| *other != txid);
+                // Most items never get a second.
+                txs.reserve_exact(1);
                 txs.push((txid, role));
             }
             Record::Listed { id, outpoint, offer } => {

@@ -66,7 +66,7 @@ impl Wallet {
             let (mut change, cursor) = (log.kept[at].0.clone(), log.cursor_after(at + 1));
             if let Change::Activity { id, item, .. } = &mut change {
                 let summary = || self.report().figures(*id).ok().map(Summary::from);
-                *item = *summaries.entry(*id).or_insert_with(summary);
+                *item = summaries.entry(*id).or_insert_with(summary).map(Box::new);
             }
             Event { number: cursor.number, cursor, change }
         });
