@@ -29,7 +29,7 @@ mod view;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use disk::{
-    Appender, Disk, FileInfo, FileOrigin, Folder, MemoryDisk, expect_random_reads,
+    Appender, Disk, DiskOverlay, FileInfo, FileOrigin, Folder, MemoryDisk, expect_random_reads,
     forgo_restart_after_stop_signal, map_file, replace_file, restart_on_unreadable_page,
 };
 pub use error::{Error, Result};

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockHash, BlockId, Chain, Header, Params};
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger};
+use crate::world::{Blocks, NETWORK, START, at, bare_welcome, key, true_ledger};
 
 /// How many ancestors a store gives a chain.
 const ANCESTORS: u32 = 2_000;
@@ -213,16 +213,7 @@ impl Fleet {
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let (admission, referrals) = (Admission::Needed, Vec::new());
-                let welcome = Welcome {
-                    held_ms: 0,
-                    also_at: None,
-                    runs: None,
-                    roster_number: 0,
-                    admission,
-                    fresh,
-                    referrals,
-                    seen: seen(),
-                };
+                let welcome = Welcome { fresh, referrals, ..bare_welcome(admission) };
                 vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
             }
             Message::GetHeaders { .. } if self.headers_withheld => vec![],

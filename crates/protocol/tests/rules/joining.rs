@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger, welcome};
+use crate::world::{Blocks, NETWORK, START, at, bare_welcome, key, true_ledger, welcome};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -130,16 +130,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                     };
                     let (admission, fresh) =
                         (Admission::Visitor, Some(claim.sign(&NETWORK, &key(0))));
-                    let welcome = Welcome {
-                        held_ms: 0,
-                        also_at: None,
-                        runs: None,
-                        roster_number: 0,
-                        admission,
-                        fresh,
-                        referrals: Vec::new(),
-                        seen: seen(),
-                    };
+                    let welcome = Welcome { fresh, ..bare_welcome(admission) };
                     inputs.push_back(Input::Received {
                         peer,
                         message: Message::Welcome(welcome.into()),

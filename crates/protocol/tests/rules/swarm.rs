@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger};
+use crate::world::{Blocks, NETWORK, START, at, bare_welcome, key, true_ledger};
 
 const BUNDLE: &[u8] = &[0; 100];
 const SLICES: u16 = 12;
@@ -244,16 +244,7 @@ impl Leaf {
                 let (ledger, dissents, nonce) = (Some(true_ledger(block)), Vec::new(), hello.nonce);
                 let claim = Claim { dissents, nonce, ..Claim::new(0, (block, ledger), time_ms, 1) };
                 let fresh = nonce.map(|_| claim.sign(&NETWORK, &key(0)));
-                let welcome = Welcome {
-                    held_ms: 0,
-                    also_at: None,
-                    runs: None,
-                    roster_number: 0,
-                    admission,
-                    fresh,
-                    referrals,
-                    seen: seen(),
-                };
+                let welcome = Welcome { fresh, referrals, ..bare_welcome(admission) };
                 Message::Welcome(Box::new(welcome))
             }
             Message::GetHeaders { want, locator } if !self.withholds_headers => {

@@ -42,17 +42,20 @@ pub fn at(elapsed: Duration) -> Now {
 
 /// A host's answer to a `Hello` that had no nonce, or that it declines to sign.
 pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
-    let welcome = Welcome {
+    Message::Welcome(Box::new(Welcome { referrals, ..bare_welcome(admission) }))
+}
+
+pub fn bare_welcome(admission: Admission) -> Welcome {
+    Welcome {
         held_ms: 0,
         also_at: None,
         runs: None,
         roster_number: 0,
         admission,
         fresh: None,
-        referrals,
+        referrals: Vec::new(),
         seen: seen(),
-    };
-    Message::Welcome(Box::new(welcome))
+    }
 }
 
 /// Where hosts see the node under test.

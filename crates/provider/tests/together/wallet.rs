@@ -9,7 +9,7 @@ use kestrel_basechain::Order;
 use kestrel_liars::Liar;
 use kestrel_node::{Hooks, Node};
 use kestrel_scenario::{Lie, Lying};
-use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, MemoryDisk};
+use kestrel_store::{Disk, MemoryDisk};
 use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::Units;
 use kestrel_wallet::query::Query;
@@ -259,38 +259,14 @@ fn the_wallet_is_guarded_and_moves_by_backup() {
 /// A disk on which reading the wallet waits for a lock.
 struct SlowWallet(MemoryDisk, Arc<RwLock<()>>);
 
-impl Disk for SlowWallet {
-    fn origin(&self, name: &str) -> FileOrigin {
-        self.0.origin(name)
+impl kestrel_store::DiskOverlay for SlowWallet {
+    fn under(&self) -> &dyn Disk {
+        &self.0
     }
 
     fn map(&self, name: &str) -> io::Result<Bytes> {
         drop(name.starts_with("wallet").then(|| self.1.read()));
         self.0.map(name)
-    }
-
-    fn list(&self) -> io::Result<Vec<FileInfo>> {
-        self.0.list()
-    }
-
-    fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
-        self.0.create(name)
-    }
-
-    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_at(name, offset, buffer)
-    }
-
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        self.0.sync_names()
     }
 }
 

@@ -3,6 +3,7 @@
 mod folder;
 mod map;
 mod memory;
+mod overlay;
 
 use std::io;
 
@@ -13,6 +14,7 @@ pub use map::{
     expect_random_reads, forgo_restart_after_stop_signal, map_file, restart_on_unreadable_page,
 };
 pub use memory::MemoryDisk;
+pub use overlay::DiskOverlay;
 
 /// One flat folder of files that only ever grow at their end.
 ///

@@ -98,40 +98,22 @@ impl Marker {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
 
     use super::*;
-    use crate::disk::{Appender, FileInfo, Folder, MemoryDisk};
+    use crate::disk::{Folder, MemoryDisk};
 
     const LAST: BatchId = BatchId { number: 1, sum: 2 };
 
     /// Every file has this id, and one time of birth in every copy.
     struct WithId(MemoryDisk, u64);
 
-    impl Disk for WithId {
+    impl crate::DiskOverlay for WithId {
+        fn under(&self) -> &dyn Disk {
+            &self.0
+        }
+
         fn origin(&self, _: &str) -> FileOrigin {
             FileOrigin { birth: Some(3), last_write: None, id: Some(self.1) }
-        }
-        fn list(&self) -> io::Result<Vec<FileInfo>> {
-            self.0.list()
-        }
-        fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
-            self.0.create(name)
-        }
-        fn map(&self, name: &str) -> io::Result<Bytes> {
-            self.0.map(name)
-        }
-        fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-            self.0.read_at(name, offset, buffer)
-        }
-        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-            self.0.rename(from, to)
-        }
-        fn remove(&self, name: &str) -> io::Result<()> {
-            self.0.remove(name)
-        }
-        fn sync_names(&self) -> io::Result<()> {
-            self.0.sync_names()
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use kestrel_chain::Chain;
 use kestrel_ledger::View;
-use kestrel_store::{Appender, Disk, Error, FileInfo, FileOrigin, Folder, Limits, MemoryDisk};
+use kestrel_store::{Disk, Error, Folder, Limits, MemoryDisk};
 use kestrel_store::{Store, replace_file};
 
 use crate::world::{SMALL, World, heights, names};
@@ -208,39 +208,15 @@ fn revalidation_finds_damage_that_no_read_has_touched() {
 /// Maps every scratch file with one bit flipped, while it is told where.
 struct Misreading(MemoryDisk, Mutex<Option<usize>>);
 
-impl Disk for Misreading {
-    fn origin(&self, name: &str) -> FileOrigin {
-        self.0.origin(name)
-    }
-
-    fn list(&self) -> io::Result<Vec<FileInfo>> {
-        self.0.list()
-    }
-
-    fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
-        self.0.create(name)
+impl kestrel_store::DiskOverlay for Misreading {
+    fn under(&self) -> &dyn Disk {
+        &self.0
     }
 
     fn map(&self, name: &str) -> io::Result<Bytes> {
         let mut bytes = self.0.map(name)?.to_vec();
         self.1.lock().unwrap().inspect(|at| bytes[*at] ^= 1 << (at % 8));
         Ok(bytes.into())
-    }
-
-    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_at(name, offset, buffer)
-    }
-
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        self.0.sync_names()
     }
 }
 

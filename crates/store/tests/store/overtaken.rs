@@ -3,41 +3,16 @@
 use std::io;
 use std::sync::{Arc, Barrier, Mutex};
 
-use bytes::Bytes;
-use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, MemoryDisk, Store};
+use kestrel_store::{Disk, MemoryDisk, Store};
 
 use crate::world::{SMALL, World, names};
 
 /// Once it is given a barrier, its next sync of names meets that twice.
 struct Held(MemoryDisk, Mutex<Option<Arc<Barrier>>>);
 
-impl Disk for Held {
-    fn origin(&self, name: &str) -> FileOrigin {
-        self.0.origin(name)
-    }
-
-    fn list(&self) -> io::Result<Vec<FileInfo>> {
-        self.0.list()
-    }
-
-    fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
-        self.0.create(name)
-    }
-
-    fn map(&self, name: &str) -> io::Result<Bytes> {
-        self.0.map(name)
-    }
-
-    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_at(name, offset, buffer)
-    }
-
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
+impl kestrel_store::DiskOverlay for Held {
+    fn under(&self) -> &dyn Disk {
+        &self.0
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -8,7 +8,7 @@ use kestrel_protocol::limits::*;
 use kestrel_protocol::*;
 
 use super::{PORT, Rig, hello};
-use crate::world::{Blocks, NETWORK, at, dialable, key, seen, true_ledger};
+use crate::world::{Blocks, NETWORK, at, bare_welcome, dialable, key, seen, true_ledger};
 
 const PUNCHED: Profile = Profile { relays: true, reach: Reach::Punched, port: None };
 
@@ -447,16 +447,7 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
         let (ledger, time_ms) = (Some(true_ledger(block)), at(node.now).unix.as_millis() as u64);
         let claim = Claim { nonce: asked.nonce, ..Claim::new(0, (block, ledger), time_ms, 5) };
         let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
-        let welcome = Welcome {
-            held_ms: 0,
-            also_at: None,
-            runs: None,
-            roster_number: 0,
-            admission,
-            fresh,
-            referrals,
-            seen: seen(),
-        };
+        let welcome = Welcome { fresh, referrals, ..bare_welcome(admission) };
         node.hear(first, Message::Welcome(welcome.into()));
         (1..=3).for_each(|relay| _ = node.join(Target::Relay(host(relay))));
         // While it was short of relays, it may have begun another visit to the provider.

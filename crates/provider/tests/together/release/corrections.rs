@@ -8,7 +8,7 @@ use kestrel_basechain::Order;
 use kestrel_chain::OutPoint;
 use kestrel_ledger::Entry;
 use kestrel_node::{Config, Hooks, Node, store_options};
-use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, Folder, Pin, Store};
+use kestrel_store::{Appender, Disk, Folder, Pin, Store};
 use kestrel_traffic::World;
 
 use super::forgery::Hashes;
@@ -94,21 +94,9 @@ fn a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it() {
 
 struct ReadOnly(Folder);
 
-impl Disk for ReadOnly {
-    fn list(&self) -> io::Result<Vec<FileInfo>> {
-        self.0.list()
-    }
-
-    fn map(&self, name: &str) -> io::Result<bytes::Bytes> {
-        self.0.map(name)
-    }
-
-    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_at(name, offset, buffer)
-    }
-
-    fn origin(&self, name: &str) -> FileOrigin {
-        self.0.origin(name)
+impl kestrel_store::DiskOverlay for ReadOnly {
+    fn under(&self) -> &dyn Disk {
+        &self.0
     }
 
     fn create(&self, _: &str) -> io::Result<Box<dyn Appender>> {
@@ -116,11 +104,11 @@ impl Disk for ReadOnly {
     }
 
     fn rename(&self, from: &str, _: &str) -> io::Result<()> {
-        self.remove(from)
+        Disk::remove(self, from)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.create(name).map(drop)
+        Disk::create(self, name).map(drop)
     }
 
     fn sync_names(&self) -> io::Result<()> {

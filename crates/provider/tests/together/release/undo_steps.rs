@@ -4,10 +4,9 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, RwLock};
 
-use bytes::Bytes;
 use kestrel_basechain::Order;
 use kestrel_node::{Config, Hooks};
-use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, Folder};
+use kestrel_store::{Appender, Disk, Folder};
 
 use super::pin_undoable_release;
 use crate::bench::{Bench, LOAD, eventually, rpc};
@@ -20,9 +19,9 @@ struct SlowSteps {
     ending: AtomicUsize,
 }
 
-impl Disk for SlowSteps {
-    fn origin(&self, name: &str) -> FileOrigin {
-        self.folder.origin(name)
+impl kestrel_store::DiskOverlay for SlowSteps {
+    fn under(&self) -> &dyn Disk {
+        &self.folder
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
@@ -36,26 +35,6 @@ impl Disk for SlowSteps {
             drop(self.gate.read());
         }
         self.folder.rename(from, to)
-    }
-
-    fn list(&self) -> io::Result<Vec<FileInfo>> {
-        self.folder.list()
-    }
-
-    fn map(&self, name: &str) -> io::Result<Bytes> {
-        self.folder.map(name)
-    }
-
-    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.folder.read_at(name, offset, buffer)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.folder.remove(name)
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        self.folder.sync_names()
     }
 }
 
