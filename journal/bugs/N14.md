@@ -14,3 +14,5 @@ So each valid recovery is larger than the two together. A node that accepted any
 What is left is a miner that takes the transaction by hand, or new rules from an agreed height, with a proof in parts. The latter also needs a new version of the run proofs. A design review by a model checked the argument, and agreed that under today's rules this is a limit.
 
 It is open all the same, since the token rules are the project's own and could be changed. That has not been tried: every node and the reference validator would have to change at one height.
+
+Default Litecoin nodes relay no recovery of any size. [A design](../relayed-recovery.md) mends that, and not this.
