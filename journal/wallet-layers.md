@@ -34,3 +34,12 @@ Three real circles turned up. Limit orders and the fee policy read an item's who
 ## What is left
 
 A market order's rehearsal funds swaps beside `Overlay`, which is the largest repetition that remains.
+
+The desk, the news and the other features then took the crate to about 28,800 lines, of which 715 are unit tests. A search for code to delete found almost none:
+
+- Every function has a caller. Three serve only tests and the lab.
+- The runs of six or more lines that it repeats are fields of requests, and lists of parameters.
+- `Merged` is still written, and not for a guess. A list's later part can be found before the part that it continues, or before its key is given, and must have an item meanwhile. Without the record, that item would stay beside the true one.
+- `Unlisted` takes back the one guess that is left. Behind a gap in the search, a transaction that looks like an offer's opening is listed, since an offer that is not listed can't be cancelled. No tag can decide that without the key.
+
+Both would go with a history that is derived and not saved, which needs a new file format.

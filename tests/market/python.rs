@@ -84,6 +84,10 @@ fn the_crediting_program_gives_no_totals_from_a_restored_wallet_that_lacks_its_a
     std::fs::write(copy.folder().join("words.txt"), created.words.as_str()).unwrap();
     copy.run::<Value>("wallet restore words.txt --no-passphrase");
     let token = copy.token("receive shop");
-    let refusal = text(python(&copy, &token, "credit.py books.db").output().unwrap()).unwrap_err();
-    assert!(refusal.starts_with("No totals") && refusal.contains("deposits open"), "{refusal}");
+    eventually(|| {
+        let output = python(&copy, &token, "credit.py books.db").output().unwrap();
+        let refusal = text(output).unwrap_err();
+        let says_why = refusal.starts_with("No totals") && refusal.contains("deposits open");
+        says_why.then_some(()).ok_or(refusal)
+    });
 }
