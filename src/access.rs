@@ -14,26 +14,38 @@ pub enum Command {
     /// Print a new token that gives out addresses and reads deposits
     Receive { name: String },
     /// Print a new token that reads, and trades within two prices
-    #[command(group = clap::ArgGroup::new("prices").required(true).multiple(true))]
     Trade {
         name: String,
-        /// The most base coin that it may pay for one KST. Without this it can't buy
-        #[arg(long, value_name = "COIN", group = "prices", value_parser = coin)]
-        buy_at_most: Option<Units>,
-        /// The least that it may take for one, which can't be lower. Without this it can't sell
-        #[arg(long, value_name = "COIN", group = "prices", value_parser = coin)]
-        sell_at_least: Option<Units>,
-        /// Those prices are for this many KST
-        #[arg(long, value_name = "TOKENS", value_parser = |text: &str| Units::parse(text, Asset::TOKEN))]
-        per: Option<Units>,
-        /// It places nothing new while the last 24 hours' trades have cost this much base coin in fees
-        #[arg(long, value_name = "COIN", value_parser = coin)]
-        daily_fees: Units,
+        #[command(flatten)]
+        terms: Terms,
     },
     /// Show the tokens' names, and what each can do
     List,
-    /// End a token. Its open orders stay
+    /// End a token, such as a paired phone's. Its open orders stay
     Revoke { name: String },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("prices").required(true).multiple(true))]
+pub struct Terms {
+    /// The most base coin that it may pay for one KST. Without this it can't buy
+    #[arg(long, value_name = "COIN", group = "prices", value_parser = coin)]
+    buy_at_most: Option<Units>,
+    /// The least that it may take for one, which can't be lower. Without this it can't sell
+    #[arg(long, value_name = "COIN", group = "prices", value_parser = coin)]
+    sell_at_least: Option<Units>,
+    /// Those prices are for this many KST
+    #[arg(long, value_name = "TOKENS", value_parser = |text: &str| Units::parse(text, Asset::TOKEN))]
+    per: Option<Units>,
+    /// It places nothing new while the last 24 hours' trades have cost this much base coin in fees
+    #[arg(long, value_name = "COIN", value_parser = coin)]
+    daily_fees: Units,
+}
+
+impl From<Terms> for Bounds {
+    fn from(Terms { buy_at_most, sell_at_least, per, daily_fees }: Terms) -> Self {
+        Self { buy_at_most, sell_at_least, per, daily_fees }
+    }
 }
 
 fn coin(text: &str) -> Result<Units, kestrel_wallet::Error> {
@@ -45,9 +57,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     let (name, scope, bounds) = match command {
         Command::Read { name } => (name, Scope::Read, None),
         Command::Receive { name } => (name, Scope::Receive, None),
-        Command::Trade { name, buy_at_most, sell_at_least, per, daily_fees } => {
-            (name, Scope::Trade, Some(Bounds { buy_at_most, sell_at_least, per, daily_fees }))
-        }
+        Command::Trade { name, terms } => (name, Scope::Trade, Some(terms.into())),
         Command::List => return context.show(&client.get("/v1/tokens", &[])?, describe),
         Command::Revoke { name } => {
             let left = client.post("/v1/tokens/revoke", &json!({ "name": name }))?;

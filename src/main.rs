@@ -17,6 +17,7 @@ mod maintainer;
 mod monitor;
 mod node;
 mod page;
+mod pair;
 mod provider;
 mod providers;
 mod release;
@@ -66,6 +67,8 @@ enum Command {
     Clock(clock::Command),
     /// Print the link to the node's web page
     Page,
+    /// Show a QR code that opens the page on a phone, which can then read, or trade within two prices
+    Pair(pair::Args),
     /// Issue and revoke API tokens that can only read, receive or trade
     #[command(subcommand)]
     Access(access::Command),
@@ -170,6 +173,7 @@ fn main() -> ExitCode {
         Command::Clock(command) => clock::run(command, &context),
         Command::Providers => providers::run(&context),
         Command::Page => page::run(&context),
+        Command::Pair(args) => pair::run(args, &context),
         Command::Access(command) => access::run(command, &context),
         Command::Wallet(command) => trade::wallet::run(command, &context),
         Command::Receive(args) => trade::receive::run(args, &context),

@@ -8,6 +8,7 @@ use anyhow::{Context as _, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{Args as _, FromArgMatches as _};
 use kestrel_network::{Endpoint, Network, check_addresses, read_toml, write_private};
+use kestrel_node::api::TlsApi;
 use kestrel_node::folder::NETWORK_FILE;
 use kestrel_node::folder::SETTINGS_FILE;
 use kestrel_node::{Config, Hooks, Proxy};
@@ -65,6 +66,18 @@ settings! {
         /// In the file only; the flag is the global --api
         #[arg(skip)]
         api: SocketAddr,
+        /// Also serve the page and the API here, over TLS, to paired phones and scoped tokens [default: off]
+        #[arg(long, env = "KESTREL_TLS_API", value_name = "IP:PORT", value_parser = parse::socket_address)]
+        tls_api: SocketAddr,
+        /// The names and IP addresses by which devices call that. Pairing links have the first [default: the IP address of --tls-api]
+        #[arg(long, env = "KESTREL_TLS_HOSTS", value_name = "HOST", value_delimiter = ',')]
+        tls_hosts: Vec<String>,
+        /// Your own certificate chain for those names, in PEM form [default: a self-signed one]
+        #[arg(long, env = "KESTREL_TLS_CERT", value_name = "FILE", value_parser = parse::path())]
+        tls_cert: PathBuf,
+        /// That certificate's private key, in PEM form
+        #[arg(long, env = "KESTREL_TLS_KEY", value_name = "FILE", value_parser = parse::path())]
+        tls_key: PathBuf,
         /// Relay blocks to other nodes, and ask the router for a port. A provider always relays [default: true]
         #[arg(long, env = "KESTREL_RELAY", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
@@ -281,6 +294,10 @@ impl Settings {
                 "--{name} downloads the whole history, so it can't go with --metered; turn one off"
             );
         }
+        ensure!(
+            self.tls_cert.is_some() == self.tls_key.is_some(),
+            "`tls_cert` and `tls_key` go together; give both, or neither for a self-signed certificate"
+        );
         if let Some(mbit) = self.upload_mbit {
             let (least, most) = UPLOAD_MBIT.into_inner();
             ensure!(
@@ -303,7 +320,7 @@ impl Settings {
         // The system looks for a program that is given by its name alone.
         let program = self.on_event.as_mut().filter(|it| it.file_name() != Some(it.as_os_str()));
         let files = [&mut self.network, &mut self.snapshot, &mut self.provider.rpc_cookie];
-        files.into_iter().flatten().chain(program)
+        files.into_iter().chain([&mut self.tls_cert, &mut self.tls_key]).flatten().chain(program)
     }
 
     /// Makes relative paths start at `folder`, and `~` at the home folder, as no shell does it for a file.
@@ -353,6 +370,11 @@ impl Settings {
         // A second node on the machine takes any free port. Commands find it through its data folder.
         config.api = Some(self.api.unwrap_or(USUAL_API));
         config.api_on_any_port = self.api.is_none();
+        config.tls_api = self.tls_api.map(|address| TlsApi {
+            address,
+            hosts: self.tls_hosts.clone().unwrap_or_default(),
+            files: self.tls_cert.clone().zip(self.tls_key.clone()),
+        });
         config.verify_release = self.verify_release.unwrap_or(false);
         if let Some(program) = &self.on_event {
             ensure!(

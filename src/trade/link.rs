@@ -53,7 +53,7 @@ pub(super) fn claims(link: &PaymentLink) -> String {
 }
 
 /// Two rows to a line, black on white whatever the terminal's colours, since many scanners need that.
-fn draw(rows: &[String]) -> String {
+pub fn draw(rows: &[String]) -> String {
     let line = |pair: &[String]| {
         let is_dark =
             |row: usize, x: usize| pair.get(row).is_some_and(|it| it.as_bytes()[x] == b'1');

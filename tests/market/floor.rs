@@ -42,6 +42,7 @@ pub struct Trader<'a> {
     pub missed: Arc<AtomicUsize>,
     /// The setting, from its node's next start on.
     pub on_event: Option<PathBuf>,
+    pub tls_api: Option<kestrel_node::api::TlsApi>,
     laptop: Arc<Laptop>,
 }
 
@@ -196,6 +197,7 @@ impl Floor {
             hearing,
             missed: Arc::default(),
             on_event: None,
+            tls_api: None,
             laptop: Arc::default(),
         };
         trader.start();
@@ -288,7 +290,8 @@ impl Trader<'_> {
         );
         let hooks =
             Hooks { disk: Some(disk), tap, clock: self.laptop.clone(), ..self.bench.hooks() };
-        let config = Config { on_event: self.on_event.clone(), ..self.bench.config(self.name) };
+        let (on_event, tls_api) = (self.on_event.clone(), self.tls_api.clone());
+        let config = Config { on_event, tls_api, ..self.bench.config(self.name) };
         self.bench.expect_current(self.node.insert(Node::start(config, hooks).unwrap()));
     }
 
@@ -338,6 +341,10 @@ impl Trader<'_> {
 
     pub fn stop(&mut self) {
         self.node.take().unwrap().stop().unwrap();
+    }
+
+    pub fn tls_address(&self) -> std::net::SocketAddr {
+        self.node.as_ref().unwrap().tls_api_address().unwrap()
     }
 
     pub fn folder(&self) -> PathBuf {

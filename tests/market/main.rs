@@ -15,6 +15,7 @@ mod limits;
 mod making;
 mod migrating;
 mod news;
+mod pairing;
 mod previews;
 mod prices;
 #[path = "../programs/mod.rs"]

@@ -5,6 +5,7 @@ import { after, describe, it } from "node:test";
 import { launch, Tab } from "./browser.js";
 import { figures } from "./figures.js";
 import { Litecoin } from "./litecoin.js";
+import { phone } from "./phone.js";
 import { placedElsewhere } from "./placed-elsewhere.js";
 import { roughChain } from "./rough-chain.js";
 import { wording } from "./wording.js";
@@ -45,5 +46,6 @@ describe(
     figures(test);
     wording(test);
     placedElsewhere(test);
+    phone(test);
   },
 );

@@ -1,5 +1,7 @@
 // Calls to the node, and the token that they need.
 
+import { isRemote, noteReply, savedPairing, savePairing } from "./pairing.js";
+
 const READ_TIMEOUT_MS = 10_000;
 /** Longer than any swap negotiation. */
 const ORDER_TIMEOUT_MS = 120_000;
@@ -36,7 +38,8 @@ let opening = Promise.resolve();
  */
 export function openLink(text) {
   const [, kind, secret] = /#(code|token)=([0-9a-f]+)/i.exec(text) ?? [];
-  if (!secret) return undefined;
+  // Neither may cross the network.
+  if (!secret || isRemote) return undefined;
   const opened = (kind === "token" ? Promise.resolve(secret) : redeem(secret)).then((token) => {
     link = { token };
     sessionStorage.removeItem("session");
@@ -54,9 +57,19 @@ async function redeem(code) {
     .token;
 }
 
-/** It is another after each restart of the node. */
+/** @param {string} text A link from `kestrel pair`. */
+export async function pair(text) {
+  const code = /#pair=([0-9a-f]+)/.exec(text)?.[1];
+  if (!code) throw new Error("That is no link from “kestrel pair”.");
+  const options = { body: { code }, timeoutMs: READ_TIMEOUT_MS, token: null };
+  const paired = send("/v1/pair", options).then((reply) => savePairing(JSON.parse(reply)));
+  opening = paired.catch(() => undefined);
+  await paired;
+}
+
+/** It is another after each restart of the node, but for a paired device's. */
 export function sessionToken() {
-  return sessionStorage.getItem("session");
+  return isRemote ? (savedPairing()?.token ?? null) : sessionStorage.getItem("session");
 }
 
 /** @param {Link} from */
@@ -73,7 +86,7 @@ async function joinSession(from) {
   sessionStorage.setItem("session", digits.join(""));
 }
 
-/** @typedef {{ body?: object, key?: string, timeoutMs: number }} Options */
+/** @typedef {{ body?: object, key?: string, timeoutMs: number, token?: string | null }} Options */
 
 /**
  * @param {string} path
@@ -95,8 +108,7 @@ async function call(path, options) {
  * @param {Options} options
  * @returns {Promise<string>}
  */
-async function send(path, { body, key, timeoutMs }) {
-  const token = sessionToken();
+async function send(path, { body, key, timeoutMs, token = sessionToken() }) {
   let response, text;
   try {
     response = await fetch(path, {
@@ -113,6 +125,7 @@ async function send(path, { body, key, timeoutMs }) {
   } catch {
     throw new Refusal("unreachable", "the node does not answer");
   }
+  noteReply(token, response.status);
   if (response.ok) return text;
   if (response.headers.get("Content-Type") !== "application/json") {
     throw new Refusal("failed", `the node answered with HTTP status ${response.status}`);

@@ -3,10 +3,12 @@
 import { openLink, sessionToken } from "./api.js";
 import { closeDialog, drawDialog } from "./dialog.js";
 import { h, keepingFocus, patch } from "./dom.js";
+import { isRemote, mayTrade, needsPairing } from "./pairing.js";
 import { changes, feeds, isSynced, redraw, state } from "./state.js";
 import { unsettledOrders } from "./unsettled.js";
 import { balance } from "./views/balance.js";
 import { book } from "./views/book.js";
+import { askPairing, deviceView, followPairingLink, pairingProblem } from "./views/devices.js";
 import { alarm, condition, masthead, updateNotice } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
@@ -28,12 +30,12 @@ const VIEWS = {
     h(
       "div.desk",
       {},
-      h("div.stack", {}, balance(), ticket()),
+      h("div.stack", {}, balance(), mayTrade() && ticket()),
       h("div.stack", {}, price(), book(), openOrders(), ownQuotes(), recentHistory()),
     ),
   history: fullHistory,
   network,
-  wallet: walletView,
+  wallet: isRemote ? deviceView : walletView,
 };
 
 const app = /** @type {Element} */ (document.getElementById("app"));
@@ -56,6 +58,13 @@ function guardSecrets() {
 
 function draw() {
   guardSecrets();
+  if (needsPairing()) {
+    // Without a token not even the node's state is known.
+    patch(app, [h("main.stack.narrow", { key: "pair" }, h("h1", {}, "Kestrel"), askPairing())]);
+    drawDialog();
+    document.title = "Kestrel";
+    return;
+  }
   // The network is public. All else waits for the token and a wallet.
   const content = (state.view !== "network" && welcome()) || VIEWS[state.view]();
   const reminder = state.view !== "wallet" && seedReminder();
@@ -75,6 +84,7 @@ function draw() {
     h(
       "main",
       attributes,
+      pairingProblem(),
       reminder,
       resumeReminder(),
       orderReminder(),
@@ -90,7 +100,9 @@ function draw() {
 }
 
 function route() {
-  if (openLink(location.hash)) history.replaceState(null, "", "/");
+  const isPairing = isRemote && location.hash.startsWith("#pair=");
+  if (isPairing) void followPairingLink(location.hash);
+  if (isPairing || openLink(location.hash)) history.replaceState(null, "", "/");
   const name = location.hash.slice(1);
   state.view = Object.hasOwn(VIEWS, name) ? name : "trade";
   state.visit++;

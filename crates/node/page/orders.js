@@ -3,6 +3,7 @@
 import { get, post } from "./api.js";
 import { h } from "./dom.js";
 import { amount, change, dateTime, duration } from "./format.js";
+import { isRemote } from "./pairing.js";
 import { leftOut, tradeReceipt, walletReceipt, withdrawalReceipt } from "./receipts.js";
 import { isInternal, legs, priceTerm, sideLegs, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
@@ -197,7 +198,7 @@ export function liveQuote(quote) {
     return {
       title: `Quote to ${quote.side} ${amount(quote.tokens, "token")}`,
       path,
-      body: { ...quote, fee_budget: preview.fee_budget, ...crossing(preview) },
+      body: { ...quote, ...feeBudget(preview), ...crossing(preview) },
       key: preview.key,
       terms: [...quoteTerms(preview, quote), ["Lasts", duration(quote.seconds)]],
       warnings: preview.warnings,
@@ -281,6 +282,14 @@ function quoteTerms(preview, { least, least_fee_rate: rate }) {
     ["Takers pay at least", rate ? feeRate(rate) : "half the providers’ estimate"],
     ["Your own fees, at most", budget !== "0" && amount(budget, "coin")],
   ];
+}
+
+/**
+ * Holds a quote to its preview's budget. A scoped token may name none, and gets the usual one.
+ * @param {Pick<Preview, "fee_budget">} preview
+ */
+export function feeBudget({ fee_budget }) {
+  return isRemote ? {} : { fee_budget };
 }
 
 /**

@@ -4,6 +4,7 @@ import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { duration } from "./format.js";
+import { isRemote } from "./pairing.js";
 import { progress, showReceipt } from "./receipts.js";
 import { canTrade, feeds, isWatchOnly } from "./state.js";
 import { explain, problem, Task } from "./task.js";
@@ -33,6 +34,7 @@ const NEEDS_LINK = "The node has restarted. Close this, and give the page its li
 const RESUMES =
   "Unlocking also resumes the quotes that the lock has paused, at their present prices.";
 const CONTINUES = "Unlocking also lets your paused limit orders trade again, within their limits.";
+const LOCKED = "The wallet is locked. Unlock it on the node’s computer first.";
 const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
 
 /**
@@ -156,6 +158,7 @@ export async function review(order, onPlaced, outdated) {
           "List at this price, even if the book has a better one",
         ),
       !isBrief &&
+        !isRemote &&
         (feeds.wallet.value?.locked || feeds.wallet.value?.held) &&
         waiting.map((effect) => note(effect)),
       refusal && problem(refusal, "refusal"),
@@ -187,6 +190,7 @@ async function effectsOfUnlocking() {
 /** @param {number} neededS How long the wallet must stay unlocked. */
 export function needsPassphrase(neededS) {
   const { locked, held, locks_at: locksAt } = feeds.wallet.value ?? {};
+  if (isRemote) return false;
   return Boolean(locked || held || (locksAt && locksAt < Date.now() / 1000 + neededS));
 }
 
@@ -198,6 +202,7 @@ export function needsPassphrase(neededS) {
 function consent(task, label, neededS = 0) {
   return [
     needsPassphrase(neededS) && field(label, "passphrase", { autofocus: true, type: "password" }),
+    isRemote && feeds.wallet.value?.locked && note(LOCKED),
     task.problem(),
     !canTrade() &&
       h(

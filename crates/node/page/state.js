@@ -1,6 +1,7 @@
 // What the page knows. Views are functions of it, and whoever changes it calls `redraw`.
 
 import { get, Refusal } from "./api.js";
+import { mayTrade } from "./pairing.js";
 
 const BOOK_ROWS = 8;
 const HISTORY_ROWS = 25;
@@ -185,5 +186,7 @@ export function isWatchOnly() {
 
 /** The tokens are known during a search of the chain too, but nothing is signed until it ends. */
 export function canTrade() {
-  return confirmedBalance() !== undefined && feeds.wallet.value?.rescanning_from === null;
+  return (
+    mayTrade() && confirmedBalance() !== undefined && feeds.wallet.value?.rescanning_from === null
+  );
 }

@@ -405,3 +405,21 @@ interface MonitoredProvider {
   uptime: number | null;
   drop_command: string | null;
 }
+
+interface Grant {
+  name: string;
+  scope: "read" | "receive" | "trade";
+  bounds: {
+    buy_at_most: Units | null;
+    sell_at_least: Units | null;
+    per: Units | null;
+    daily_fees: Units;
+  } | null;
+}
+
+interface Pairing {
+  link: string;
+  qr: string[];
+  fingerprint: string;
+  seconds: number;
+}

@@ -2,6 +2,7 @@
 
 import { get } from "./api.js";
 import { dialogFeeds } from "./dialog.js";
+import { isRemote, needsPairing } from "./pairing.js";
 import { feeds, isSynced, redraw, state } from "./state.js";
 
 /** The node answers at once when its state or block changes, and after this long otherwise. */
@@ -16,7 +17,7 @@ const FEEDS_OF_VIEW = {
   trade: [feeds.recent, feeds.open, feeds.book],
   history: [feeds.history],
   network: [feeds.providers],
-  wallet: [feeds.recent, feeds.outputs, feeds.unsigned],
+  wallet: isRemote ? [feeds.recent] : [feeds.recent, feeds.outputs, feeds.unsigned],
 };
 
 /** All that the present view and its dialog show, but for the wallet's own description. */
@@ -80,7 +81,7 @@ export async function watch() {
     const wait = cursor ? `?wait=${BEAT_S}&after=${encodeURIComponent(cursor)}` : "";
     /** @type {Status | undefined} */
     const status = await get(`/v1/status${wait}`, SILENCE_MS).catch(() => undefined);
-    state.unreachable = !status;
+    state.unreachable = !status && !needsPairing();
     // What a dead node last said is no longer known to hold.
     if (!status) for (const feed of [...inSight(), feeds.ticker, feeds.candles]) feed.clear();
     accept(status);

@@ -27,6 +27,8 @@ pub struct Config {
     pub api: Option<SocketAddr>,
     /// Whether the API takes any free port if its own is in use.
     pub api_on_any_port: bool,
+    /// A second address for that API, which other devices can reach with scoped tokens.
+    pub tls_api: Option<crate::api::TlsApi>,
     /// For a line that is paid for by the byte. A lite node then listens nowhere, whatever `listen` says,
     /// and keeps fewer peers.
     pub metered: bool,
@@ -124,6 +126,7 @@ impl Config {
             verify_release: false,
             api: None,
             api_on_any_port: false,
+            tls_api: None,
             metered: false,
             listen: None,
             listen_if_able: false,

@@ -14,9 +14,11 @@ pub enum Error {
     #[error("cannot listen for {whom} on {address}: {cause}")]
     Listen { whom: &'static str, address: SocketAddr, cause: io::Error },
     #[error(
-        "the API listens on loopback only, and {0} is not; reach it from elsewhere through a tunnel"
+        "the API listens on loopback only, and {0} is not; reach it from elsewhere through a tunnel, or set `tls_api`"
     )]
     PublicApi(SocketAddr),
+    #[error("cannot serve the API over TLS: {0}")]
+    Tls(String),
     #[error(transparent)]
     Network(#[from] kestrel_network::NetworkError),
     #[error(transparent)]

@@ -225,6 +225,20 @@ pub const UNMINED_WAIT: Duration = Duration::from_secs(5);
 /// A request's line and headers. A query for 500 balances takes 36 KB.
 pub const API_HEAD_BYTES: usize = 64 << 10;
 pub const API_CONNECTIONS: usize = 512;
+/// The API's TLS address has these besides.
+pub const TLS_CONNECTIONS: usize = 128;
+/// Of those, the ones whose latest request had no token. A browser opens six.
+pub const TLS_STRANGERS_AT_ONE_IP: usize = 16;
+/// So many of the latest connections tell which addresses call most.
+pub const TLS_CALLS_COUNTED: usize = 4_096;
+/// For a handshake, for each request's head, and for a pairing code.
+pub const TLS_PATIENCE: Duration = Duration::from_secs(10);
+/// The least average time between two new connections.
+pub const TLS_ACCEPT_GAP: Duration = Duration::from_micros(500);
+/// The same between any two handshakes or requests without a token.
+pub const TLS_STRANGER_GAP: Duration = Duration::from_millis(5);
+/// Turns that were not used are kept for this long, so that the page's files load at once.
+pub const TLS_BURST: Duration = Duration::from_secs(1);
 
 /// What a block costs to fetch, for choosing between replay and the release snapshot.
 pub const MEAN_BUNDLE_BYTES: u64 = 100_000;

@@ -21,6 +21,7 @@ pub struct Node {
     handle: Handle,
     market: Market,
     api: Option<SocketAddr>,
+    tls_api: Option<SocketAddr>,
     listen: Option<SocketAddr>,
     services: runtime::Handle,
     threads: Vec<(&'static str, JoinHandle<Result<(), Error>>)>,
@@ -53,6 +54,10 @@ impl Node {
             bound => bound,
         };
         let api = config.api.map(bind_api).transpose()?;
+        let tls = config.tls_api.as_ref().filter(|_| api.is_some());
+        let tls = tls.map(|tls| api::TlsListener::bind(tls, folder.disk())).transpose()?;
+        let tls_api = tls.as_ref().map(api::TlsListener::address);
+        let tls_runtime = tls_api.map(|_| runtime("tls", 1)).transpose()?;
         let is_direct = hooks.transport.proxy().is_none();
         let mut listener = match config.listen.filter(|_| is_direct && !config.metered) {
             Some(address) if config.listen_if_able => net::bind_if_able(address),
@@ -90,7 +95,8 @@ impl Node {
         handle.0.board.get_or_init(|| Board::new(ledger.view()));
         if let Some(socket) = api {
             let token = (folder.token_file().token()?, folder.token_file());
-            tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), token)));
+            let tls = tls.zip(tls_runtime.as_ref().map(|runtime| runtime.handle().clone()));
+            tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), token, tls)));
         }
         let tap = hooks.tap;
         let driver = Driver { handle: handle.clone(), disk, transport, mailboxes, source };
@@ -103,6 +109,7 @@ impl Node {
             handle: handle.clone(),
             market,
             api: api_address,
+            tls_api,
             listen,
             services: services.handle().clone(),
             threads: Vec::new(),
@@ -115,6 +122,13 @@ impl Node {
             let handle = handle.clone();
             node.spawn("router", runtime("router", 1)?, move |runtime| {
                 runtime.block_on(run_mapper(handle, mapper));
+                Ok(())
+            })?;
+        }
+        if let Some(runtime) = tls_runtime {
+            let handle = handle.clone();
+            node.spawn("tls", runtime, move |runtime| {
+                runtime.block_on(handle.stopping());
                 Ok(())
             })?;
         }
@@ -137,6 +151,10 @@ impl Node {
 
     pub fn api_address(&self) -> Option<SocketAddr> {
         self.api
+    }
+
+    pub fn tls_api_address(&self) -> Option<SocketAddr> {
+        self.tls_api
     }
 
     /// Where it accepts other nodes.

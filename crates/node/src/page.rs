@@ -40,6 +40,7 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "monitor.js",
     "orders.js",
+    "pairing.js",
     "receipts.js",
     "resumption.js",
     "review.js",
@@ -52,6 +53,7 @@ const FILES: &[(&str, &str)] = files![
     "views/batch.js",
     "views/book.js",
     "views/chart.js",
+    "views/devices.js",
     "views/fields.js",
     "views/forks.js",
     "views/frame.js",
@@ -92,8 +94,14 @@ pub(crate) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(amount))
         .routes(routes!(number))
-        .route("/", get(async || serve("index.html", INDEX)))
         .route("/monitor", get(async || serve("monitor.html", MONITOR)))
+        .merge(files().into())
+}
+
+/// They are the same on every node.
+pub(crate) fn files() -> axum::Router {
+    axum::Router::new()
+        .route("/", get(async || serve("index.html", INDEX)))
         .route("/page/{*name}", get(file))
 }
 

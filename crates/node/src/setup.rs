@@ -76,7 +76,7 @@ impl Setup {
 
     /// The whole API as it stands, for a caller that serves it without a socket.
     pub fn take_router(&mut self, token: &str) -> axum::Router {
-        crate::api::router(std::mem::take(&mut self.routes), self.handle(), (token, None), None)
+        crate::api::router(std::mem::take(&mut self.routes), self.handle(), token)
     }
 
     /// Runs a task on the API's thread, so anything slow in it belongs in `spawn_blocking`. If it panics, the

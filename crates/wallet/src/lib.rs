@@ -26,7 +26,7 @@ pub use self::facts::Releases;
 pub use self::history::{Quote, Relisting, Stalled, Unplaced};
 pub use self::intents::{
     Action, Bond, Mandate, Offer, Order, Quota, QuoteSession, Quoting, Retraction, Voucher,
-    is_valid_ending,
+    is_valid_ending, qr_rows,
 };
 pub use self::keys::{DepositKeys, DerivedKeys, Paid, Review, Seed, Signer, Vault, read_psbts};
 pub use self::plans::Share;

@@ -3,6 +3,7 @@
 import { h } from "../dom.js";
 import { amount, ASSET_NAMES, change, decimal, sentence } from "../format.js";
 import { walletOrder } from "../orders.js";
+import { isRemote } from "../pairing.js";
 import { reviewFromButton } from "../review.js";
 import { canTrade, confirmedBalance, feeds, isSynced, foundNothing } from "../state.js";
 import { badge, blockTag, button, card, facts, note, waitingFor } from "../widgets.js";
@@ -56,10 +57,14 @@ export function balance() {
     held.not_counted && h("p.hint", {}, held.not_counted),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),
-    foundNothing() && h("a.hint", { href: "#wallet" }, "Did you expect funds here?"),
+    foundNothing() && !isRemote && h("a.hint", { href: "#wallet" }, "Did you expect funds here?"),
     feeds.wallet.value?.rescanning_from === null &&
       feeds.wallet.value.gaps.length > 0 &&
-      h("a.hint", { href: "#wallet" }, "The wallet’s records have gaps"),
+      h(
+        isRemote ? "p.hint" : "a.hint",
+        { href: !isRemote && "#wallet" },
+        "The wallet’s records have gaps",
+      ),
   );
 }
 
@@ -149,5 +154,10 @@ function holding(asset, block, figures, more) {
  */
 function remedy(text, title, path) {
   const mend = () => reviewFromButton(walletOrder(title, path, {}));
-  return h("div.stack", {}, note(text), button(title, mend, { disabled: !canTrade() }));
+  return h(
+    "div.stack",
+    {},
+    note(text),
+    !isRemote && button(title, mend, { disabled: !canTrade() }),
+  );
 }

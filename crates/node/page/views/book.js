@@ -5,6 +5,7 @@ import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { alignedCoin, amount, count, decimal, grouped, unitPrice } from "../format.js";
 import { amendment, marketOrder, walletOrder } from "../orders.js";
+import { mayTrade } from "../pairing.js";
 import { review, reviewFromButton } from "../review.js";
 import { canTrade, feeds, isWatchOnly, itemFeed, pagesOf, state } from "../state.js";
 import { Task } from "../task.js";
@@ -62,7 +63,7 @@ function half(side, rows, total, complete) {
     rows.length > 0
       ? table(
           title,
-          ["Coin per KST", ">KST", ">Total coin", ">Take"],
+          ["Coin per KST", ">KST", ">Total coin", ...(mayTrade() ? [">Take"] : [])],
           rows.map((row) => line(side, row)),
         )
       : h("p.empty", {}, !known ? "Looking…" : total > 0 ? "No more." : "Nothing at present."),
@@ -94,13 +95,17 @@ function line(side, row) {
     h("td.price", {}, unitPrice(row.unit_price), row.own && h("span.hint", {}, " yours")),
     h("td.number", {}, !isWhole && h("span.hint", {}, "up to "), decimal(row.tokens, "token")),
     h("td.number", {}, alignedCoin(row.price)),
-    h(
-      "td.number",
-      {},
-      row.own
-        ? button("Cancel", cancel, { ...attributes, "aria-label": `Cancel your offer of ${terms}` })
-        : button(verb, take, { ...attributes, "aria-label": `${verb} ${terms}` }),
-    ),
+    mayTrade() &&
+      h(
+        "td.number",
+        {},
+        row.own
+          ? button("Cancel", cancel, {
+              ...attributes,
+              "aria-label": `Cancel your offer of ${terms}`,
+            })
+          : button(verb, take, { ...attributes, "aria-label": `${verb} ${terms}` }),
+      ),
   );
 }
 

@@ -4,6 +4,7 @@
 import { post } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, sentence } from "../format.js";
+import { isRemote } from "../pairing.js";
 import { feeds, isSynced, state } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, waitingFor } from "../widgets.js";
@@ -16,8 +17,10 @@ const accepting = new Task();
 export function condition() {
   const { status, unreachable } = state;
   if (unreachable) {
-    const reason =
-      "The node does not answer. If it has stopped, “kestrel open” starts it. This page keeps trying.";
+    const advice = isRemote
+      ? "It may be stopped or out of reach, or have a new certificate."
+      : "If it has stopped, “kestrel open” starts it.";
+    const reason = `The node does not answer. ${advice} This page keeps trying.`;
     return { tone: "bad", label: "Node unreachable", reason };
   }
   if (!status) return { tone: "plain", label: "Connecting", reason: "" };
@@ -63,7 +66,7 @@ export function alarm() {
       `${label}. Trading is off, and no balance is confirmed.`,
       reason,
       status && [
-        status.code === "clock" && clockCure(),
+        status.code === "clock" && !isRemote && clockCure(),
         catchUp(status),
         status.code !== "no_provider" && waitingFor(status.waiting_for),
         warning && h("p", {}, warning),

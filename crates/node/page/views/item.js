@@ -6,6 +6,7 @@ import { h } from "../dom.js";
 import { amount, change, count, dateTime } from "../format.js";
 import { orderCancellation } from "../limit-orders.js";
 import { amendment } from "../orders.js";
+import { isRemote, mayTrade } from "../pairing.js";
 import { review } from "../review.js";
 import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
@@ -31,7 +32,10 @@ export function inspect(item) {
   const content = () => [
     feed.value ? details(feed.value, task) : unknown(feed),
     task.problem(),
-    whileKnown(feed.value, () => [actions(feed, task), itemLabelForm(feed, labelling)]),
+    whileKnown(feed.value, () => [
+      actions(feed, task),
+      !isRemote && itemLabelForm(feed, labelling),
+    ]),
   ];
   openDialog(titleOf(item), content, [feed]);
 }
@@ -153,6 +157,7 @@ function ending(ends, holders) {
 function actions(feed, task) {
   if (!feed.value || feed.value.kind === "receive") return null;
   const item = feed.value;
+  if (isRemote && !(mayTrade() && ["buy", "sell"].includes(item.kind))) return null;
   const { state, offer } = item;
   if (item.order) {
     const cancel = () => task.run(() => review(orderCancellation(item, feed)));
@@ -160,8 +165,8 @@ function actions(feed, task) {
     return state === "negotiating" && h("div.actions", {}, button("Cancel", cancel, { disabled }));
   }
   const isOpening = state === "signed" && offer?.open === false;
-  const canBump =
-    isOpening || (["pending", "reorged", "cancelling"].includes(state) && item.paused === null);
+  const isUnmined = ["pending", "reorged", "cancelling"].includes(state) && item.paused === null;
+  const canBump = !isRemote && (isOpening || isUnmined);
   const isStuck = state === "cancelling" && (item.refusal !== null || item.paused !== null);
   const canCancel = isStuck || ["negotiating", "signed", "pending", "reorged"].includes(state);
   const raise = async (/** @type {Record<string, string>} */ { "new-rate": rate }) =>

@@ -4,7 +4,7 @@ import { post, readAmount } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { amount, duration } from "../format.js";
-import { crossing, UNDER_WAY } from "../orders.js";
+import { crossing, feeBudget, UNDER_WAY } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade } from "../state.js";
 import { Task } from "../task.js";
@@ -86,7 +86,7 @@ function ladderOrder(quotes, seconds) {
         quotes,
         seconds,
         fills: preview.fills,
-        fee_budget: preview.fee_budget,
+        ...feeBudget(preview),
         ...crossing(preview),
       },
       key: preview.key,

@@ -72,7 +72,9 @@ export function requestForm(wallet) {
       task.problem(),
       !made && submitButton("Make a link", task),
       made && [
-        made.qr ? qrCode(made.qr) : note("This link is too long for a QR code."),
+        made.qr
+          ? qrCode(made.qr, "QR code of the payment link")
+          : note("This link is too long for a QR code."),
         copyable("payment link", made.link),
         button("Ask for another payment", forget),
       ],
@@ -81,14 +83,17 @@ export function requestForm(wallet) {
   );
 }
 
-/** @param {string[]} rows */
-function qrCode(rows) {
+/**
+ * @param {string[]} rows
+ * @param {string} label
+ */
+export function qrCode(rows, label) {
   const runs = rows.flatMap((row, y) =>
     [...row.matchAll(/1+/g)].map(
       ({ 0: { length }, index }) => `M${index} ${y}h${length}v1h-${length}z`,
     ),
   );
   const viewBox = `0 0 ${rows.length} ${rows.length}`;
-  const attributes = { viewBox, role: "img", "aria-label": "QR code of the payment link" };
+  const attributes = { viewBox, role: "img", "aria-label": label };
   return svg("svg.qr", attributes, svg("path", { d: runs.join("") }));
 }

@@ -3,6 +3,7 @@
 import { post } from "../api.js";
 import { h } from "../dom.js";
 import { dateTime } from "../format.js";
+import { isRemote } from "../pairing.js";
 import { Setting } from "../setting.js";
 import { feeds, state } from "../state.js";
 import { Task } from "../task.js";
@@ -17,16 +18,26 @@ const SETBACKS = ["spent", "undone", "failed", "stuck"];
 
 /** @type {Setting<boolean>} */
 const isWanted = new Setting("notify", (it) => it === true);
+/** The owner's place in the news is not a paired device's to move. @type {Setting<string[]>} */
+const dismissedHere = new Setting("dismissed", (it) => isRemote && Array.isArray(it));
 const [dismissing, allowing] = [new Task(), new Task()];
 /** The notices of the last reply. There are none before the first. @type {Set<string> | undefined} */
 let known;
 
+const tag = (/** @type {Notice} */ { item, what }) => `${item.id} ${what}`;
+
+function unseen() {
+  return feeds.news.value?.notices.filter((it) => !dismissedHere.value?.includes(tag(it))) ?? [];
+}
+
 export function newsBanner() {
-  const news = feeds.news.value;
-  if (!news?.notices.length || state.unreachable) return null;
-  const { notices, cursor, more, incomplete } = news;
+  const [news, notices] = [feeds.news.value, unseen()];
+  if (!news || notices.length === 0 || state.unreachable) return null;
+  const { cursor, more, incomplete } = news;
   const dismiss = () =>
-    dismissing.run(async () => feeds.news.set(await post("/v1/wallet/news/seen", { cursor })));
+    isRemote
+      ? dismissedHere.set(news.notices.map(tag))
+      : dismissing.run(async () => feeds.news.set(await post("/v1/wallet/news/seen", { cursor })));
   const line = (/** @type {Notice} */ { what, text, item }) =>
     h(
       SETBACKS.includes(what) ? "div.notice.setback" : "div.notice",
@@ -57,7 +68,7 @@ export function newsBanner() {
 
 /** What goes before the page's title. */
 export function titleBadge() {
-  const { notices = [], more } = feeds.news.value ?? {};
+  const [notices, more] = [unseen(), feeds.news.value?.more];
   return notices.length > 0 ? `(${notices.length}${more ? "+" : ""}) ` : "";
 }
 
@@ -69,7 +80,6 @@ function isOn() {
 export function notify() {
   const notices = feeds.news.value?.notices;
   if (!notices) return;
-  const tag = (/** @type {Notice} */ { item, what }) => `${item.id} ${what}`;
   const fresh = notices.filter((notice) => known && !known.has(tag(notice)));
   known = new Set(notices.map(tag));
   if (fresh.length === 0 || !isOn() || document.hasFocus()) return;

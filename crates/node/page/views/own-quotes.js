@@ -2,6 +2,7 @@
 
 import { h } from "../dom.js";
 import { amount } from "../format.js";
+import { isRemote } from "../pairing.js";
 import { showReceipt } from "../receipts.js";
 import { resumption } from "../resumption.js";
 import { needsPassphrase, review } from "../review.js";
@@ -72,10 +73,12 @@ export function resumeReminder() {
       {},
       note([
         `${isPartial ? "Some of your" : "Your"} live quotes are paused, because ${cause}. `,
-        button("Resume quotes", () => resuming.run(resume), {
-          class: "small",
-          disabled: !canTrade(),
-        }),
+        isRemote
+          ? "Resume them on the node’s computer."
+          : button("Resume quotes", () => resuming.run(resume), {
+              class: "small",
+              disabled: !canTrade(),
+            }),
       ]),
       resuming.problem(),
     )

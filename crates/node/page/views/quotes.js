@@ -4,6 +4,7 @@ import { readAmount, readNumber } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { quoteChange, withdrawalOfAll } from "../orders.js";
+import { isRemote } from "../pairing.js";
 import { review, reviewFromButton } from "../review.js";
 import { canTrade } from "../state.js";
 import { Task } from "../task.js";
@@ -33,18 +34,19 @@ export function quoteSettings() {
         "least-rate",
         optional("Half the providers’ estimate"),
       ),
-      field(
-        "Most to spend on splitting and cancelling",
-        "budget",
-        optional("Shown in the preview"),
-        "coin",
-      ),
+      !isRemote &&
+        field(
+          "Most to spend on splitting and cancelling",
+          "budget",
+          optional("Shown in the preview"),
+          "coin",
+        ),
     ),
   );
 }
 
 /** @param {Values} values */
-export async function readQuoteSettings({ least, "least-rate": rate, budget }) {
+export async function readQuoteSettings({ least, "least-rate": rate, budget = "" }) {
   return {
     least: least.trim() ? await readAmount(least, "token") : undefined,
     least_fee_rate: await readNumber(rate, "fee_rate"),

@@ -3,6 +3,7 @@
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { amendment, walletOrder } from "../orders.js";
+import { isRemote } from "../pairing.js";
 import { review, reviewFromButton } from "../review.js";
 import { canTrade, feeds, itemFeed } from "../state.js";
 import { Task } from "../task.js";
@@ -18,7 +19,9 @@ export function orderReminder() {
   const reminder = (/** @type {Activity} */ order) =>
     note([
       `${titleOf(order)} is paused, because the wallet is locked. It trades again if you `,
-      h("a", { href: "#wallet" }, "unlock the wallet"),
+      isRemote
+        ? "unlock it on the node’s computer"
+        : h("a", { href: "#wallet" }, "unlock the wallet"),
       ". ",
       button("View or cancel", () => inspect(order), { class: "small" }),
     ]);
@@ -33,10 +36,12 @@ export function stuckReminder() {
   const others = ids.length > 1 ? ` The history has ${ids.length} such items.` : "";
   const reminder = note([
     `Item #${id} is stuck: miners pass it over for its fee.${others} `,
-    button(`Mend item #${id}`, () => mending.run(() => mend(id)), {
-      class: "small",
-      disabled: !canTrade(),
-    }),
+    isRemote
+      ? "Mend it on the node’s computer."
+      : button(`Mend item #${id}`, () => mending.run(() => mend(id)), {
+          class: "small",
+          disabled: !canTrade(),
+        }),
   ]);
   return h("div.stack", {}, reminder, mending.problem());
 }
@@ -53,7 +58,8 @@ async function mend(id) {
 /** It waits for an unlock, since remaking takes two signatures. */
 export function oldOfferReminder() {
   const wallet = feeds.wallet.value;
-  const ids = wallet && !wallet.locked && !wallet.held ? wallet.offers_without_reserve : [];
+  const ids =
+    wallet && !isRemote && !wallet.locked && !wallet.held ? wallet.offers_without_reserve : [];
   const reminder = (/** @type {number} */ id) =>
     note([
       `Offer #${id} is from an early release, and holds no fee for its cancellation. `,

@@ -2,6 +2,7 @@
 
 import { post } from "../api.js";
 import { h } from "../dom.js";
+import { isRemote } from "../pairing.js";
 import { feeds, redraw, state } from "../state.js";
 import { problem, Task } from "../task.js";
 import { badge, button, card, field, form, note, submitButton } from "../widgets.js";
@@ -49,6 +50,7 @@ export function seedReminder() {
     "Your seed words are not written down yet. Without them, losing this computer loses your money. ";
   return (
     !seed &&
+    !isRemote &&
     feeds.wallet.value?.words_backed_up === false &&
     note([text, h("a", { href: "#wallet" }, "Write them down")])
   );

@@ -5,6 +5,7 @@ import { h } from "../dom.js";
 import { amount, ASSET_NAMES } from "../format.js";
 import { limitOrder } from "../limit-orders.js";
 import { anyRowOrder, lifetime, liveQuote, marketOrder, walletOrder } from "../orders.js";
+import { isRemote } from "../pairing.js";
 import { review } from "../review.js";
 import { canTrade, confirmedBalance, isWatchOnly, redraw } from "../state.js";
 import { Task } from "../task.js";
@@ -27,7 +28,8 @@ import { receive } from "./receive.js";
 /** @typedef {(values: Values) => Promise<import("../review.js").Order>} Reader */
 /** @typedef {{ label: string, hint: string, fields: () => Child, read: Reader }} Method */
 
-const TABS = { buy: "Buy", sell: "Sell", send: "Send", receive: "Receive" };
+const SIDES = { buy: "Buy", sell: "Sell" };
+const TABS = { ...SIDES, send: "Send", receive: "Receive" };
 /** In seconds. An offer with 0 has no end. */
 const OFFER_LIFETIMES = {
   0: "Until I cancel it",
@@ -57,8 +59,9 @@ export function ticket() {
   return h(
     "section.card",
     { "aria-label": "Order", tabindex: -1 },
-    segments("Action", TABS, tab, show),
+    segments("Action", isRemote ? /** @type {typeof TABS} */ (SIDES) : TABS, tab, show),
     isEmpty &&
+      !isRemote &&
       tab !== "receive" &&
       h(
         "div.note.plain.stack",

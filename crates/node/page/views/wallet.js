@@ -21,6 +21,7 @@ import {
   whileKnown,
 } from "../widgets.js";
 import { batchCard } from "./batch.js";
+import { pairingCard } from "./devices.js";
 import { labelsCard } from "./labels.js";
 import { notificationsCard } from "./news.js";
 import { outputsCard } from "./outputs.js";
@@ -57,6 +58,7 @@ function cards(info) {
     outputsCard(),
     batchCard(),
     notificationsCard(),
+    pairingCard(),
     backup(info),
     labelsCard(),
     descriptorsCard(info),

@@ -2,6 +2,7 @@
 
 import { openLink, post } from "../api.js";
 import { h, readText } from "../dom.js";
+import { isRemote } from "../pairing.js";
 import { feeds } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
@@ -58,6 +59,8 @@ function askLink() {
 }
 
 function setUp() {
+  if (isRemote)
+    return card("No wallet yet", null, h("p", {}, "Make or restore one on the node’s computer."));
   const choose = (/** @type {keyof typeof WAYS} */ chosen) => {
     [way, task] = [chosen, new Task()];
   };

@@ -20,10 +20,13 @@ use crate::wallet::Purse;
 
 /// Refuses requests that a foreign web page could have made, and marks replies as not to be kept.
 pub async fn local(request: Request, next: Next) -> Response {
-    let mut response = match check_local(request.headers()) {
+    not_to_be_kept(match check_local(request.headers()) {
         Ok(()) => next.run(request).await,
         Err(refusal) => refusal.into_response(),
-    };
+    })
+}
+
+pub fn not_to_be_kept(mut response: Response) -> Response {
     let headers = response.headers_mut();
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
@@ -31,27 +34,33 @@ pub async fn local(request: Request, next: Next) -> Response {
 }
 
 fn check_local(headers: &HeaderMap) -> Result<(), ApiError> {
-    let forbid = |code, message| Err(ApiError::new(StatusCode::FORBIDDEN, code, message));
-    // A page whose own name was rebound to 127.0.0.1 still sends that name. Any port passes, for tunnels.
-    let Some(host) =
-        headers.get(header::HOST).map(HeaderValue::as_bytes).filter(|host| is_loopback(host))
-    else {
-        return forbid("bad_host", "the Host header must be localhost or a loopback address");
+    check_site(headers, "http://", is_loopback, "localhost or a loopback address")
+}
+
+/// `own_names` says in words which names `is_own` takes.
+pub fn check_site(
+    headers: &HeaderMap,
+    scheme: &str,
+    is_own: impl Fn(&str) -> bool,
+    own_names: &str,
+) -> Result<(), ApiError> {
+    let forbid = |code, message: &str| Err(ApiError::new(StatusCode::FORBIDDEN, code, message));
+    // A page whose own name was rebound to this address still sends that name. Any port passes, for tunnels.
+    let is_own = |host: &&[u8]| Authority::try_from(*host).is_ok_and(|it| is_own(it.host()));
+    let Some(host) = headers.get(header::HOST).map(HeaderValue::as_bytes).filter(is_own) else {
+        return forbid("bad_host", &format!("the Host header must be {own_names}"));
     };
     match headers.get(header::ORIGIN) {
-        Some(origin) if origin.as_bytes().strip_prefix(b"http://") != Some(host) => {
+        Some(origin) if origin.as_bytes().strip_prefix(scheme.as_bytes()) != Some(host) => {
             forbid("bad_origin", "only the node's own page may call it from a browser")
         }
         _ => Ok(()),
     }
 }
 
-fn is_loopback(host: &[u8]) -> bool {
-    Authority::try_from(host).is_ok_and(|authority| {
-        let name = authority.host().trim_matches(['[', ']']);
-        name.eq_ignore_ascii_case("localhost")
-            || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-    })
+fn is_loopback(host: &str) -> bool {
+    let name = host.trim_matches(['[', ']']);
+    name.eq_ignore_ascii_case("localhost") || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 /// Refuses a query on a call that acts. Those take their fields in the body, and ignoring one such
@@ -82,10 +91,7 @@ pub async fn identify(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let offered = request.headers().get(header::AUTHORIZATION);
-    let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
-    let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    if let Some(offered) = offered.map(|(_, token)| token.to_owned())
+    if let Some(offered) = offered_token(request.headers()).map(str::to_owned)
         && let Some(bearer) = tokens.accept(&offered).await
     {
         request.extensions().get().into_iter().for_each(Caller::trust);
@@ -93,6 +99,11 @@ pub async fn identify(
         return streamed_until(next.run(request).await, tokens.revoked(offered));
     }
     next.run(request).await
+}
+
+pub fn offered_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 fn streamed_until(response: Response, end: impl Future<Output = ()> + Send + 'static) -> Response {

@@ -9,10 +9,10 @@ mod link_code;
 mod monitor;
 mod providers;
 mod server;
+mod tls;
 mod tokens;
 mod types;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::http::{StatusCode, header};
@@ -22,11 +22,13 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi, RefOr};
 use utoipa_axum::router::OpenApiRouter;
 
-pub use access::{Bounds, Grant, IssuedToken, Scope, ScopedTokens};
+pub use access::{Bounds, Grant, IssuedToken, Pairing, Scope, ScopedTokens};
 pub use error::{ApiError, ErrorBody};
 pub use link_code::LinkCode;
 pub use monitor::{MonitorReply, MonitoredProvider};
 pub(crate) use providers::OPEN_METRICS;
+pub use tls::TlsApi;
+pub(crate) use tls::TlsListener;
 pub use tokens::Session;
 pub use types::*;
 
@@ -53,26 +55,40 @@ pub(crate) async fn serve(
     sections: Sections,
     handle: Handle,
     (token, file): (String, crate::folder::TokenFile),
+    tls: Option<(TlsListener, tokio::runtime::Handle)>,
 ) {
-    let router = router(sections, handle, (&token, Some(file)), Some(socket.address));
+    let run = handle.0.run.clone();
+    let tokens = Arc::new(Tokens::new(&token, Some(file), run, Some(socket.address)));
+    let site = tls.as_ref().map(|(listener, _)| listener.site.clone());
+    let api = routes(sections, handle.clone(), tokens.clone(), site);
+    if let Some((listener, runtime)) = tls {
+        runtime.spawn(listener.serve(api.clone(), tokens, handle));
+    }
     let listener = socket.listen().expect("the runtime takes a listening socket");
-    server::serve(listener, router).await;
+    server::serve(listener, api.layer(middleware::from_fn(guard::local))).await;
 }
 
-pub(crate) fn router(
+/// The API as loopback has it, with no socket and no files.
+pub(crate) fn router(sections: Sections, handle: Handle, token: &str) -> Router {
+    let tokens = Tokens::new(token, None, handle.0.run.clone(), None);
+    routes(sections, handle, tokens.into(), None).layer(middleware::from_fn(guard::local))
+}
+
+/// Each address adds its own check of `Host` and `Origin`.
+fn routes(
     sections: Sections,
     handle: Handle,
-    (token, file): (&str, Option<crate::folder::TokenFile>),
-    address: Option<SocketAddr>,
+    tokens: Arc<Tokens>,
+    site: Option<tls::Site>,
 ) -> Router {
-    let tokens = Arc::new(Tokens::new(token, file, handle.0.run.clone(), address));
     let guarded = |routes: Routes| {
         routes
             .route_layer(middleware::from_fn(guard::no_query))
             .route_layer(middleware::from_fn_with_state(sections.purse.clone(), guard::token))
     };
     let clock = clock::routes().with_state(handle.clone());
-    let private = sections.private.into_iter().chain([clock, access::routes(&tokens)]).map(guarded);
+    let access = access::routes(&tokens).merge(access::invitations(&tokens, handle.clone(), site));
+    let private = sections.private.into_iter().chain([clock, access]).map(guarded);
     let own = ledger::routes()
         .merge(providers::routes())
         .merge(monitor::routes())
@@ -100,7 +116,6 @@ pub(crate) fn router(
         })
         .layer(middleware::from_fn_with_state(tokens, guard::identify))
         .layer(middleware::from_fn(guard::head_size))
-        .layer(middleware::from_fn(guard::local))
 }
 
 fn describe(mut description: OpenApi) -> String {

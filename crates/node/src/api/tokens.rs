@@ -25,7 +25,7 @@ use crate::folder::TokenFile;
 use crate::wallet::Body;
 
 /// Anyone may send a code, so its body is held to little more than one needs.
-const CODE_BODY_BYTES: usize = 1_024;
+pub(super) const CODE_BODY_BYTES: usize = 1_024;
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Session {
@@ -100,6 +100,11 @@ impl Tokens {
         bearer()
     }
 
+    /// Unlike [`Tokens::accept`], this never goes to the disk.
+    pub fn is_scoped(&self, offered: &str) -> bool {
+        self.accepted.borrow().grants.find(offered).is_some()
+    }
+
     async fn read_file(&self) {
         let Some(file) = self.file.clone() else { return };
         let (file, session) = (file.lock_owned().await, self.session.clone());
@@ -169,9 +174,9 @@ async fn session(State(tokens): State<Arc<Tokens>>) -> Json<Session> {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Redemption {
+pub(super) struct Redemption {
     /// What follows `#code=` in the link.
-    code: String,
+    pub code: String,
 }
 
 #[derive(Serialize, ToSchema)]

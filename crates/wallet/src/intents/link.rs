@@ -147,7 +147,8 @@ fn other_amount(asked: Units, kind: AddressKind) -> Error {
     ))
 }
 
-fn qr_rows(text: &str) -> Option<Vec<String>> {
+/// A QR code with its margin, as rows of `0` and `1`, unless the text is too long for one.
+pub fn qr_rows(text: &str) -> Option<Vec<String>> {
     let code = QrCode::encode_text(text, QrCodeEcc::Medium).ok()?;
     let span = || -QR_MARGIN..code.size() + QR_MARGIN;
     let row = |y| span().map(|x| if code.get_module(x, y) { '1' } else { '0' }).collect();

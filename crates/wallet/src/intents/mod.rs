@@ -20,6 +20,7 @@ pub use self::ending::*;
 pub(crate) use self::events::*;
 pub(crate) use self::labels::*;
 pub use self::limit_orders::*;
+pub use self::link::qr_rows;
 pub use self::offer::*;
 pub use self::postings::*;
 pub(crate) use self::requests::*;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use kestrel_protocol::Now;
 use kestrel_wallet::Error;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -13,6 +14,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Bounds;
+use super::pairing::Invitation;
 use crate::api::Routes;
 use crate::api::tokens::Tokens;
 use crate::wallet::{Body, Refusal, Reply};
@@ -47,6 +49,16 @@ pub struct Grant {
     pub bounds: Option<Bounds>,
 }
 
+impl Grant {
+    pub(super) fn new_token(&self) -> String {
+        format!("{}-{}", self.scope, secret::<32>())
+    }
+}
+
+pub(super) fn secret<const BYTES: usize>() -> String {
+    hex::encode(crate::platform::random::<BYTES>().expect("the system gives random bytes"))
+}
+
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct IssuedToken {
     /// The node keeps only its hash.
@@ -72,6 +84,9 @@ pub(in crate::api) struct Holder {
 pub(in crate::api) struct Grants {
     issuer: String,
     holders: Vec<Arc<Holder>>,
+    /// Oldest first. None has a holder's name.
+    #[serde(skip)]
+    invitations: Vec<Invitation>,
 }
 
 fn hash(token: &str) -> String {
@@ -85,7 +100,8 @@ impl Grants {
         let read = read.and_then(|it| {
             it.inspect_err(|error| tracing::warn!(%error, "cannot read the scoped tokens")).ok()
         });
-        read.filter(|it| it.issuer == issuer).unwrap_or(Self { issuer, holders: Vec::new() })
+        let holders = read.filter(|it| it.issuer == issuer).map(|it| it.holders);
+        Self { issuer, holders: holders.unwrap_or_default(), invitations: Vec::new() }
     }
 
     pub fn find(&self, token: &str) -> Option<Arc<Holder>> {
@@ -97,7 +113,22 @@ impl Grants {
         ScopedTokens { tokens: self.holders.iter().map(|holder| holder.grant.clone()).collect() }
     }
 
-    fn add(&mut self, grant: Grant, token: &str) -> Result<(), Error> {
+    /// It refuses what [`Grants::add`] would, so that the owner sees the cause and not the device.
+    pub(super) fn invite(&mut self, invitation: Invitation) -> Result<(), Error> {
+        self.clone().add(invitation.grant.clone(), "")?;
+        self.invitations.retain(|it| it.grant.name != invitation.grant.name);
+        if self.invitations.len() == MAX_TOKENS {
+            self.invitations.remove(0);
+        }
+        self.invitations.push(invitation);
+        Ok(())
+    }
+
+    pub(super) fn invited(&self, code: &str, now: Now) -> Option<Grant> {
+        self.invitations.iter().find(|it| it.answers_to(code, now)).map(|it| it.grant.clone())
+    }
+
+    pub(super) fn add(&mut self, grant: Grant, token: &str) -> Result<(), Error> {
         let (Grant { name, scope, bounds }, bad) =
             (&grant, |why: &str| Err(Error::BadRequest(why.into())));
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
@@ -131,6 +162,7 @@ impl Grants {
             };
             return Err(Error::WrongState(why));
         }
+        self.invitations.retain(|it| it.grant.name != *name);
         self.holders.push(Holder { grant, hash: hash(token), turn: Mutex::default() }.into());
         Ok(())
     }
@@ -156,8 +188,7 @@ async fn issue_token(
     State(tokens): State<Arc<Tokens>>,
     Body(grant): Body<Grant>,
 ) -> Reply<IssuedToken> {
-    let secret = crate::platform::random::<32>().expect("the system gives random bytes");
-    let token = format!("{}-{}", grant.scope, hex::encode(secret));
+    let token = grant.new_token();
     let issued = token.clone();
     tokens.change_grants(move |grants| grants.add(grant, &issued)).await?;
     Ok(Json(IssuedToken { token }))
@@ -169,7 +200,7 @@ struct Revocation {
     name: String,
 }
 
-/// Ends a scoped token and its event streams. The orders that it has placed stay.
+/// Ends a scoped token and its event streams, or an unused pairing link. The orders that it has placed stay.
 #[utoipa::path(post, path = "/v1/tokens/revoke", tag = "node", request_body = Revocation, security(("token" = [])),
     responses((status = OK, body = ScopedTokens), Refusal))]
 async fn revoke_token(
@@ -177,10 +208,9 @@ async fn revoke_token(
     Body(Revocation { name }): Body<Revocation>,
 ) -> Reply<ScopedTokens> {
     let revoke = move |grants: &mut Grants| {
-        let place = grants.holders.iter().position(|holder| holder.grant.name == name);
-        let place = place.ok_or(Error::WrongState("no scoped token has that name".into()))?;
-        grants.holders.remove(place);
-        Ok(())
+        let ended = grants.holders.extract_if(.., |it| it.grant.name == name).count()
+            + grants.invitations.extract_if(.., |it| it.grant.name == name).count();
+        (ended > 0).then_some(()).ok_or(Error::WrongState("no scoped token has that name".into()))
     };
     tokens.clone().change_grants(revoke).await?;
     Ok(Json(tokens.grants().list()))

@@ -3,6 +3,7 @@
 
 mod bounds;
 mod grants;
+mod pairing;
 
 use std::sync::Arc;
 
@@ -20,6 +21,8 @@ use self::bounds::Ask;
 pub use self::bounds::Bounds;
 pub use self::grants::{Grant, IssuedToken, Scope, ScopedTokens};
 pub(super) use self::grants::{Grants, Holder, routes};
+pub use self::pairing::Pairing;
+pub(super) use self::pairing::{REDEMPTION_PATH, invitations, redemption};
 use super::ApiError;
 use crate::limits::API_BODY_BYTES;
 use crate::wallet::{Purse, bad_request, from_json, read_body};

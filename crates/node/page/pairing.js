@@ -1,0 +1,45 @@
+// What a page on the node's TLS address has in place of the owner's token: a scoped one, from a pairing.
+
+/** Loopback has no TLS. */
+export const isRemote = location.protocol === "https:";
+
+/** @typedef {Grant & { token: string }} Paired */
+
+/** The node has refused the token at the last call that it answered. */
+let isRefused = false;
+
+/**
+ * The browser keeps it for this host and port, where a stranger would show another certificate.
+ * @returns {Paired | undefined}
+ */
+export function savedPairing() {
+  try {
+    return JSON.parse(localStorage.getItem("pairing") ?? "");
+  } catch {
+    return undefined;
+  }
+}
+
+/** @param {Paired | undefined} paired */
+export function savePairing(paired) {
+  isRefused = false;
+  if (paired) localStorage.setItem("pairing", JSON.stringify(paired));
+  else localStorage.removeItem("pairing");
+}
+
+/**
+ * @param {string | null} token That of a call to which the node has replied.
+ * @param {number} status
+ */
+export function noteReply(token, status) {
+  if (isRemote && token === savedPairing()?.token) isRefused = status === 401;
+}
+
+export function needsPairing() {
+  return isRemote && (isRefused || !savedPairing());
+}
+
+/** Whether the page's token is one that trades. The node decides; this only keeps vain buttons off the page. */
+export function mayTrade() {
+  return !isRemote || savedPairing()?.scope === "trade";
+}

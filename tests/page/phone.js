@@ -1,0 +1,103 @@
+// A phone on the node's TLS address: paired to read, revoked, and paired again to trade.
+
+import assert from "node:assert/strict";
+import { X509Certificate } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { Tab } from "./browser.js";
+import { kestrel } from "./world.js";
+
+const PHONE = { viewport: { width: 390, height: 844 }, ignoreHTTPSErrors: true };
+
+/** @param {import("./full-node.test.js").Test} test */
+export function phone(test) {
+  test("pairs a phone, which is offered only what its token can do", async (chain, open) => {
+    const [node, maker] = [await chain.trader(), await chain.trader()];
+    await maker.place("/v1/wallet/sell", { tokens: "100", price: "100000" });
+    await chain.mineAll(1);
+    await node.kill();
+    await writeFile(join(node.folder, "kestrel.toml"), 'tls_api = "127.0.0.1:0"\n');
+    await node.start();
+    const run = async (/** @type {string} */ line) =>
+      JSON.parse(await kestrel(...line.split(" "), "--json", "--data-dir", node.folder));
+
+    const owner = await open(node);
+    await owner.visit("Wallet");
+    await owner.fill({ "Name for the phone": "pocket" });
+    await owner.press("Show a pairing code");
+    await owner.page.getByRole("img", { name: "QR code that pairs a phone" }).waitFor();
+    const certificate = new X509Certificate(await readFile(join(node.folder, "self-signed.crt")));
+    await owner.sees(certificate.fingerprint256.replaceAll(":", " "));
+    const link = await owner
+      .region("Phones")
+      .getByText(/^https:/)
+      .innerText();
+    await owner.review("pairing");
+
+    const browser = owner.page.context().browser();
+    assert.ok(browser);
+    const tab = await Tab.open(browser, new URL(link).origin, PHONE);
+    const { page } = tab;
+    /** @type {string[]} */
+    const forbidden = [];
+    page.on("response", (reply) => reply.status() === 403 && forbidden.push(reply.url()));
+    const fits = async (/** @type {string} */ name) => {
+      await tab.screenshot(`phone-${name}`);
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390, name);
+    };
+    await tab.sees("Pair this device");
+    await fits("unpaired");
+
+    await page.goto(link);
+    await tab.sees(/^1.000 KST$/, tab.region("Balance"));
+    assert.doesNotMatch(page.url(), /pair/);
+    await tab.sees("1 offer", tab.region("Order book"));
+    assert.equal(await tab.region("Order").or(tab.button(/^Buy/)).count(), 0);
+    await fits("reading");
+    await tab.press("Dismiss", tab.region("While you were away"));
+    await tab.misses("While you were away");
+    assert.notDeepEqual((await node.call("/v1/wallet/news")).notices, []);
+    await page.reload();
+    for (const [view, text] of [
+      ["History", "As of"],
+      ["Network", "Providers"],
+      ["Wallet", "only read"],
+    ]) {
+      await tab.visit(view);
+      await tab.sees(text);
+      await fits(view.toLowerCase());
+    }
+    assert.equal(await page.locator("input").count(), 0);
+
+    await run("access revoke pocket");
+    await tab.sees("The node no longer takes this device’s token.");
+    await page.goto(link);
+    await tab.sees("This code has been used");
+
+    const terms = "--buy-at-most 0.000011 --sell-at-least 0.00002 --daily-fees 0.01";
+    await tab.fill({ Link: (await run(`pair pocket trade ${terms}`)).link });
+    await tab.press("Pair");
+    await tab.press(/^Buy 100.KST for/, tab.region("Order book"));
+    await tab.titled("Buy 100 KST");
+    await fits("preview");
+    await tab.confirm();
+    await chain.mineAll(1);
+    await tab.sees(/^1.100 KST$/, tab.region("Balance"));
+    assert.equal(await tab.button(/^(Send|Receive)$/).count(), 0);
+
+    await tab.order("Sell");
+    await page.getByLabel("How").selectOption("quote");
+    await tab.fill({ Amount: "100", Price: "0.00003" });
+    await tab.preview();
+    await tab.confirm("Quote posted");
+    await maker.seesAsks(1);
+    await fits("trading");
+    assert.deepEqual(forbidden, []);
+
+    await tab.fill({ Amount: "100", Price: "0.00001" });
+    await tab.preview();
+    await tab.press("Confirm and sign");
+    await tab.sees(/The order was not placed. This token can.t sell at under/, tab.dialog);
+    await tab.close();
+  });
+}
