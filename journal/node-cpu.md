@@ -162,3 +162,34 @@ A restore from words derives 52,500 keys. On three busy cores, its call fell fro
 
 A wallet's memory still grows with each swap. For the benchmark's swaps, which have no witnesses, a heap profile gave 2.4 KB each: 790 bytes in the graph's tables, 450 for the transaction, 410 for its item, 390 for its event and 380 for the rest.
 No one part would reach 0.4 KB. That needs final items to leave memory, and the history to be read from the file.
+
+### A table of multiples
+
+Each key adds two multiples of the generator to a point, and the library doubles a point 128 times for each. With a table of 8,160 multiples, each takes 32 additions. In a loop on a busy core, a key took 77 to 91 µs in place of 165 to 190, and the table 70 ms.
+So only a batch of 2,000 keys or more gets one, and its 0.5 MB is freed afterwards. Deposit addresses use it too, which was not timed.
+
+`attempts/restore-timing.py` ran release builds in turn, beside `litecoind`, with 12 restores each. The four cores were shared, at a load of over 100 on 32.
+
+| A restore from words | ea6ccd31 | With the table |
+|---|---|---|
+| The node's CPU | 4.9 to 5.7 s | 2.4 to 2.7 s |
+| The call | 3.7 to 4.8 s | 2.4 to 2.9 s |
+
+**The aim of 1 s is not shown.** It was not timed on idle cores. Each of the five chains makes its own table on one thread, which is about a seventh of the CPU that is left (calculated).
+Adding points in batches, with one inversion for many, might halve the rest, but it needs field arithmetic of our own.
+
+### What a real swap holds
+
+`heaptrack` listed what a maker's wallet kept after 400 and after 2,000 final fills, signed by two wallets in the tests' world. These are bytes for each further fill, with the room that vectors keep in reserve.
+
+| | Before | After |
+|---|---|---|
+| The tables of transactions and of spenders | 1,085 | 1,085 |
+| The transaction, with its witnesses and spent outputs | 855 | 855 |
+| Events | 922 | 338 |
+| The item | 370 | 271 |
+| The rest | 248 | 248 |
+| All | 3,480 | 2,797 |
+
+Each kept event had room for the summary that only replies carry, and each item for four transactions. Events stop growing at 10,000, where their ring now takes 0.9 MB in place of 3.9 (calculated).
+**The target of 400 bytes is missed sevenfold.** Dropping a final swap's witnesses would save some, but a deep fork would then leave it unsigned.

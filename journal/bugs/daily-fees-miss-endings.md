@@ -10,4 +10,4 @@ The thief opens short offers until their openings have cost the cap. Each then e
 
 **Fix.** It also counts each open offer's reserve, and what is left of each open quote's budget. A sale or a withdrawal gives that back. New quotes take turns with the token's other orders, so several can't pass one check.
 
-The last order can still pass the cap, and a swap's cancellation pays a little more than the swap would have.
+The last order can still pass the cap, and a cancellation is never refused, though it may pay more than the reserve or the swap's own fee.
