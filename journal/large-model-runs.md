@@ -161,3 +161,26 @@ Every promise held over 2,201,661 replies. The reorganisation took 1.47 s at the
 
 Two blocks each waited 64 s behind the new dissenter. The busiest provider's line was offered up to 283 Mbit/s during the first, when nearly all calls were probes and dials of unheard providers.
 The last three modelled seconds, which hold the reorganisation, were two fifths of the events. A short profile there had the download scheduler on top.
+
+## The wake and the liars at 200,000
+
+These are single runs of `ea6ccd31` with seed 1. **Every promise held in each.** At idle priority on the shared machine, `all-wake` got 0.6 cores and was a quarter through its warm-up after 15 minutes, so we gave that up.
+The first four ran on one borrowed machine of 32 cores and 63 GB, for 31,000 core-seconds in all. That did not stretch to the full fleet for the other three.
+
+| Scenario | Nodes, size | Median | p99 | Target | Longest | Cost |
+|---|---|---|---|---|---|---|
+| `all-wake` | **200,000**, small | 0.93 | **5.6** | 5 | 16.9 | 10 min, 3.2 core-hours, over 50 GB |
+| A block during it | | 0.85 | 1.18 | 3 | 2.5 | |
+| `liars` | **200,000**, small | 1.66 | **2.10** | 2 | 2.5 | 3 min, 1 core-hour, over 25 GB |
+| `storm-wake` | 40,000, full | 2.1, 4.2, 11.5 | **3.2, 5.5, 12.1** | 2.8, 4.6, 11 | 12.6 | 2.5 min, 0.5 core-hours |
+| `storm-release` | 5,000, small | 9.2, 12.7, 30.6 | **43, 74, 41** | 12, 15, 30 | 173 | 2.5 min, 0.3 core-hours |
+
+Three figures are for cable, DSL and mobile lines. The small size has a ledger of 50,000 or 200,000 entries. Its `all-wake` sleeps through ten blocks in 70 s, and its `liars` has a block every 5 s.
+
+- **`all-wake`'s tail is there at every size:** the p99 was 3.5 s with 2,000 nodes, 4.3 with 8,000 and 5.6 with 200,000. [The slowest wait for blocks](where-the-time-goes.md#200000-modelled-nodes). A provider sent up to 464 copies of one block, against the usual 20.
+  A provider's line was offered up to 168 Mbit/s during the wake, and dropped 6% over all.
+- **Its worst load came outside the wake,** at 283 Mbit/s, as in `storm-reorg`. The calls then were probes and dials of unheard providers.
+- **`liars` slows with the fleet,** from 0.91 s with 3,000 nodes on an earlier build. Even its median is 1.66 s, of which 1.5 pass between the header and the last of the data. One honest provider feeds everybody there, with 16.6 copies.
+- **`storm-wake` no longer queues at 110 wakes a second,** where its p99 was once 17, 27 and 59 s. But these arrivals lasted 36 s, and the old queue took minutes to grow.
+- **`storm-release` got worse with its length.** With 1,000 nodes the p99 was 22, 23 and 38 s. Here arrivals last 89 s, and the busiest provider's uplink was full. The slowest hundredth spent 79 s between its first and last data, and nodes without UDP had a p99 of 129 s.
+  There were 59 rollbacks with no reorganisation. We traced neither.

@@ -449,5 +449,29 @@ Merging the full fleet's 150 MB of records took 100 s.
 About 23 core-hours were left, which is a thirty-seventh of what the last full fleet cost. One machine could not answer these, since its processes share one loopback and it was saturated by other work:
 
 1. Does the jam appear in a scaled fleet when the providers' links, too, are capped and lossy at a full block? Do the cures end it, and keep every promise?
-2. [Where does the main job's time go](where-the-time-goes.md) among more than a thousand real nodes with cores to spare?
-3. Does the model's `all-wake` hold at 200,000? On the shared machine it got under one core, and it needs about four core-hours and 60 GB.
+2. [Where does the main job's time go](where-the-time-goes.md) among a thousand real nodes with cores to spare?
+3. [Does the model's `all-wake` hold at 200,000?](large-model-runs.md#the-wake-and-the-liars-at-200000) On the shared machine it got under one core, and it needs about four core-hours and 60 GB.
+
+### The jam on nine machines
+
+1,728 nodes each stood for 116, on eight machines of two cores, which is the large run's 108 to a core. One machine of six cores had all the servers. Packets had up to 1,500 bytes.
+From second 43 the fleet's machines were capped at 35 Mbit/s, which is the large run's share for each node, and the servers' at 140. Until second 228, **every machine also lost 20% of what it sent.** The caps stayed.
+
+```toml
+run = { scale = 116, linger_s = 10, give_up_s = 120 }
+homes = {}
+world = { live_outputs = 50_000, snapshot_age_blocks = 12, offers = 3_000, full_nodes = "own" }
+step = [
+  { at_s = 0, do = "kill", providers = [1] },
+  { at_s = 0, do = "pause", providers = [2] },
+  { at_s = 0, do = "lie", providers = [3], lies = ["omit", "wrong-ledger-hash"] },
+  { at_s = 0, do = "lie", providers = [4], lies = ["frozen"] },
+  { at_s = 5, do = "mine", event = "block" },
+  { at_s = 50, do = "mine", size = "full", event = "full-block" },
+  { at_s = 113, do = "reorg", depth = 6, blocks = 7, event = "main" },
+  { at_s = 141, do = "purchase", nodes = "all", count = 40, over_s = 60, event = "buy" },
+  { at_s = 176, do = "mine", event = "late-block" },
+  { at_s = 239, do = "mine", repeat = 2, every_s = 63, event = "quiet" },
+]
+```
+

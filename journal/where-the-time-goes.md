@@ -52,3 +52,16 @@ The other was on DSL, and sat idle for 1.9 s while it lacked a block. Nine of th
 | A new process, which also lacks the lab's funding blocks | 2.13 | 3.76 | 5.41 | 7.80 | 12% | 14% | 3% | 41% | 30% |
 
 On the bad day, all of the six slowest lost their time on the blocks too. The last had no UDP, and sat idle for 4.7 s. We did not trace which relay it waited for.
+
+## 200,000 modelled nodes
+
+The model's `all-wake` is the main job at full size, without the purchase: [the whole fleet wakes within a minute](large-model-runs.md#the-wake-and-the-liars-at-200000), with four providers bad. This is `ea6ccd31`.
+It keeps fewer figures than a real run. It has no 90% and no measured shares, and its costs of computing are assumed.
+
+| Mean seconds | A header | First data | All data | Statements | In all | Limit |
+|---|---|---|---|---|---|---|
+| The median hundredth | 0.21 | +0.19 | +0.52 | +0.00 | 0.93 | 0.24 on cable, 1.1 on a mobile line |
+| The slowest hundredth | 0.48 | +2.69 | +3.57 | +0.00 | 6.7 | |
+
+The p99 was 5.6 s and the last took 16.9. The median is the real run's, phase for phase, within 0.06 s. **The tail is not a slower machine here:** fibre's p99 was 5.1 s. The last ones waited for others to have the blocks.
+The one that the model names woke in the first second, when every relay was as far behind as it was. Then only providers have the blocks, and 3,300 nodes wake in each second.
