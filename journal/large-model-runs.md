@@ -178,9 +178,9 @@ The first four ran on one borrowed machine of 32 cores and 63 GB, for 31,000 cor
 Three figures are for cable, DSL and mobile lines. The small size has a ledger of 50,000 or 200,000 entries. Its `all-wake` sleeps through ten blocks in 70 s, and its `liars` has a block every 5 s.
 
 - **`all-wake`'s tail is there at every size:** the p99 was 3.5 s with 2,000 nodes, 4.3 with 8,000 and 5.6 with 200,000. [The slowest wait for blocks](where-the-time-goes.md#200000-modelled-nodes). A provider sent up to 464 copies of one block, against the usual 20.
-  A provider's line was offered up to 168 Mbit/s during the wake, and dropped 6% over all.
-- **Its worst load came outside the wake,** at 283 Mbit/s, as in `storm-reorg`. The calls then were probes and dials of unheard providers.
+  In its first ten seconds each honest provider sent 65 to 71 Mbit/s, and none received over 16.
+- **Only the stopped and the hung provider were swamped.** They were offered up to 199 and 283 Mbit/s, when the fleet first missed them. The report's busiest line is theirs, and probably was in `storm-reorg` too.
 - **`liars` slows with the fleet,** from 0.91 s with 3,000 nodes on an earlier build. Even its median is 1.66 s, of which 1.5 pass between the header and the last of the data. One honest provider feeds everybody there, with 16.6 copies.
 - **`storm-wake` no longer queues at 110 wakes a second,** where its p99 was once 17, 27 and 59 s. But these arrivals lasted 36 s, and the old queue took minutes to grow.
-- **`storm-release` got worse with its length.** With 1,000 nodes the p99 was 22, 23 and 38 s. Here arrivals last 89 s, and the busiest provider's uplink was full. The slowest hundredth spent 79 s between its first and last data, and nodes without UDP had a p99 of 129 s.
+- **`storm-release` got worse with its length.** With 1,000 nodes the p99 was 22, 23 and 38 s. Here arrivals last 89 s, and every honest provider's uplink was still full 40 s after the last. The slowest hundredth spent 79 s between its first and last data, and nodes without UDP had a p99 of 129 s.
   There were 59 rollbacks with no reorganisation. We traced neither.
