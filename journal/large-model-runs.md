@@ -165,7 +165,7 @@ The last three modelled seconds, which hold the reorganisation, were two fifths 
 ## The wake and the liars at 200,000
 
 These are single runs of `ea6ccd31` with seed 1. **Every promise held in each.** At idle priority on the shared machine, `all-wake` got 0.6 cores and was a quarter through its warm-up after 15 minutes, so we gave that up.
-The first four ran on one borrowed machine of 32 cores and 63 GB, for 31,000 core-seconds in all. That did not stretch to the full fleet for the other three.
+All but `home-burst` ran on one borrowed machine of 32 cores and 63 GB, for 31,000 core-seconds in all. That did not stretch to the full fleet for the other three.
 
 | Scenario | Nodes, size | Median | p99 | Target | Longest | Cost |
 |---|---|---|---|---|---|---|
@@ -173,6 +173,8 @@ The first four ran on one borrowed machine of 32 cores and 63 GB, for 31,000 cor
 | A block during it | | 0.85 | 1.18 | 3 | 2.5 | |
 | `liars` | **200,000**, small | 1.66 | **2.10** | 2 | 2.5 | 3 min, 1 core-hour, over 25 GB |
 | `storm-wake` | 40,000, full | 2.1, 4.2, 11.5 | **3.2, 5.5, 12.1** | 2.8, 4.6, 11 | 12.6 | 2.5 min, 0.5 core-hours |
+| `home-burst`, a nap | 25,000, full | 1.34 | 3.1 | 4 | 4.7 | 18 min on the shared machine, 0.4 core-hours, 10 GB |
+| A block during it | | 0.59 | 1.52 | 2.2 | 12.0 | |
 | `storm-release` | 5,000, small | 9.2, 12.7, 30.6 | **43, 74, 41** | 12, 15, 30 | 173 | 2.5 min, 0.3 core-hours |
 
 Three figures are for cable, DSL and mobile lines. The small size has a ledger of 50,000 or 200,000 entries. Its `all-wake` sleeps through ten blocks in 70 s, and its `liars` has a block every 5 s.
@@ -182,5 +184,6 @@ Three figures are for cable, DSL and mobile lines. The small size has a ledger o
 - **Only the stopped and the hung provider were swamped.** They were offered up to 199 and 283 Mbit/s, when the fleet first missed them. The report's busiest line is theirs, and probably was in `storm-reorg` too.
 - **`liars` slows with the fleet,** from 0.91 s with 3,000 nodes on an earlier build. Even its median is 1.66 s, of which 1.5 pass between the header and the last of the data. One honest provider feeds everybody there, with 16.6 copies.
 - **`storm-wake` no longer queues at 110 wakes a second,** where its p99 was once 17, 27 and 59 s. But these arrivals lasted 36 s, and the old queue took minutes to grow.
+- `home-burst` had its full rate of 1,100 arrivals a second, but for only 13 s, beside 10,800 awake nodes and with shared stores. Its nights took 4.8, 5.6 and 12.0 s.
 - **`storm-release` got worse with its length.** With 1,000 nodes the p99 was 22, 23 and 38 s. Here arrivals last 89 s, and every honest provider's uplink was still full 40 s after the last. The slowest hundredth spent 79 s between its first and last data, and nodes without UDP had a p99 of 129 s.
   There were 59 rollbacks with no reorganisation. We traced neither.
