@@ -29,10 +29,11 @@ Liars that trail on purpose give the node the same bytes. A decay would let a ly
 
 ## Second reading
 
-A model that wrote none of this read the change and its tests. It found no new way to an invalid block, and two things that the promises had left out. `bursts.rs` has a test of each.
+A model that wrote none of this read the change and its tests. It found no new way to an invalid block, and two other faults. `bursts.rs` has a test of each.
 
 - **Only the first 50 blocks need the node's wait.** After those, an expired no counts too. So five minutes unsynced, and any later lag of five minutes behind a burst, make a bar.
-- **A lying majority can now hold a node for just under 6 s at every block, for good.** That is a tenth of the time, where 0.6.0 barred it after 100 blocks. Adding such waits up would end that, and would bring honest providers nearer to a bar.
+- **A lying majority could hold a node for just under 6 s at every block, for good.** That is a tenth of the time, where 0.6.0 barred it after 100 blocks. The reader took this for a limit, and the author refuted that: such liars have lacked a block for minutes, and a burst's honest laggard for seconds.
+  So short waits now add up once a provider has lacked a block for 15 s. Liars keep 6 s behind three blocks that come within 15 s, which is about one block in 40 at intervals of 63 s.
 
 The argument against a decay is too strong: one that forgives ever more slowly would keep the liars' share shrinking. But any such rule still bars, in the end, an honest provider that trails at a steady rate, so the limit stands.
 

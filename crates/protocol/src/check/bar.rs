@@ -70,7 +70,8 @@ impl ConflictRecord {
 #[derive(Default)]
 struct Wait {
     /// The heaviest header when the wait last ran. Waits under one header add up, or a liar could give in for an
-    /// instant to end each. Those under different ones don't, or an honest provider's short lags would.
+    /// instant to end each. Those under different ones add up only for a provider that is slow, or an honest one's
+    /// short lags behind bursts would.
     under: Option<BlockId>,
     spent: Duration,
     running_since: Option<Duration>,
@@ -85,9 +86,9 @@ impl Wait {
     }
 
     /// Returns whether the wait is long enough for a block. No time is carried over to the next one.
-    fn run(&mut self, now: Duration, heaviest: BlockId, alarm: &mut Alarm) -> bool {
+    fn run(&mut self, now: Duration, heaviest: BlockId, is_slow: bool, alarm: &mut Alarm) -> bool {
         let has_new_header = self.under.replace(heaviest) != Some(heaviest);
-        if !self.pause(now) && has_new_header {
+        if !self.pause(now) && has_new_header && !is_slow {
             self.spent = Duration::ZERO;
         }
         let is_due = self.spent >= BLOCK_COUNTS_AFTER;
@@ -122,11 +123,13 @@ impl Bar {
         self.record.as_ref().map(|record| record.waited).unwrap_or_default()
     }
 
-    /// Takes in whether the provider holds the node up from now on. Returns whether a block has been counted.
+    /// Takes in whether the provider holds the node up from now on. It is slow if it has lacked a block for longer than
+    /// a burst explains. Returns whether a block has been counted.
     pub fn observe(
         &mut self,
         now: Duration,
         obstruction: Option<&Obstruction>,
+        is_slow: bool,
         heaviest: &Chain,
         alarm: &mut Alarm,
     ) -> bool {
@@ -136,7 +139,7 @@ impl Bar {
             self.wait.pause(now);
             return false;
         };
-        if !self.wait.run(now, heaviest.id(), alarm) {
+        if !self.wait.run(now, heaviest.id(), is_slow, alarm) {
             return false;
         }
         waited.add(block, heaviest);

@@ -9,7 +9,7 @@ use super::objections::Presumption;
 use super::roster::Roster;
 use super::verdict::{Ballots, Expiry, Facts, Row, Verdict};
 use super::watch::Watch;
-use crate::limits::{MAX_LAG, MINER_CLOCK_SLACK};
+use crate::limits::{FAR_GRACE, MAX_LAG, MINER_CLOCK_SLACK};
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
 use crate::{Ground, Now, ProviderId};
@@ -148,8 +148,9 @@ impl Dossier<'_> {
         let is_held = chosen.is_none_or(|it| it.height() + MAX_LAG < heaviest.height());
         let online_unix = self.now.unix.saturating_sub(self.now.elapsed - self.online_since);
         let mut has_barred = false;
+        roster.headers.follow(self.now.elapsed, heaviest);
         for provider in roster.ids() {
-            let watch = &mut roster[provider];
+            let watch = &roster[provider];
             // A provider answers for a no that it has said since the node came online. A new block dates a no as a
             // nonce does. Any other may have been withdrawn long ago.
             let obstruction = obstructions.iter().find(|it| it.provider == provider).filter(|it| {
@@ -161,7 +162,10 @@ impl Dossier<'_> {
             });
             // A no that has expired costs no wait. It still completes a count, or a hold until then would bar nobody.
             let obstruction = obstruction.filter(|_| is_held || watch.bar.is_half_earned());
-            if watch.bar.observe(self.now.elapsed, obstruction, heaviest, alarm) {
+            let lacks_since = obstruction.and_then(|it| roster.headers.outweighed(it.side.work));
+            let is_slow = lacks_since.is_some_and(|since| self.now.elapsed >= since + FAR_GRACE);
+            let watch = &mut roster[provider];
+            if watch.bar.observe(self.now.elapsed, obstruction, is_slow, heaviest, alarm) {
                 has_barred |= watch.bar.is_in_force();
                 // It gets another call for its headers before the next block counts.
                 watch.failed_to_prove &= watch.bar.is_in_force();

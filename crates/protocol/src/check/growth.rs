@@ -1,10 +1,11 @@
-//! Since when each part of the target has been known. Nobody can dissent from a block before then.
+//! Since when each part of a growing chain has been known. Nobody can dissent from a block before then.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_chain::{Chain, Work};
 
+use super::side::narrow;
 use crate::limits::SILENCE;
 
 pub(super) struct Growth {
@@ -46,8 +47,8 @@ impl Growth {
         }
     }
 
-    /// Since when the target's present branch has had more work than `tip`.
-    pub fn outweighed(&self, tip: &Chain) -> Option<Duration> {
-        self.steps.iter().find(|&&(work, _)| work > tip.work()).map(|&(_, at)| at)
+    /// Since when the target's present branch has had more than this work.
+    pub fn outweighed(&self, other: u128) -> Option<Duration> {
+        self.steps.iter().find(|&&(work, _)| narrow(work) > other).map(|&(_, at)| at)
     }
 }

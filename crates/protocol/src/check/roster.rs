@@ -21,6 +21,8 @@ use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing}
 pub(crate) struct Roster {
     watches: Vec<Watch>,
     pub(super) growth: Growth,
+    /// The same for the heaviest header, which no dissent cuts.
+    pub(super) headers: Growth,
     /// The work that most of the roster were last known to have reached. Only most of them can lower it.
     pub(super) majority_work: u128,
     /// A block's poll awaits their headers. Each may be a no, which a split would lose if the node waited for relays.
@@ -71,7 +73,8 @@ impl Roster {
         }
         Self {
             watches,
-            growth: Growth::new(now.elapsed, tip),
+            growth: Growth::new(now.elapsed, tip.clone()),
+            headers: Growth::new(now.elapsed, tip),
             majority_work: kept.votes.majority_work,
             owe_poll: ProviderSet::default(),
             owe_tip_round: ProviderSet::default(),

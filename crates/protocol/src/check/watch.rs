@@ -629,7 +629,7 @@ impl Watch {
             // Only its own later word shows that it had no dissent to make. Without any, it falls silent.
             let since = *self.far_since.get_or_insert(now);
             // It may have been far for another reason, and only now have something to dissent from.
-            let since = since.max(growth.outweighed(tip).unwrap_or_default());
+            let since = since.max(growth.outweighed(narrow(tip.work())).unwrap_or_default());
             // Its latest word may be of a block whose header is still on its way.
             let is_understood = self.unresolved_since.is_none()
                 || self.pace == Standing::Behind

@@ -100,21 +100,28 @@ fn a_count_that_is_half_earned_is_completed_with_no_wait() {
     assert!(bench.machine.providers()[1].overruled);
 }
 
-/// A limit of promise 2.
+/// They give in by one block or by all three, and may dissent meanwhile.
 #[test]
-fn a_majority_that_trails_by_three_for_under_6_s_at_each_block_is_never_barred() {
-    let mut bench = Bench::synced(3);
-    bench.fork("b", "a1", 2);
-    bench.reach(0..1, "b3");
-    for height in 4..150 {
-        bench.mine("b", &format!("b{}", height - 1));
-        bench.reach(0..1, &format!("b{height}"));
-        bench.change(1..3, |_| {});
-        bench.wait_tenths(59);
-        assert!(bench.shows().is_err(), "at {height}");
-        bench.reach(1..3, &format!("b{}", height - 2));
-        bench.wait(5);
-        assert!(bench.shows().is_ok(), "at {height}");
+fn a_majority_that_trails_by_three_for_under_6_s_at_a_time_is_barred() {
+    for (step, dissents) in [(1, false), (1, true), (3, false)] {
+        let mut bench = Bench::synced(3);
+        let (mut own, mut holds) = (1, 0);
+        bench.fork("b", "a1", 1);
+        for height in 3..700 {
+            bench.mine("b", &format!("b{}", height - 1));
+            bench.reach(0..1, &format!("b{height}"));
+            bench.change(1..3, |it| it.dissent = dissents.then(|| format!("b{}", own + 1)));
+            bench.wait_tenths(59);
+            if bench.machine.providers()[1].overruled {
+                break;
+            }
+            if height == own + 3 {
+                assert!(bench.shows().is_err(), "at {height}");
+                (own, holds) = (own + step, holds + 1);
+                bench.change(1..3, |it| (it.tip, it.dissent) = (format!("b{own}"), None));
+            }
+            bench.wait(3);
+        }
+        assert!((100..=200).contains(&holds), "{holds} holds, by {step}, {dissents}");
     }
-    assert_eq!(bench.machine.providers()[1].conflicts, None);
 }
