@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 10 open, 29 no fix possible, 17 not a bug, 1,086 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,10 +9,8 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| buffered-echoes-count-together | open | [buffered-echoes-count-together.md](bugs/buffered-echoes-count-together.md) | `crates/protocol/tests/rules/splits.rs::backers_that_take_turns_are_never_believed_behind_a_proxy_that_paces_their_bytes` |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
-| jammed-node-stays-synced-too-long | open | [jammed-node-stays-synced-too-long.md](bugs/jammed-node-stays-synced-too-long.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines |
-| late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | none shows it yet: it took `scenarios/home-fleet.toml` on 256 crowded machines. With 5,400 nodes, `scale = 37` and six machines' links capped at 140 Mbit/s, a full block sets off the probes but not the jam |
+| late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | none shows what may remain, which takes crowded machines. `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` bound the calls |
 | newcomer-has-the-chain-read-whole | open | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_joins_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
 | older-blocks-wait-for-monitors | open | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::without_monitors_a_provider_that_never_indexes_the_older_blocks_holds_no_total_for_ever` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
@@ -30,6 +28,7 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it`, `crates/protocol/tests/rules/age.rs::a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_with_it` |
 | absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
 | batched-deposit-cannot-place-limit-order | no fix possible | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_one_previewed_fee_if_its_coin_came_in_a_large_batch_and_the_next_is_free` |
+| buffered-echoes-count-together | no fix possible | [buffered-echoes-count-together.md](bugs/buffered-echoes-count-together.md) | `crates/protocol/tests/rules/splits.rs::backers_that_take_turns_are_never_believed_behind_a_proxy_that_paces_their_bytes`, `crates/protocol/tests/rules/splits.rs::no_pacing_hides_a_turn_that_outlasts_the_lines_delay_by_200_ms` |
 | cheap-offer-is-cancelled-anew-below-usual-rate | no fix possible | [cheap-offer-is-cancelled-anew-below-usual-rate.md](bugs/cheap-offer-is-cancelled-anew-below-usual-rate.md) | `crates/wallet/tests/trading/reserves.rs::the_lost_cancellation_of_a_cheap_offer_pays_its_bound_although_the_usual_rate_is_more` |
 | dead-providers-no-holds-node | no fix possible | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102` |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
@@ -286,11 +285,13 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | crashed-makers-quotes-stay-listed | fixed | [crashed-makers-quotes-stay-listed.md](bugs/crashed-makers-quotes-stay-listed.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_maker_takes_its_quotes_off_the_book_after_a_crash` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
+| credits-lack-deposits | fixed | [credits-lack-deposits.md](bugs/credits-lack-deposits.md) | `crates/wallet/tests/trading/desk.rs::a_restored_wallet_vouches_for_no_sum_until_it_has_its_addresses_and_has_searched_for_them`, `tests/market/python.rs::the_crediting_program_gives_no_totals_from_a_restored_wallet_that_lacks_its_addresses` |
 | crossed-offer-has-no-warning | fixed | [crossed-offer-has-no-warning.md](bugs/crossed-offer-has-no-warning.md) | `tests/market/crossing.rs::a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that` |
 | csv-loses-payees-of-a-list | fixed | [csv-loses-payees-of-a-list.md](bugs/csv-loses-payees-of-a-list.md) | `crates/wallet/tests/trading/exporting.rs::each_payee_of_a_list_has_a_row_that_changes_no_sum`, `crates/wallet/tests/trading/exporting.rs::every_item_has_a_row_in_the_order_of_time_and_a_limit_orders_parts_name_it` |
 | csv-sums-uncounted-funds | fixed | [csv-sums-uncounted-funds.md](bugs/csv-sums-uncounted-funds.md) | `crates/wallet/tests/trading/reach.rs::the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds` |
 | cut-off-node-signs-limit-sale | fixed | [cut-off-node-signs-limit-sale.md](bugs/cut-off-node-signs-limit-sale.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_while_no_provider_answers` |
 | cut-preview-key-pays-twice | fixed | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it` |
+| daily-fees-miss-endings | fixed | [daily-fees-miss-endings.md](bugs/daily-fees-miss-endings.md) | `crates/wallet/tests/trading/endings.rs::the_fees_of_a_days_trades_cover_what_their_offers_go_on_to_pay`, `crates/wallet/tests/trading/ladders.rs::the_fees_of_a_days_trades_count_a_ladders_budget_once_and_while_it_is_open` |
 | damaged-spare-release-stalls-vote | fixed | [damaged-spare-release-stalls-vote.md](bugs/damaged-spare-release-stalls-vote.md) | `crates/provider/tests/together/release/undoing.rs::a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback` |
 | damaged-spend-row-is-replayed | fixed | [damaged-spend-row-is-replayed.md](bugs/damaged-spend-row-is-replayed.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
 | dangling-settings-drop-the-proxy | fixed | [dangling-settings-drop-the-proxy.md](bugs/dangling-settings-drop-the-proxy.md) | `tests/operator/installed.rs::a_settings_file_that_is_a_dangling_link_stops_the_start` |
@@ -478,6 +479,7 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | ipv4-taker-cannot-reach-maker | fixed | [ipv4-taker-cannot-reach-maker.md](bugs/ipv4-taker-cannot-reach-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_either_ip_version_reaches_a_maker_whose_hosts_have_both`, `crates/node/src/net/dial/mod.rs::the_ip_versions_take_turns` |
 | issuers-first-fill-has-no-tag | fixed | [issuers-first-fill-has-no-tag.md](bugs/issuers-first-fill-has-no-tag.md) | `crates/wallet/tests/trading/claims.rs::the_words_refuse_the_key_of_a_quote_that_sold_from_the_genesis_transaction`, `crates/wallet/tests/trading/preview_keys.rs::a_key_that_names_no_coin_is_carried_out_only_by_its_run` |
 | issuers-first-key-pays-twice | fixed | [issuers-first-key-pays-twice.md](bugs/issuers-first-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_only_outputs_of_the_genesis_transaction` |
+| jammed-node-stays-synced-too-long | fixed | [jammed-node-stays-synced-too-long.md](bugs/jammed-node-stays-synced-too-long.md) | `crates/protocol/tests/rules/late_words.rs::a_frozen_providers_word_keeps_no_node_synced_after_the_others_fall_silent`, `crates/protocol/tests/rules/late_words.rs::no_delays_or_stalls_keep_a_node_synced_for_19_s_after_the_news`, `crates/protocol/tests/rules/questions.rs::an_answer_from_an_old_briefing_vouches_only_for_that_briefings_time` |
 | joint-restart-empties-book | fixed | [joint-restart-empties-book.md](bugs/joint-restart-empties-book.md) | `tests/market/absence.rs::offers_are_still_listed_after_all_who_carry_the_book_have_restarted` |
 | journal-copies-are-not-compared | fixed | [journal-copies-are-not-compared.md](bugs/journal-copies-are-not-compared.md) | `crates/store/tests/journal_copies.rs::twins_from_different_copies_are_refused_until_one_is_moved_away` |
 | kept-cancellation-is-announced-as-undone | fixed | [kept-cancellation-is-announced-as-undone.md](bugs/kept-cancellation-is-announced-as-undone.md) | `crates/wallet/tests/trading/figures/forks.rs::a_cancellation_that_an_unread_fork_has_kept_has_no_event`, `crates/wallet/tests/trading/figures/forks.rs::a_rival_that_an_unread_fork_has_kept_causes_no_event` |
@@ -641,6 +643,7 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | older-payment-credited-to-new-payer | fixed | [older-payment-credited-to-new-payer.md](bugs/older-payment-credited-to-new-payer.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since` |
 | older-payment-frees-unpaid-invoice | fixed | [older-payment-frees-unpaid-invoice.md](bugs/older-payment-frees-unpaid-invoice.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_frees_no_address_that_awaits_its_payer` |
 | older-transfers-read-as-kst | fixed | [older-transfers-read-as-kst.md](bugs/older-transfers-read-as-kst.md) | `crates/wallet/tests/trading/figures/older.rs::an_earlier_tokens_transfers_move_no_tokens_and_open_no_offer` |
+| on-event-names-no-program | fixed | [on-event-names-no-program.md](bugs/on-event-names-no-program.md) | `crates/os/src/file.rs::a_program_is_found_by_its_name_or_path_and_nothing_else_is`, `tests/operator/main.rs::a_flag_beats_the_environment_which_beats_the_file` |
 | once-late-provider-holds-no-block | fixed | [once-late-provider-holds-no-block.md](bugs/once-late-provider-holds-no-block.md) | `crates/protocol/tests/rules/rivals.rs::a_provider_that_was_overruled_still_holds_a_minoritys_block` |
 | one-block-frees-lists-payees | fixed | [one-block-frees-lists-payees.md](bugs/one-block-frees-lists-payees.md) | `crates/wallet/tests/trading/batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` |
 | one-dissent-stops-bare-keys | fixed | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -686,11 +689,13 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_tables_takes_a_bounded_share_of_the_line` |
 | page-cannot-cancel-locked-order | fixed | [page-cannot-cancel-locked-order.md](bugs/page-cannot-cancel-locked-order.md) | `tests/page/limit-orders.js`, "asks for the passphrase if a free cancellation needs it, and unlocks for that alone" |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
+| page-drops-typed-text | fixed | [page-drops-typed-text.md](bugs/page-drops-typed-text.md) | `tests/page/odd-replies.js`, "keeps what is typed in the Wallet view while the node is unsynced or silent" |
 | page-link-outlives-restart | fixed | [page-link-outlives-restart.md](bugs/page-link-outlives-restart.md) | `crates/node/src/api/tokens.rs::a_code_works_once_and_only_for_its_own_run_and_token`, `tests/operator/installed.rs::two_clicks_start_one_node_and_open_its_page_through_a_private_file` |
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
 | page-says-paid-order-is-not-placed | fixed | [page-says-paid-order-is-not-placed.md](bugs/page-says-paid-order-is-not-placed.md) | `tests/page/placed-elsewhere.js`, and `tests/page/shops.js` for the look-up |
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
+| page-tests-race | fixed | [page-tests-race.md](bugs/page-tests-race.md) | `tests/page/page.test.js` |
 | page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | parents-block-makes-bump-stale | fixed | [parents-block-makes-bump-stale.md](bugs/parents-block-makes-bump-stale.md) | `crates/wallet/tests/trading/watching.rs::a_block_with_only_its_parent_leaves_a_signed_bump_or_cancellation_valid` |
@@ -711,6 +716,7 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | placed-ladder-reads-unplaced | fixed | [placed-ladder-reads-unplaced.md](bugs/placed-ladder-reads-unplaced.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
 | plain-serial-hides-mweb-payment | fixed | [plain-serial-hides-mweb-payment.md](bugs/plain-serial-hides-mweb-payment.md) | `crates/chain/src/block.rs::a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data` |
 | planted-faults-go-stale | fixed | [planted-faults-go-stale.md](bugs/planted-faults-go-stale.md) | None, since the faults were in the checks. Run `scripts/planted-faults.sh` |
+| poll-holds-back-probe | fixed | [poll-holds-back-probe.md](bugs/poll-holds-back-probe.md) | `crates/protocol/tests/rules/questions.rs::a_poll_that_draws_a_cookie_keeps_no_node_on_a_stale_block_for_20_s` |
 | postdated-dissents-are-never-false | fixed | [postdated-dissents-are-never-false.md](bugs/postdated-dissents-are-never-false.md) | `crates/protocol/tests/rules/false_dissents.rs::a_liar_that_postdates_the_evidence_of_its_dissents_is_discounted_all_the_same` |
 | power-cut-drops-saved-offers | fixed | [power-cut-drops-saved-offers.md](bugs/power-cut-drops-saved-offers.md) | `tests/market/absence.rs::offers_are_still_listed_after_the_full_node_has_lost_their_blocks_for_a_time`, `tests/market/absence.rs::a_running_provider_keeps_its_offers_while_its_full_node_regains_many_blocks` |
 | pre-upgrade-copy-pays-twice | fixed | [pre-upgrade-copy-pays-twice.md](bugs/pre-upgrade-copy-pays-twice.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
@@ -988,6 +994,7 @@ The index of every known bug: 12 open, 28 no fix possible, 17 not a bug, 1,078 f
 | starved-fleet-swamps-providers | fixed | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines` |
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
 | stat-error-lets-create-replace-keys | fixed | [stat-error-lets-create-replace-keys.md](bugs/stat-error-lets-create-replace-keys.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |
+| status-forgets-stuck-item | fixed | [status-forgets-stuck-item.md](bugs/status-forgets-stuck-item.md) | `tests/market/news.rs::a_stuck_payment_and_a_stuck_cancellation_are_told_apart_and_with_their_remedy` |
 | stop-acknowledges-unsent-payment | fixed | [stop-acknowledges-unsent-payment.md](bugs/stop-acknowledges-unsent-payment.md) | `crates/market/tests/market/trading/handover.rs::a_stop_names_an_item_that_providers_refuse_and_then_takes_no_order` |
 | stop-after-sell-leaves-offer-unlisted | fixed | [stop-after-sell-leaves-offer-unlisted.md](bugs/stop-after-sell-leaves-offer-unlisted.md) | `crates/market/tests/market/trading/handover.rs::a_stop_waits_until_providers_have_a_new_offer_or_names_its_item` |
 | stop-hangs-beside-waiting-start | fixed | [stop-hangs-beside-waiting-start.md](bugs/stop-hangs-beside-waiting-start.md) | `tests/operator/installed.rs::a_stop_ends_although_a_start_takes_its_nodes_place` |
