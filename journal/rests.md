@@ -50,6 +50,18 @@ The first attempt was synced for 32% of the time with a quarter lost. These step
 
 ## The model
 
+300 nodes stand for the fleet, two providers are dead, and a block comes every minute. Each cell has the range of seeds 1 to 3, before and then with rests. About 3 million of the dials go to the dead providers in any run.
+
+| Every home has | Dials, in millions | The worst 10 s, in thousands a second | The p99 of a block in the jam | And of one just after it |
+|---|---|---|---|---|
+| 5 kbit/s and a fifth lost, for 90 s | 21 and 11 | 414-440 and 202-215 | 125-137 and 112-124 s | 35-47 and 22-34 s |
+| The same for 20 s | 7.5-7.7 and 4.7 | 401-422 and 131-142 | 29-30 and 25-30 s | 9-10 and 5-10 s |
+| 20 kbit/s and 13% lost, for 90 s | 9.7-10 and 6.7-7.0 | 115-125 and 66-85 | 80-97 and 55-95 s | 5-13 and 5-6 s |
+| 160 kbit/s, a fifth lost, round trips of 600 ms and a full block | 7.2-7.5 and 6.4-6.7 | 101-110 and 85-90 | 96-102 and 96-100 s | 11-13 and 9-10 s |
+| A sound line, and relays that are 12 s late for 120 s (600 nodes, one seed, a slightly earlier build) | 12 and 6.0 | 325 and 100 | 40 and 37 s | 11 and 11 s |
+
+No run broke a promise, and the medians differ by 3 s at most, except the last row's 25 and 21 s. Nodes are synced for up to 2 points less of the run. They send about as many questions as before, and in the first row the most that a provider is offered is still 440 Mbit/s.
+
 **We took the model's slow recovery for the jam, and that was wrong.** For 90 s every home had 5 kbit/s, and the old fleet then needed a median of 76 s and up to 160 s. Rests cut that to 26 and 88 s. A trace of the slowest node showed it deaf on a sound line:
 the model kept a queue's end from the old speed. With that mended, the old fleet recovers as soon as its relays do. So the model shows the load of a jam, but no jam that keeps itself going, which needs links or cores that nodes share.
 
@@ -58,6 +70,8 @@ the model kept a queue's end from the old speed. With that mended, the old fleet
 - A node with silent relays on a very lossy line is unsynced for much of the time, though its own dials would have harmed nobody. With a twentieth lost it never is.
 - Thirteen providers can feign a jam for a node whose relays bring nothing. If they also withhold blocks, it was unsynced for under 120 s in each of 56 seeds.
 - A lone provider that returns with its UDP port closed can take 100 s to be dialled.
+- A tip's header may be fetched only at the end of a rest, so a chance split has longer in which to [hide the honest providers' work](bugs/split-hides-agreed-tip.md#what-remains). They stay noes. An attacker who can make that split gains more by making it before the probe.
+- With silent relays, two providers that have just died left a node unsynced for up to 44 s, and for 2 to 7% of five minutes.
 - The first probes leave 2 s sooner, so heartbeats that are 3 to 5 s late everywhere now set them off.
 
 ## What has no ration
