@@ -20,7 +20,7 @@ The machine was busy, which may have widened the providers' lag. The player itse
 
 ## The fix
 
-A bar is for providers that cost the node time, so blocks now count one at a time, each only after the node has been held 6 s for it. A bar takes at least ten minutes of waiting. The counts and bars that 0.6.0 saved record no wait, and are void. By its code, 0.6.0 has this bug too.
+A bar is for providers that cost the node time, so blocks now count one at a time, each only after the node has been held 6 s for it. A bar takes at least five minutes of waiting, and ten of trailing. The counts and bars that 0.6.0 saved record no wait, and are void. By its code, 0.6.0 has this bug too.
 
 Twelve tests had earned a bar by mining 100 blocks in an instant, or had checked that such blocks earn none. They now wait 6 s for each block, and assert what they did before.
 
