@@ -40,6 +40,8 @@ pub(super) struct Round {
     timed_out: ProviderSet,
     /// The providers whose visit has ended sooner than that, through their fault or the node's.
     failed: ProviderSet,
+    /// Those of them that have been [called again](Self::call_again) since the last call.
+    called_again: ProviderSet,
     /// The line has been tested since the last call.
     has_tested: bool,
     retry: Option<Retry>,
@@ -123,6 +125,7 @@ impl Round {
             called_at,
             timed_out,
             failed,
+            called_again: ProviderSet::default(),
             has_tested,
             retry,
             blockage,
@@ -276,7 +279,7 @@ impl Round {
 
     fn call(&mut self, now: Duration, tally: Tally) -> Calls {
         (self.called_at, self.failed, self.retry) = (Some(now), ProviderSet::default(), None);
-        self.has_tested = false;
+        (self.has_tested, self.called_again) = Default::default();
         if !tally.needs_roll_call || self.roll_call.is_some() {
             return Calls { ask: self.poll.awaited(), ..Calls::default() };
         }
@@ -305,7 +308,8 @@ impl Round {
         if self.retry.is_some() || awaited.is_empty() || !awaited.without(self.failed).is_empty() {
             let is_due = self.test_due(tally).is_some_and(|due| now >= due);
             self.has_tested |= is_due;
-            return Calls { line_test: is_due.then_some(self.line_test()), ..Calls::default() };
+            let (ask, line_test) = (self.call_again(tally), is_due.then_some(self.line_test()));
+            return Calls { ask, line_test, ..Calls::default() };
         }
         if tally.answered.is_empty() && self.unanswered_since().is_some() {
             self.on_cut_off(now);
@@ -319,6 +323,18 @@ impl Round {
             line_test: Some(self.line_test()),
             ..Calls::default()
         }
+    }
+
+    /// The providers whose visits have failed, if the round waits for nobody else. A visit to one that is overdue may
+    /// hang until the last call. These get one more visit before that, whose failure counts for nothing.
+    fn call_again(&mut self, tally: Tally) -> ProviderSet {
+        let needed = self.awaited().without(tally.overdue);
+        if !tally.most_agree || self.retry.is_some() || !needed.without(self.failed).is_empty() {
+            return ProviderSet::default();
+        }
+        let due = needed.without(self.called_again);
+        self.called_again = self.called_again.with(due);
+        due
     }
 
     /// When the last test next needs attention. There is none unless its failure would stop the clock.

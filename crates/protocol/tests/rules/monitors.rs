@@ -193,6 +193,30 @@ fn reports_from_before_a_sleep_count_for_nothing_even_if_they_are_replayed() {
 }
 
 #[test]
+fn a_provider_that_hangs_up_beside_one_that_is_reported_down_is_called_once_more_at_once() {
+    for (hang_ups, shown) in [(1, Ok("a6")), (2, Err(Reason::Starting))] {
+        let mut bench = Bench::new(ROSTER);
+        (bench.blocks.monitors, bench.blocks.has_udp) = (3, true);
+        bench.providers.iter_mut().for_each(|script| script.tip = "a6".into());
+        hang(&mut bench.providers[0]);
+        let slow = &mut bench.providers[1];
+        (slow.lacks_udp, slow.answer_takes) = (true, Duration::from_secs(2));
+        bench.restart();
+        bench.wait_tenths(18);
+        bench.report(0..3, &down(0..1));
+        let dials = bench.dialled.len();
+        for _ in 0..hang_ups {
+            bench.hang_up(1);
+            bench.wait(1);
+            assert_eq!(bench.shows(), Err(Reason::Starting));
+        }
+        bench.wait(2);
+        assert_eq!(bench.shows(), shown);
+        assert_eq!(bench.dialled[dials..].iter().filter(|it| it.1 == 1).count(), 1);
+    }
+}
+
+#[test]
 fn one_monitor_that_answers_twice_is_still_alone() {
     let mut bench = Bench::arriving(0..1, hang);
     bench.report(0..1, &down(0..1));
