@@ -377,6 +377,9 @@ impl Links {
                 Ok(secured) => {
                     if let (Target::Provider(_), None) = (target, links.driver.transport.proxy()) {
                         links.ports.note_provider(secured.link.address);
+                        if tcp_only {
+                            links.ports.dialler.note_tcp_visit();
+                        }
                     }
                     if let Some(flow) = secured.channel.flow() {
                         let delivery = Delivery::new(Instant::now(), flow.round_trip);

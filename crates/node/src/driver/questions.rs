@@ -65,6 +65,7 @@ impl Questions {
     /// The machine has checked an answer from this address.
     pub fn note_replied(&self, host: Listed, from: SocketAddr) {
         self.favourites.borrow_mut().insert(host, from);
+        self.ports.dialler.note_datagram();
         if let Listed::Provider(_) = host {
             self.ports.note_provider(from);
         }

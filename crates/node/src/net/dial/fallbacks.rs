@@ -18,6 +18,8 @@ pub struct Fallbacks {
     won_by_tcp: VecDeque<SocketAddr>,
     /// How many dials TCP has won since QUIC last did.
     in_a_row: usize,
+    /// A provider or a monitor has answered a datagram.
+    has_datagrams: bool,
     /// Where QUIC connected and then did not deliver, and until when that counts. It would win every
     /// race there, so only time can give it another chance.
     undelivered: VecDeque<(SocketAddr, Instant)>,
@@ -55,6 +57,17 @@ impl Fallbacks {
         self.won_by_tcp.push_back(address);
     }
 
+    pub fn note_datagram(&mut self) {
+        self.has_datagrams = true;
+    }
+
+    /// TCP alone has reached a provider. If no datagram to any of them has been answered, it has beaten those.
+    pub fn note_tcp_visit(&mut self) {
+        if !self.has_datagrams {
+            self.in_a_row = self.in_a_row.max(OWN_FAULT_FROM);
+        }
+    }
+
     pub fn note_undelivered(&mut self, now: Instant, address: SocketAddr) {
         self.undelivered.retain(|(known, _)| *known != address);
         if self.undelivered.len() == OWN_FAULT_FROM {
@@ -89,6 +102,18 @@ mod tests {
         }
         (0..1_000).for_each(|port| fallbacks.note_winner((first.ip(), port).into(), Tcp));
         assert_eq!(fallbacks.won_by_tcp.len(), TCP_ONLY_ADDRESSES);
+    }
+
+    #[test]
+    fn quic_has_no_head_start_where_tcp_reaches_a_provider_and_no_datagram_does() {
+        let ([relay, ..], now) = (hosts(), Instant::now());
+        let mut fallbacks = Fallbacks::default();
+        fallbacks.note_tcp_visit();
+        assert_eq!(fallbacks.favourite(now, relay), None);
+        fallbacks.note_winner(relay, Quic);
+        fallbacks.note_datagram();
+        fallbacks.note_tcp_visit();
+        assert_eq!(fallbacks.favourite(now, relay), Some(Quic));
     }
 
     #[test]

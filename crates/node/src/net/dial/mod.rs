@@ -212,6 +212,16 @@ impl Dialler {
         }
     }
 
+    /// A provider or a monitor has answered a datagram.
+    pub fn note_datagram(&self) {
+        self.fallbacks.borrow_mut().note_datagram();
+    }
+
+    /// A dial by TCP alone has reached a provider.
+    pub fn note_tcp_visit(&self) {
+        self.fallbacks.borrow_mut().note_tcp_visit();
+    }
+
     /// What one network did to UDP says nothing about the next.
     pub fn note_moved(&self) {
         self.fallbacks.take();
