@@ -579,6 +579,8 @@ pub(crate) const HOLDS_GAP: Duration = ms(250);
 
 /// The newest blocks of the target, which move as slices. Older ones move whole.
 pub const FRESH_BLOCKS: u32 = 16;
+/// A catch-up of up to this many moves as slices too. As bundles each relay would get one to three, and end at another time.
+pub(crate) const NAP_BLOCKS: u32 = 20;
 /// A node that lacks more blocks than this is catching up on history.
 pub(crate) const FAR_BEHIND_BLOCKS: u32 = 2 * FRESH_BLOCKS;
 /// The sizes assumed for a slice and for a bundle until some have come.

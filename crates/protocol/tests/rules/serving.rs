@@ -233,6 +233,27 @@ fn a_few_answers_to_a_members_wallet_go_before_the_slices_and_no_others_do() {
 }
 
 #[test]
+fn slices_of_a_block_that_has_had_its_time_to_spread_wait_for_those_of_a_new_one() {
+    let mut provider = Provider::new();
+    provider.slice_bytes = 50_000;
+    provider.full_node_reaches("a2");
+    provider.wait(30);
+    provider.full_node_reaches("a3");
+    provider.sent.clear();
+    let (slices, form) = (SliceSet::first(20), Form::Plain);
+    for block in ["a2", "a3"].map(|name| provider.blocks[name].id()) {
+        let message = Message::GetSlices { block, slices, outline: false, form };
+        provider.give(Input::Received { peer: MEMBER, message });
+    }
+    (0..400).for_each(|_| provider.pass(Duration::from_millis(10)));
+    let heights = Vec::from_iter(provider.sent.iter().filter_map(|message| match message {
+        Message::Slice { block, .. } => Some(block.height),
+        _ => None,
+    }));
+    assert_eq!((heights.len(), heights.last()), (40, Some(&2)));
+}
+
+#[test]
 fn a_member_that_joins_after_a_block_does_not_keep_it_new() {
     let mut provider = Provider::rationing();
     let members = provider.fill();

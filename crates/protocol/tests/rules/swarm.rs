@@ -29,6 +29,9 @@ struct Leaf {
     by_hand: bool,
     /// So are requests for headers.
     withholds_headers: bool,
+    /// Slices come as soon as they are asked for too, by way of `replies`.
+    serves_slices: bool,
+    replies: Vec<Input>,
     /// What its provider grants it.
     admission: Admission,
     /// What its relays grant it. Without it they never answer.
@@ -86,6 +89,8 @@ impl Leaf {
             sent: Vec::new(),
             by_hand: false,
             withholds_headers: false,
+            serves_slices: false,
+            replies: Vec::new(),
             admission: Admission::Visitor,
             place: Some(Admission::Admitted),
             signed: "a0",
@@ -180,6 +185,7 @@ impl Leaf {
             self.machine.handle(at(self.now), input);
             while let Some(output) = self.machine.poll() {
                 inputs.extend(self.answer(output));
+                inputs.extend(self.replies.drain(..));
             }
         }
     }
@@ -252,6 +258,14 @@ impl Leaf {
             }
             Message::GetBundle { block, .. } if !self.by_hand => {
                 Message::Bundle { block, part: 0, parts: 1, bytes: Bytes::from_static(BUNDLE) }
+            }
+            Message::GetSlices { block, slices, outline, form } if self.serves_slices => {
+                let bytes = Bytes::from_static(BUNDLE);
+                let outline = outline.then(|| Message::Outline { block, bytes: bytes.clone() });
+                let slice = |index| Message::Slice { block, index, form, bytes: bytes.clone() };
+                let replies = outline.into_iter().chain(slices.iter().map(slice));
+                self.replies.extend(replies.map(|message| Input::Received { peer, message }));
+                return None;
             }
             Message::Subscribe(Feed::Nothing) if !self.relays.contains(&peer) => {
                 self.rescues += 1;

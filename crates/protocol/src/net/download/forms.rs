@@ -1,12 +1,14 @@
 //! Chooses whether each block comes whole or as slices.
 //!
 //! The newest blocks move as slices, so that a relay passes on the first before it has the last.
-//! Older ones move whole, which costs both ends less.
+//! So do a nap's, which are too few to share out evenly among the relays. Older ones move whole, which costs both
+//! ends less.
 
 use super::pieces::Pieces;
 use super::supplier::Supplier;
 use super::{Scheduler, View};
-use crate::limits::{FRESH_BLOCKS, MAX_LAG};
+use crate::limits::{FRESH_BLOCKS, MAX_LAG, NAP_BLOCKS};
+use crate::net::peer::Kind;
 use crate::outbox::Outbox;
 
 impl Scheduler {
@@ -22,13 +24,19 @@ impl Scheduler {
         if may_slice {
             self.give_out_stripes(view, out);
         }
+        let is_nap =
+            !is_outrun && !is_thin && (MAX_LAG + 1..=NAP_BLOCKS).contains(&self.most_lacked);
         for (&height, wanted) in &mut self.wanted {
             let (block, mut suppliers) = (wanted.block.id(), self.suppliers.values());
             let Some(assembly) = &wanted.assembly else {
                 let offers = |it: &Supplier| {
-                    (is_thin || it.announced(block).is_some()) && !it.slices(block, None).is_empty()
+                    let is_shared_out =
+                        is_nap && wanted.requests.is_empty() && it.kind == Kind::Relay;
+                    (is_shared_out || may_slice && (is_thin || it.announced(block).is_some()))
+                        && !it.slices(block, None).is_empty()
                 };
-                wanted.assembly = (may_slice && suppliers.any(|it| offers(it))).then(Box::default);
+                wanted.assembly =
+                    ((may_slice || is_nap) && suppliers.any(|it| offers(it))).then(Box::default);
                 continue;
             };
             let is_spent =
@@ -38,7 +46,8 @@ impl Scheduler {
             let is_half_done = assembly.all.is_some_and(|all| 2 * assembly.have.len() >= all.len());
             // A relay that was asked to push an old block may never have had it as slices, and then
             // neither sends nor refuses.
-            if height + FRESH_BLOCKS <= tip || is_refused || is_outrun && !is_half_done {
+            let is_old = height + FRESH_BLOCKS <= tip && (!is_nap || assembly.stripes.is_some());
+            if is_old || is_refused || is_outrun && !is_half_done {
                 wanted.cancel(Pieces::SLICED, false, &mut self.suppliers, out);
                 wanted.assembly = None;
             }

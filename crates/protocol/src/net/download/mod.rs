@@ -94,6 +94,8 @@ pub(crate) struct Scheduler {
     downlink: Downlink,
     /// Since when the ledger has lacked blocks of the target.
     behind_since: Option<Duration>,
+    /// The most that it has lacked at once since then.
+    most_lacked: u32,
     /// It has been far behind since then.
     was_far_behind: bool,
     /// Since when the next block has been missing and no good piece of any has come.
@@ -286,6 +288,7 @@ impl Scheduler {
             self.awaited.filter(|(height, _)| *height == fork + 1).unwrap_or((fork + 1, now))
         });
         self.behind_since = fork.map(|_| self.behind_since.unwrap_or(now));
+        self.most_lacked = fork.map_or(0, |fork| self.most_lacked.max(view.target.height() - fork));
         self.review_stocking(out);
         if let Some(fork) = fork {
             // What is under way for the log would only be in the way of the ledger's blocks.

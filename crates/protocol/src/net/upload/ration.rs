@@ -42,6 +42,11 @@ impl BlockRation {
         now < self.new_until
     }
 
+    /// Whether the swarm may still be waiting for the block.
+    pub fn may_be_spreading(&self, now: Duration) -> bool {
+        now < self.since + LONGEST_NEW
+    }
+
     fn on_member_request(&mut self, now: Duration) {
         if self.is_new(now) {
             self.new_until = (now + NEW_FOR).min(self.since + LONGEST_NEW);

@@ -140,8 +140,13 @@ impl Uploader {
         if self.slices.cache.is_empty() {
             self.slices.next_sweep = cx.out.now + SLICE_CACHE_TIME;
         }
+        // A crowd of naps must not hold a new block back.
+        let is_new = match self.stock.get(&block) {
+            Some(stocked) => stocked.ration.may_be_spreading(cx.out.now),
+            None => block.height + FRESH_BLOCKS > cx.target.height(),
+        };
         let lane = match peer.kind {
-            _ if !peer.is_member() || cx.reach.serves_last(peer.reach) => Lane::Visitors,
+            _ if !is_new || !peer.is_member() || cx.reach.serves_last(peer.reach) => Lane::Visitors,
             Kind::Relay => Lane::Relays,
             _ => Lane::Leaves,
         };

@@ -1,5 +1,6 @@
 //! A node that is behind fetches each block once, also when its own processor or line is slow.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -206,12 +207,56 @@ fn large_questions_leave_one_by_one_in_a_short_catch_up_until_one_is_answered() 
 
 #[test]
 fn a_nap_asks_relays_for_blocks_before_their_welcome_and_a_night_does_not() {
-    for (signed, asked) in [("a12", &[1, 2, 3, 4, 5, 6, 7, 8][..]), ("a40", &[])] {
+    for (signed, asked) in [("a12", 1..12), ("a40", 0..0)] {
         let unstarted = Leaf::unstarted(Role::Leaf, 8);
         let mut leaf = Leaf { signed, place: None, by_hand: true, ..unstarted };
         leaf.give(Input::Tick);
-        assert_eq!(bundles(leaf.sent), asked);
+        let height = |(_, message): &(PeerId, Message)| match message {
+            Message::GetSlices { block, .. } => block.height,
+            other => panic!("it sends {other:?}"),
+        };
+        assert_eq!(BTreeSet::from_iter(leaf.sent.iter().map(height)), asked.collect());
     }
+}
+
+#[test]
+fn a_nap_shares_the_slices_of_its_blocks_among_all_its_relays() {
+    let mut leaf = Leaf::with_relays(8, Duration::ZERO);
+    let tip = leaf.blocks["a3"].id();
+    (0..8).for_each(|relay| drop(leaf.hear_holds(relay, "a3")));
+    let mut asked = leaf.hear(0, Message::Tip { tip, headers: Vec::new() });
+    for name in ["a1", "a2", "a3"] {
+        let block = leaf.blocks[name].id();
+        let owes_outline = |it: &&(PeerId, Message)| matches!(it.1, Message::GetSlices { block: of, outline: true, .. } if of == block);
+        let peer = asked.iter().find(owes_outline).expect("a relay is asked for it").0;
+        let relay = leaf.relays.iter().position(|it| *it == peer).unwrap();
+        asked.extend(leaf.hear(relay, Message::Outline { block, bytes: Bytes::new() }));
+    }
+    asked.retain(|it| matches!(it.1, Message::GetSlices { outline: false, .. }));
+    assert!(BTreeSet::from_iter(asked.iter().map(|it| it.0)).len() > 3, "{asked:?}");
+}
+
+#[test]
+fn up_to_twenty_blocks_come_as_slices_and_more_come_whole_to_the_last() {
+    for (tip, is_sliced) in [(20, true), (21, false)] {
+        let mut leaf =
+            Leaf { serves_slices: is_sliced, by_hand: is_sliced, ..Leaf::new(Role::Leaf) };
+        let name = format!("a{tip}");
+        leaf.hear(0, Message::Tip { tip: leaf.blocks[&name].id(), headers: Vec::new() });
+        assert_eq!(leaf.hear_holds(0, &name), []);
+        assert_eq!(leaf.machine.stats().applied_height, tip);
+    }
+}
+
+#[test]
+fn a_nap_takes_whole_bundles_from_relays_that_refuse_slices() {
+    let mut leaf = Leaf::new(Role::Leaf);
+    leaf.hear(0, Message::Tip { tip: leaf.blocks["a3"].id(), headers: Vec::new() });
+    assert!(asks_for_slices(&leaf.hear_holds(0, "a3")));
+    for block in ["a3", "a2", "a1"].map(|name| leaf.blocks[name].id()) {
+        leaf.hear(0, Message::NoSlices { block });
+    }
+    assert_eq!(leaf.machine.stats().applied_height, 3);
 }
 
 #[test]
@@ -227,7 +272,8 @@ fn a_nap_asks_a_relay_for_headers_without_its_welcome() {
 #[test]
 fn relays_that_have_no_place_still_supply_a_nap_and_are_then_left() {
     let unstarted = Leaf::unstarted(Role::Leaf, 2);
-    let mut leaf = Leaf { signed: "a12", place: Some(Admission::Visitor), ..unstarted };
+    let place = Some(Admission::Visitor);
+    let mut leaf = Leaf { signed: "a12", place, serves_slices: true, ..unstarted };
     leaf.give(Input::Tick);
     leaf.hear_holds(0, "a12");
     assert_eq!((leaf.machine.stats().applied_height, leaf.rescues), (12, 0));
