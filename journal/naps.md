@@ -67,3 +67,55 @@ In the model, with 800 nodes of which 320 return, three changes to the swarm tog
 - Two providers are asked for the headers. One lost packet there had cost 0.4 s.
 
 Saving relays' addresses across restarts, with headers in the welcome, could remove one more round trip. It was not built. A node without UDP still loses 1 s to a lost SYN, because the round waits for every provider.
+
+## Slices for a nap
+
+These traces are of real nodes that started 14 blocks behind, with 1.09 MB of bundles to fetch. [A patch](attempts/nap-switches.patch) for ea6ccd31 has the trace and the switches.
+
+| Seconds since the process began its protocol | Cable | Mobile | Without UDP | Needed on cable |
+|---|---|---|---|---|
+| The providers' answers | 0.10 | 0.17 | 0.51 | One round trip |
+| A relay's handshake | 0.18 | 0.34 | 0.93 | One |
+| The headers | 0.26 | 0.49 | 0.60 | One |
+| The first data | 0.35 | 0.66 | 1.0 | One |
+| The last data, and synced | 0.72 to 1.30 | 1.90 to 2.44 | 1.49, 1.66 | 0.11 s |
+
+The process took another 0.06 to 0.14 s to open its ledger. The statements and the wallet's search had ended before the last block in the traces that we read.
+
+**The loss was in dealing out bundles.** Twelve large ones among ten relays give two relays a double share. Each flow's window has by then settled at its share of the line, so the line is mostly idle while those finish. One mobile node had all but three bundles at 1.8 s, and its last at 2.44.
+The rule for a second copy can't help, since that must fetch the whole bundle in half the time. For the same reason a relay that withholds or trickles costs seconds.
+
+A catch-up of 3 to 20 blocks now takes slices, if a relay offers the blocks. A relay serves those of a block that is over 30 s old in turn with history, so that a crowd of naps holds no new block back.
+
+| p50 and p99 until ready | Bundles | Slices |
+|---|---|---|
+| Real, 28 naps among 50 nodes, on cable. Void | 1.13, 1.98 | 0.84, 1.90 |
+| The same on mobile lines. Void | 2.64, 3.07 | 2.22, 2.41 |
+| Modelled, 110 naps among 200 nodes | 0.66, 2.10 | 0.74, 2.16 |
+| Modelled, 66 naps, while three in ten of the other nodes withhold or trickle | 2.94, 5.72 | **0.85, 2.72** |
+| Modelled `all-wake`, 300 nodes | 0.77, 2.11 | 0.72, 2.13 |
+| Its blocks | 0.29, 0.84 | 0.26, 0.76 |
+
+Each is a single run. The machine was overloaded, and more so for the bundles: threads queued for 2.6 s against 0.75. An earlier run with bundles, 80 nodes and 1.0 s of queueing gave medians of 0.98 s on cable and 2.30 on mobile lines, so **the real gain is uncertain by about its own size**.
+The model shows none on a good day, probably because it has no buffer to overflow and so no window that shrinks. The first three rows are of the switch, which sliced up to 16 blocks.
+
+The price is 3% more bytes for the slices' branches, and up to 12% more on a mobile line for second copies. Slices also escape the pace that keeps history from filling a relay's uplink, though not its cap.
+
+| Other changes, each alone unless it says otherwise | Result | Kept |
+|---|---|---|
+| QUIC loses its head start once TCP has reached a provider and no datagram has | The first data of two real nodes without UDP came at 0.71 and 0.74 s, against 0.93 and 1.07. Slices were on too | Yes |
+| [A second call to a provider whose visit was reset](bugs/reset-visit-waits-for-last-call.md) | The slowest modelled naps of two bad days fell from 10.0 s to 3.8 and 4.2. Slices were on too | Yes |
+| Three slices asked for with each outline, in place of one | Modelled median 0.71 against 0.74 s | No |
+| A first window of 110 KB, which is two bundles | Modelled p99 1.90 against 2.10 s, but 1.73 against 1.44 on cable | No |
+| No further copies of the book's best rows until the node is synced | About 60 KB less on real mobile lines, with slices on. Nothing in the model | No: unproved |
+| Slices for the last 16 blocks of any catch-up | Not measured. The tests of a full line, which allow no second copy, do not serve slices | No |
+
+### What stands in the way
+
+- **Four round trips before any data:** 0.35 s on cable and 0.66 on a mobile line. One would go if relays could be asked for blocks by height with the `Hello`.
+- **Windows.** With slices, cable still takes 0.45 to 0.5 s from the first data to the last. The first round trip brings only outlines, and each window then starts at 32 KB.
+- **Other bytes.** A nap receives 250 KB that are no blocks: 170 KB of the index's tables and up to 90 KB of best rows. That is 0.2 s on a mobile line, where 1.5 MB and four round trips make 1.85 s, against a target of 1.9.
+- **Nodes without UDP** set the p99 on cable. They wait 0.25 s for datagrams, and each handshake takes a round trip more. The two that we timed were synced after 1.25 s.
+- **The preview** takes a round trip after the node is ready: 0.16 s on cable and 0.2 on mobile lines, with the order.
+
+A line that returns or changes was not examined.

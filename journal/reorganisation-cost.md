@@ -66,3 +66,19 @@ The first two blocks stay in memory, because 2,000 nodes on one disk come near t
 
 The ledger's thread takes about 33 ms of samples. A quarter of that is the kernel supplying fresh pages, which this virtual machine must first get from
 its host. No function has over 3 ms. Sustained replay is no faster than before, because a catch-up can't put its sorting off ([replay-speed.md](replay-speed.md)).
+
+## Why 0.7.0 seemed slower
+
+Beside 0.6.0, [the median on a good day rose by a quarter](figures.md#what-these-runs-showed), in void runs of 100 real nodes. These are modelled medians and p99s of 100 nodes, for each seed.
+
+| | 0.6.0 | 0.7.0 (ea6ccd31) |
+|---|---|---|
+| The home world, four reorganisations | 0.52, 1.25; 0.59, 1.14 | 0.58, 1.20; 0.57, 1.27 |
+| The same without wallets | 0.51, 1.14; 0.58, 1.07 | 0.54, 1.10; 0.52, 1.22 |
+| `reorg-storm` | 0.70, 0.86; 0.69, 0.89; 0.71, 0.82; 0.70, 0.84 | 0.75, 0.94; 0.71, 1.00; 0.78, 0.96; 0.68, 0.86 |
+
+**The model does not show the home world's regression,** so it is probably the processor's. With 30 real nodes, both versions side by side on an overloaded machine, a node took 87 ms of CPU for a reorganisation against 71, nearly all of the rise on the network thread.
+A provider took 165 against 212. Each node now gets 69 KB of the index's tables where it got 46 KB of lookups, and relays serve some of those. That may also be why nodes send more for a mean block. Neither cause was isolated.
+
+**`reorg-storm`'s tail is the protocol's.** In two of three traces the slowest node was a leaf that is a member of one provider. A member asks for no stripes, so it pulled over 100 of its 119 slices from that provider, while its relays said nothing until 0.5 s. One node in a thousand is a member in a large fleet.
+[Giving such a leaf stripes too](attempts/member-stripes.patch) made all four seeds worse: medians of 0.79 to 0.82 s, and p99s of 0.98 to 1.01. The relays' uplinks are the scarcer thing. It was not kept, and **the regression stands**.
