@@ -9,17 +9,25 @@ import { kestrel } from "./world.js";
 
 const PHONE = { viewport: { width: 390, height: 844 }, ignoreHTTPSErrors: true };
 
+/**
+ * Restarts the node with a TLS address, and gives a way to run its commands.
+ * @param {import("./world.js").LiteNode} node
+ */
+async function listen(node) {
+  await node.kill();
+  await writeFile(join(node.folder, "kestrel.toml"), 'tls_api = "127.0.0.1:0"\n');
+  await node.start();
+  return async (/** @type {string} */ line) =>
+    JSON.parse(await kestrel(...line.split(" "), "--json", "--data-dir", node.folder));
+}
+
 /** @param {import("./full-node.test.js").Test} test */
 export function phone(test) {
   test("pairs a phone, which is offered only what its token can do", async (chain, open) => {
     const [node, maker] = [await chain.trader(), await chain.trader()];
     await maker.place("/v1/wallet/sell", { tokens: "100", price: "100000" });
     await chain.mineAll(1);
-    await node.kill();
-    await writeFile(join(node.folder, "kestrel.toml"), 'tls_api = "127.0.0.1:0"\n');
-    await node.start();
-    const run = async (/** @type {string} */ line) =>
-      JSON.parse(await kestrel(...line.split(" "), "--json", "--data-dir", node.folder));
+    const run = await listen(node);
 
     const owner = await open(node);
     await owner.visit("Wallet");
@@ -74,7 +82,8 @@ export function phone(test) {
     await page.goto(link);
     await tab.sees("This code has been used");
 
-    const terms = "--buy-at-most 0.000011 --sell-at-least 0.00002 --daily-fees 0.01";
+    // The offer is at that very price, which leaves no room for prices that move.
+    const terms = "--buy-at-most 0.00001 --sell-at-least 0.00002 --daily-fees 0.01";
     await tab.fill({ Link: (await run(`pair pocket trade ${terms}`)).link });
     await tab.press("Pair");
     await tab.press(/^Buy 100.KST for/, tab.region("Order book"));
@@ -98,6 +107,33 @@ export function phone(test) {
     await tab.preview();
     await tab.press("Confirm and sign");
     await tab.sees(/The order was not placed. This token can.t sell at under/, tab.dialog);
+
+    // Trading goes off once the page has seen the revocation, so that comes after the press.
+    await page.route("**/v1/market/quotes", async (route) => {
+      if (route.request().method() === "POST") await run("access revoke pocket");
+      await route.continue();
+    });
+    await tab.press("Confirm and sign");
+    await tab.sees("The node no longer takes this device’s token.", tab.dialog);
+    await tab.close();
+  });
+
+  test("leaves a phone's order on a watch-only wallet to the node's computer", async (chain, open) => {
+    const [keys, maker, node] = [await chain.trader(), await chain.trader(), await chain.join()];
+    const { descriptors } = await keys.call("/v1/wallet");
+    await node.call("/v1/wallet/watch", { descriptors });
+    await maker.place("/v1/wallet/sell", { tokens: "100", price: "100000" });
+    await chain.mineAll(1);
+    const run = await listen(node);
+    const browser = (await open(node)).page.context().browser();
+    assert.ok(browser);
+    const { link } = await run("pair pocket trade --buy-at-most 0.00001 --daily-fees 0.01");
+    const tab = await Tab.open(browser, link, PHONE);
+    await tab.press(/^Buy 100.KST for/, tab.region("Order book"));
+    await tab.press("Confirm for the signer");
+    await tab.sees("from the Wallet view on the node’s computer", tab.dialog);
+    assert.equal(await tab.button("Place the order").count(), 0);
+    assert.equal((await node.call("/v1/wallet/unsigned")).orders.length, 1);
     await tab.close();
   });
 }

@@ -3,7 +3,7 @@
 import { get, post } from "./api.js";
 import { h } from "./dom.js";
 import { amount, change, dateTime, duration } from "./format.js";
-import { isRemote } from "./pairing.js";
+import { isRemote, worstAllowed } from "./pairing.js";
 import { leftOut, tradeReceipt, walletReceipt, withdrawalReceipt } from "./receipts.js";
 import { isInternal, legs, priceTerm, sideLegs, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
@@ -110,6 +110,25 @@ const boundLabel = (side) =>
   `If prices move, ${side === "buy" ? "you pay at most" : "you get at least"}`;
 
 /**
+ * A preview allows for prices that move. That allowance must not take a paired device past its token's price.
+ * @param {Side} side
+ * @param {{ tokens: Units, limit?: Units }} order
+ * @returns {Promise<Traded>}
+ */
+async function previewWithinBounds(side, order) {
+  const preview = (limit = order.limit) =>
+    post(`/v1/market/${side}`, { ...order, limit, dry_run: true });
+  const plan = await preview();
+  const worst = worstAllowed(side, order.tokens);
+  if (worst === undefined) return plan;
+  const isPast = (/** @type {Units} */ total, tokens = order.tokens) => {
+    const over = BigInt(total) * BigInt(order.tokens) - worst * BigInt(tokens);
+    return side === "buy" ? over > 0n : over < 0n;
+  };
+  return isPast(plan.limit) && !isPast(plan.price, plan.tokens) ? preview(String(worst)) : plan;
+}
+
+/**
  * A trade with the book. The node holds it to the preview's bound and fee. If the chosen row has gone by
  * then, the new preview is of the best that the book has.
  * @param {Side} side
@@ -121,8 +140,7 @@ export function marketOrder(side, wish, choice) {
   return async (isRenewal) => {
     const path = `/v1/market/${side}`;
     const order = isRenewal ? wish : { ...wish, ...choice };
-    /** @type {Traded} */
-    const plan = await post(path, { ...order, dry_run: true });
+    const plan = await previewWithinBounds(side, order);
     const [planned, asked] = [BigInt(plan.tokens), BigInt(order.tokens)];
     const roundUp = side === "buy" ? asked - 1n : 0n;
     const limit = (BigInt(plan.limit) * planned + roundUp) / asked;

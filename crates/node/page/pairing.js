@@ -43,3 +43,16 @@ export function needsPairing() {
 export function mayTrade() {
   return !isRemote || savedPairing()?.scope === "trade";
 }
+
+/**
+ * The worst total at which the page's token may trade so many tokens, if it has one.
+ * @param {Side} side
+ * @param {Units} tokens
+ */
+export function worstAllowed(side, tokens) {
+  const bounds = isRemote ? savedPairing()?.bounds : undefined;
+  const price = side === "buy" ? bounds?.buy_at_most : bounds?.sell_at_least;
+  if (!price) return undefined;
+  const per = BigInt(bounds?.per ?? 1);
+  return (BigInt(price) * BigInt(tokens) + (side === "buy" ? 0n : per - 1n)) / per;
+}

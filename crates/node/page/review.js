@@ -28,13 +28,17 @@ const OUTDATED = [
 ];
 
 /** Failures whose cause may have passed by the time that they are read. @type {Record<string, string>} */
-const PASSING = { unreachable: "The node did not answer.", bad_token: "The node has restarted." };
+const PASSING = {
+  unreachable: "The node did not answer.",
+  bad_token: isRemote ? "The node no longer takes this device’s token." : "The node has restarted.",
+};
 
 const NEEDS_LINK = "The node has restarted. Close this, and give the page its link again.";
 const RESUMES =
   "Unlocking also resumes the quotes that the lock has paused, at their present prices.";
 const CONTINUES = "Unlocking also lets your paused limit orders trade again, within their limits.";
 const LOCKED = "The wallet is locked. Unlock it on the node’s computer first.";
+const UNSIGNED = isRemote ? "Confirm for the signer" : "Confirm and get the PSBT";
 const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
 
 /**
@@ -163,7 +167,7 @@ export async function review(order, onPlaced, outdated) {
         waiting.map((effect) => note(effect)),
       refusal && problem(refusal, "refusal"),
       attempt.doubt(),
-      feeds.wallet.error?.code === "bad_token" && note(NEEDS_LINK),
+      !isRemote && feeds.wallet.error?.code === "bad_token" && note(NEEDS_LINK),
       unsigned && !needsKeys
         ? [task.problem(), submitButton(unsigned, task)]
         : consent(task, label, plan.unlockS),
@@ -210,7 +214,7 @@ function consent(task, label, neededS = 0) {
         { role: "alert" },
         "Trading is off until the node and the wallet are up to date.",
       ),
-    submitButton(isWatchOnly() ? "Confirm and get the PSBT" : "Confirm and sign", task, canTrade()),
+    submitButton(isWatchOnly() ? UNSIGNED : "Confirm and sign", task, canTrade()),
   ];
 }
 

@@ -4,6 +4,7 @@ import { post } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h, readText, saveFile } from "../dom.js";
 import { amount, sentence } from "../format.js";
+import { isRemote } from "../pairing.js";
 import { showReceipt, walletReceipt } from "../receipts.js";
 import { canTrade, Feed, feeds } from "../state.js";
 import { Task } from "../task.js";
@@ -30,6 +31,8 @@ const FILE_MIB = 1;
 const UNPLACED =
   "Nothing is placed yet, unless your signer has sent it: the wallet sees that only once it is mined.";
 const GONE = "This order no longer waits: it has been placed, discarded or replaced.";
+const ON_COMPUTER =
+  "Nothing is placed yet. Have it signed from the Wallet view on the node’s computer.";
 const CHECK_FIRST = "Check the history before you order it again.";
 
 const discarding = new Task();
@@ -39,6 +42,8 @@ export function showUnsigned(order) {
   const { unsigned, psbts } = order;
   const task = new Task();
   const title = `Unsigned order ${unsigned}: ${order.title}`;
+  // A scoped token can neither list such orders nor hand in a signature.
+  if (isRemote) return openDialog(title, () => [terms(order), note(ON_COMPUTER)]);
   /** The Wallet view's list may be older than the order. @type {typeof feeds.unsigned} */
   const list = new Feed(feeds.unsigned.path);
   list.set({ orders: [order] });
