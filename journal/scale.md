@@ -1,6 +1,6 @@
 # What changed with scale
 
-The newest runs come [last](#with-datagrams-and-tables). [earlier-figures.md](earlier-figures.md#on-many-machines) has more of the older ones.
+The newest runs come [last](#lost-answers). [earlier-figures.md](earlier-figures.md#on-many-machines) has more of the older ones.
 
 ## One record for each machine
 
@@ -444,7 +444,7 @@ The median machine and the busiest server were fully busy from about second 30 t
 
 Merging the full fleet's 150 MB of records took 100 s.
 
-## Lost answers, and the main job on idle hosts
+## Lost answers
 
 About 23 core-hours were left, which is a thirty-seventh of what the last full fleet cost. One machine could not answer these, since its processes share one loopback and it was saturated by other work:
 
@@ -475,3 +475,34 @@ step = [
 ]
 ```
 
+We played it three times, with seed 1. The last two ran on the same machines, the one with [rests](rests.md) first. The hosts were about 90% busy, so every wait is void. Calls are for the full fleet, in the worst 20 s.
+
+| | `ea6ccd31` | `f194a1ac`, with the stale node's fix | `ff9c006d`, with rests too |
+|---|---|---|---|
+| Wrong or stale answers, in over 60,000 replies | None | None | None |
+| **Unsynced for over 120 s, which breaks promise 2** | **458 times** | **340** | **206** |
+| Synced at seconds 70, 130, 180, 230 and 280, % | 2, 2, 42, 76, 98 | 0, 2, 41, 80, 100 | 6, 3, 61, 92, 100 |
+| Synced over the whole run | 65% | 65% | 73% |
+| A node's longest time unsynced, p50 and p99 | 75 and 217 s | 73 and 204 s | 55 and 202 s |
+| The reorganisation, p50 and p99 | 97 and 179 s | 98 and 164 s | 72 and 167 s |
+| Bought, of 40 | 18 | 19 | 25 |
+| Dials to unheard providers, a second | 134,000 | 123,000 | 41,000 |
+| Probes a second | 201,000 | 176,000 | 265,000 |
+| Callers shed, in all | 1.8 million | 2.0 million | 0.4 million |
+| The mean honest line was offered, in | 90 Mbit/s | 91 | 62 |
+| The mean block before any cap, p50 | 17 s | 17 s | 13 s |
+| The hosts' time that other tenants took | 12% | 13% | 11% |
+
+- **The jam appears once answers are lost too,** for a 250th of the large run's cost. Nearly every node was unsynced within 20 s of the full block, and about half the purchases failed. We changed the servers' cap, their loss and the loss's length together, so we can't say which matters.
+- **Rests help, and are no cure.** They cut the dials to a third, and the median node's stall by a quarter. The slowest hundredth gained nothing. The last two rows suggest that a part of the gain may be the hosts'.
+  In the middle run, six machines were also still settling at time zero, where at most two were with rests.
+- **This jam did not keep itself going.** The share of synced nodes rose after each event while the loss lasted, and was 98% or more 50 s after it ended, under the same caps.
+- **Providers' doors were not what held it.** After the first 40 s each honest one served 2,000 to 3,900 callers a second without rests, and shed few but at the reorganisation. So the large run's 15 to 50 were probably its tunnels'.
+  What remains looks like the blocks' own bytes on links that lose a fifth of all packets, and the hosts' cores. We did not trace a slow node.
+- Most of the failed purchases that the reports name found nothing to buy, and said that the node had not heard all of the book.
+
+| Run | Cores | Thousand core-seconds |
+|---|---|---|
+| The main job, with 1,000 nodes | 30 | 15 |
+| The jam, three times | 22 | 37 |
+| The model | 32 | 31 |

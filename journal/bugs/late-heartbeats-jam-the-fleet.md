@@ -1,7 +1,7 @@
 # late-heartbeats-jam-the-fleet: when every relay's heartbeats are late, the fleet's calls keep it unsynced
 
 - **State:** open
-- **Test:** none shows what may remain, which takes crowded machines. `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` bound the calls
+- **Test:** none shows what remains, which takes crowded machines. `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` bound the calls
 - **Found by:** [200,000 real nodes](../scale.md#two-hundred-thousand-nodes-again) on saturated machines
 
 A full block filled the machines' links. Within 16 s nine nodes in ten were unsynced, and 135,041 nodes were at some time unsynced for over 120 s, which breaks promise 2. Of 2,000 purchases, 262 bought. No balance was wrong.
@@ -16,4 +16,4 @@ They reached 336,000 probes and 157,000 dials a second, and kept the links full 
 
 ## The cure
 
-A node now has a ration of those dials, and [rests](../rests.md) when it would overdraw it. The bug stays open until real nodes on crowded machines have shown that this ends the jam.
+A node now has a ration of those dials, and [rests](../rests.md) when it would overdraw it. [On nine crowded machines with lossy links](../scale.md#the-jam-on-nine-machines), that cut the dials to a third, and the stalls of over 120 s from 340 to 206. So the bug stays open.
