@@ -893,7 +893,7 @@ Each of the brief's five promises has rules, as [the earlier list](#what-is-prom
 
 ### 0.7.0, last: the record's rules in the audit
 
-The audit is now the project's one outside checker, with 148 rules. Each new rule has forgeries that it catches. A clerk for each wallet and two acts of `desk` supply the calls.
+The audit is now the project's one outside checker, with 149 rules. Each new rule has forgeries that it catches. A clerk for each wallet and two acts of `desk` supply the calls.
 
 | The record's | The audit's |
 |---|---|
@@ -902,7 +902,7 @@ The audit is now the project's one outside checker, with 148 rules. Each new rul
 | M6, W48, T2, W4 | `ended_offers_cannot_be_taken`, `made_payments_never_read_conflicted`, `limit_orders_offer_no_more_than_is_left`, `outputs_end_complete` |
 | M36, M38 | `offers_have_the_end_that_was_asked`, `offers_end_only_when_due`. The second leaves out limit orders' lots, and wallets whose copies have traded |
 | A36, A37, A12, A18, H4 | `histories_give_their_events_cursor`, `reorged_deposits_have_left_the_chain`, the three rules of `reading.py`, `acknowledged_labels_stay` |
-| None | The four rules of `feed.py`, for the feed of deposits and deposit addresses |
+| None | The five rules of `feed.py`, for the feed of deposits and deposit addresses |
 
 | Not merged | Why |
 |---|---|

@@ -460,6 +460,7 @@ class Story:
         rows.append(swept | {"tokens": None, "coin": "2000", "block": self.ids[5]})
         feed = {"block": self.ids[TIP], "restarted": False, "more": False, "incomplete_from": None}
         self.call("feed", 50, FEED, feed | {"deposits": [r | {"state": "final"} for r in rows]})
+        self.call("later feed", 100, FEED, feed | {"deposits": [], "final_to": 2})
         self.call("last feed", 501, FEED, feed | {"deposits": []})
 
     def _lose_items(self) -> None:

@@ -534,6 +534,10 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("feed", "deposits", 0, state="confirmed"),
         reply("last feed", restarted=True),
     ],
+    "feeds_are_whole_as_far_as_they_say": [
+        drop("feed", "deposits", 1),
+        reply("feed", "deposits", 0, state="confirmed"),
+    ],
     "unswept_deposits_are_right": [
         reply("earlier wallet", "deposits", coin="2000"),
         reply("earlier wallet", "deposits", tokens="1"),

@@ -59,6 +59,16 @@ def feeds_end_with_every_deposit(case: Case) -> Iterator[Check]:
             yield Check(not missed, call, [(shown(txid), vout) for txid, vout in missed])
 
 
+def feeds_are_whole_as_far_as_they_say(case: Case) -> Iterator[Check]:
+    """With an honest provider, each deposit up to the feed's `final_to` has had a `final` row."""
+    for call, tip, rows in _books(case):
+        last = call.reply.get("final_to")
+        if last is not None and case.timeline.is_served(call.host, call.sent, call.got):
+            owed = (at for link, at in _deposits(case, call, tip) if link.height <= last)
+            missed = [at for at in owed if rows.get(at, {}).get("state") != "final"]
+            yield Check(not missed, call, (last, [(shown(txid), vout) for txid, vout in missed]))
+
+
 def unswept_deposits_are_right(case: Case) -> Iterator[Check]:
     """A balance's `deposits` are what the customers' addresses hold, at the totals' blocks."""
     for call in case.answers("/v1/wallet/balance"):
