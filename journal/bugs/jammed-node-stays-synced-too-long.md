@@ -33,3 +33,5 @@ No delay at a relay, on a line or in the node's own queues adds to that. These c
 - A provider that freezes at the node's own block is not known to be stale. That is [K10](K10.md).
 
 **The cost.** A node that hears only a provider which lacks a block of the majority's is unsynced after 19 s, where it took 45 s.
+
+**Checks.** On 4f45b783, 50,000 fresh drawn splits passed, half of them with UDP, and so did 1,150 fresh runs of all families of `lab faults`. On f109b564, which adds rests, so did 1,350 runs of nine families that press the vote.

@@ -55,7 +55,10 @@ impl Roster {
         }
         for mut blame in kept.blame {
             let Some(watch) = watches.get_mut(usize::from(blame.provider)) else { continue };
-            blame.until_unix = blame.until_unix.min((now.unix + LONGEST_BLAME).as_secs());
+            // The clock has been set back. A new term would begin again at every start.
+            if blame.until_unix > (now.unix + LONGEST_BLAME).as_secs() {
+                blame.until_unix = now.unix.as_secs();
+            }
             let left = Duration::from_secs(blame.until_unix).saturating_sub(now.unix);
             watch.blamed = (!left.is_zero()).then(|| (now.elapsed, now.elapsed + left));
             watch.blame = Some(Box::new(blame));

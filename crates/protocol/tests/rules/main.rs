@@ -147,6 +147,23 @@ fn a_provider_that_lied_for_long_counts_again_after_ten_minutes_of_being_right()
 }
 
 #[test]
+fn a_restart_keeps_a_blame_for_its_term_and_a_clock_that_is_set_back_revives_none() {
+    for (wait_s, clock_error_s, standing) in
+        [(0, 0, Standing::Blamed), (700, -7_000, Standing::Current)]
+    {
+        let mut bench = Bench::synced(3);
+        bench.change(0..1, |script| script.wrong_ledger = true);
+        bench.records.blame.extend(bench.machine.providers().remove(0).blame);
+        bench.change(0..1, |script| script.wrong_ledger = false);
+        bench.wait(wait_s);
+        bench.clock_error_s = clock_error_s;
+        bench.resume();
+        bench.wait(1);
+        assert_eq!((bench.records.blame.len(), bench.standing(0)), (1, standing));
+    }
+}
+
+#[test]
 fn the_most_work_wins_and_a_fork_is_no_lie() {
     let mut bench = Bench::synced(3);
     bench.fork("b", "a1", 7);
