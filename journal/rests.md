@@ -1,6 +1,9 @@
-# A node rests in a jam
+# Rests: an attempt to end a jam
 
-[Connections](../docs/spec/connections.md#rests) has the rules. Every figure is for a fleet of 200,000.
+**Rests are not in the product.** [The patch](attempts/rests.patch) has their code, rules and tests. They lessen [the jam](bugs/late-heartbeats-jam-the-fleet.md) and don't end it, and they widen a limit of promise 3.
+
+While no timely heartbeat comes in a large network, the cross-check gets three dials and then one for each turn. A node that would need more *rests:* it *sweeps* the providers by datagram every 13 to 26 s, and is unsynced while it misses one. It comes back when it has heard them all, or by a tip round.
+Below, "now" means with the patch, and every load is that of 200,000 nodes.
 
 ## The problem
 
@@ -24,7 +27,7 @@ Those dials can't simply be put off. The provider that a synced node misses may 
 | Heartbeats overtake blocks at relays | They do already, since small messages skip the upload queue. They waited in the links |
 | Let each served dial release two more | No. The fleet would settle at twice what the doors can serve |
 | Hold an open round's dials until they can be paid | No. Its early answers would be old when it ended |
-| [Rest for 20 to 40 s, and then hold a whole round](attempts/rests.patch) | Built first. The rounds had no bound, and every mild jam cost a whole rest |
+| Rest for 20 to 40 s, and then hold a whole round | Built first. The rounds had no bound, and every mild jam cost a whole rest |
 | **Rest until few enough are missing, and pay for the round** | Chosen. Sweeps find out cheaply what a round would cost, and a node whose relays resume needs none |
 
 A swamped provider's door was not changed. The model's serves 2,300 callers a second throughout, and [the real ones' 15 to 50](scale.md#what-kept-it-going) have not been explained.
@@ -65,12 +68,36 @@ No run broke a promise, and the medians differ by 3 s at most, except the last r
 **We took the model's slow recovery for the jam, and that was wrong.** For 90 s every home had 5 kbit/s, and the old fleet then needed a median of 76 s and up to 160 s. Rests cut that to 26 and 88 s. A trace of the slowest node showed it deaf on a sound line:
 the model kept a queue's end from the old speed. With that mended, the old fleet recovers as soon as its relays do. So the model shows the load of a jam, but no jam that keeps itself going, which needs links or cores that nodes share.
 
-## The price
+## Real processes
+
+1,728 nodes stood for the fleet on eight crowded machines. For 185 s their links were capped at 35 Mbit/s and lost a fifth each way, with a full block and a reorganisation meanwhile. Each build ran once, on the same machines, and none gave a stale or wrong answer.
+
+| | Without rests | With |
+|---|---|---|
+| Times unsynced for over 120 s, which breaks promise 2 | 340 | **206** |
+| Time synced | 65% | 73% |
+| Purchases that bought, of 40 | 19 | 25 |
+| The reorganisation, p50 and p99 | 98 and 164 s | 72 and 167 s |
+| Dials to unheard providers, at most in a second | 123,000 | 41,000 |
+| Callers shed | 2.0 million | 0.4 million |
+
+The first probes rose by half, and more questions were shed. On four busy cores, 100 nodes whose relays were 12 s late for 75 s kept every promise either way. Rests cut their dials to unheard providers from 4.1 to 2.8 million, and a second seed with rests had 3.4.
+
+## Why they were left out
+
+A resting node asks only one signer in each window for a tip's header. So a chance split has up to 100 s, and not 2, in which to [hide the honest providers' work](bugs/split-hides-agreed-tip.md#what-remains). They stay noes, and an attacker who can make that split gains more by making it before the probe.
+But that is a wider way to a wrong answer, and it did not even buy promise 2.
+
+Either of these would close it, and neither was built:
+
+- An answer carries its tip's header if the question names another tip. That would also save the visit that each node makes for each block in a jam.
+- The vote takes a side for level with the branch while a rest has kept the node from asking for its header.
+
+## Their other prices
 
 - A node with silent relays on a very lossy line is unsynced for much of the time, though its own dials would have harmed nobody. With a twentieth lost it never is.
 - Thirteen providers can feign a jam for a node whose relays bring nothing. If they also withhold blocks, it was unsynced for under 120 s in each of 56 seeds.
 - A lone provider that returns with its UDP port closed can take 100 s to be dialled.
-- A tip's header may be fetched only at the end of a rest, so a chance split has longer in which to [hide the honest providers' work](bugs/split-hides-agreed-tip.md#what-remains). They stay noes. An attacker who can make that split gains more by making it before the probe.
 - With silent relays, two providers that have just died left a node unsynced for up to 44 s, and for 2 to 7% of five minutes.
 - The first probes leave 2 s sooner, so heartbeats that are 3 to 5 s late everywhere now set them off.
 

@@ -44,7 +44,7 @@ At first a lost probe was repeated once within 7 s, and its dial came after 8 s.
 So the dial again follows after 1 s. If a whole fleet misses one heartbeat, a provider gets 200,000 probes in 2 s and answers about 55,000. By calculation the other 145,000 nodes then dial it once by TCP, which its door sheds.
 Their next probe comes 8 to 16 s later, unless they hear nobody. The runs below had the later dial, and were not repeated. Even on one core, most of their probes went to the two dead providers.
 
-A node whose swarm is silent now [rests](rests.md) in place of most of those dials.
+[Rests](rests.md) were an attempt to save most of those dials.
 
 ## What each change gained
 

@@ -1,7 +1,7 @@
 # late-heartbeats-jam-the-fleet: when every relay's heartbeats are late, the fleet's calls keep it unsynced
 
 - **State:** open
-- **Test:** none shows what remains, which takes crowded machines. `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` bound the calls
+- **Test:** `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. The stall itself takes crowded machines
 - **Found by:** [200,000 real nodes](../scale.md#two-hundred-thousand-nodes-again) on saturated machines
 
 A full block filled the machines' links. Within 16 s nine nodes in ten were unsynced, and 135,041 nodes were at some time unsynced for over 120 s, which breaks promise 2. Of 2,000 purchases, 262 bought. No balance was wrong.
@@ -14,6 +14,7 @@ They reached 336,000 probes and 157,000 dials a second, and kept the links full 
 
 [An earlier jam](full-fleet-does-not-recover.md) came at the same step of the scenario, and did not end. Its fix bounds each node's dials, and 200,000 such budgets are still more than a provider can serve.
 
-## The cure
+## An attempt
 
-A node now has a ration of those dials, and [rests](../rests.md) when it would overdraw it. [On nine crowded machines with lossy links](../scale.md#the-jam-on-nine-machines), that cut the dials to a third, and the stalls of over 120 s from 340 to 206. So the bug stays open.
+With [rests](../rests.md), a node rations those dials and is unsynced in their place. [On nine crowded machines with lossy links](../scale.md#the-jam-on-nine-machines), that cut the dials to a third, and the times unsynced for over 120 s from 340 to 206.
+So promise 2 still broke. Rests also delay the call for a tip's header, which widens a limit of promise 3, and they are not in the product.

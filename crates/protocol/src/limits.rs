@@ -402,17 +402,6 @@ pub const FREE_AFTER_ARRIVAL: Duration = secs(5);
 pub(crate) const OUTAGE_AFTER: Duration = ms(1_500);
 pub(crate) const OUTAGE_DIAL_INTERVAL: std::ops::Range<Duration> =
     DIAL_PRICE_PER_PROVIDER..ms(1_200);
-/// While a large fleet's swarm is silent, the cross-check makes so many dials at once, and then one for each turn.
-pub(crate) const RATION_BURST: u32 = 3;
-/// A node that would need more rests for at most this long. Its tip round must fit in the rest of two minutes.
-pub const LONGEST_REST: Duration = secs(100);
-/// A fleet begins to rest at one instant, and must not end at one. Its ends are spread over so many poll windows.
-pub(crate) const REST_SPREAD_WINDOWS: u32 = 3;
-/// The poll windows between two sweeps of a resting node. With a repeat of each question, that is at most 21,000 a
-/// second from 200,000 nodes.
-pub(crate) const SWEEP_GAP_WINDOWS: std::ops::Range<f64> = 1.0..2.0;
-/// A sweep's questions and their repeats have this long.
-pub(crate) const SWEEP_TAKES: Duration = BUSY_PROBE_LEAD.saturating_add(DIAL_AFTER);
 pub const CALL_TIMEOUT: Duration = secs(20);
 /// Calls that one peer may have open with this node.
 pub const OPEN_CALLS: u32 = 16;

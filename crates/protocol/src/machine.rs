@@ -35,7 +35,6 @@ use crate::net::nonces::HeldNonces;
 use crate::net::peers::Peers;
 use crate::net::proving::Turns;
 use crate::net::reach::Reachability;
-use crate::net::rest::JamWatch;
 use crate::net::sendings::Sendings;
 use crate::net::stock::Stocker;
 use crate::net::upload::Uploader;
@@ -77,7 +76,6 @@ const PARTS: &[Part] = &[
     // A provider hears each of the others at first hand.
     (|it| it.signer.as_ref().map_or(it.feeds.deadline(), |_| Duration::MAX), Machine::choose_feeds),
     (|it| it.sendings.deadline(), Machine::tend_sendings),
-    (Machine::rest_deadline, Machine::tend_rest),
     (|it| it.queries.deadline(), Machine::end_oldest_query),
     (|it| it.monitor.as_deref().map_or(Duration::MAX, Monitor::deadline), Machine::sound_providers),
     (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out, &it.peers, &mut it.dialler.gate)),
@@ -120,7 +118,6 @@ pub struct Machine {
     pub(crate) nonces: HeldNonces,
     pub(crate) briefer: Briefer,
     pub(crate) sendings: Sendings,
-    pub(crate) jam: JamWatch,
     pub(crate) monitor: Option<Box<Monitor>>,
     pub(crate) queries: Queries,
     pub(crate) comeback: Comeback,
@@ -185,7 +182,6 @@ impl Machine {
         dialler.book.recall(relays, &mut out.rng);
         Self {
             sendings: Sendings::new(has_udp, rules.network, rules.roster.len()),
-            jam: JamWatch::new(now.elapsed),
             verifier,
             alarms: Alarms::default(),
             stats: Stats::default(),

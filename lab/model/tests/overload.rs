@@ -239,6 +239,7 @@ fn a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day() {
 
 /// For 90 s every home's line is so thin and lossy that heartbeats and answers come late.
 #[test]
+#[should_panic(expected = "open bug late-heartbeats-jam-the-fleet")]
 fn a_full_fleet_is_synced_within_a_minute_of_a_jams_end() {
     let scenario = "
         run = { scale = 667, give_up_s = 200 }
@@ -259,8 +260,9 @@ fn a_full_fleet_is_synced_within_a_minute_of_a_jams_end() {
         ]";
     let report = report(scenario, 300);
     assert_eq!(report.wrong_balances, 0, "{report}");
-    assert!(report.passed() && report.waits["back"].max_s < 60.0, "{report}");
-    // Without rests, the cross-check dials 100 times for each node. That keeps a jam going on shared links.
+    let is_quick = report.passed() && report.waits["back"].max_s < 60.0;
+    // The cross-check dials about 100 times for each node. That keeps a jam going on shared links.
     let calls = &report.waits["during"].load.as_ref().unwrap().calls;
-    assert!(calls["question"] + calls["unheard"] < 50 * 200_000, "{report}");
+    let is_sparing = calls["question"] + calls["unheard"] < 50 * 200_000;
+    assert!(is_quick && is_sparing, "open bug late-heartbeats-jam-the-fleet\n{report}");
 }

@@ -38,7 +38,6 @@ mod round;
 mod schedule;
 mod showing;
 pub(crate) mod side;
-mod spared;
 pub(crate) mod table;
 mod unproven;
 pub(crate) mod verdict;
@@ -75,7 +74,6 @@ pub(crate) use self::round::LineTest;
 use self::round::Round;
 use self::schedule::Schedule;
 use self::showing::{Showing, Shown};
-use self::spared::Spared;
 use self::verdict::{Fate, Verdict};
 use crate::limits::{CLOCK_SLACK, MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS, UNBROKEN_GAP};
 use crate::sync::replay::Replay;
@@ -154,8 +152,6 @@ pub(crate) struct CrossCheck {
     won: Option<Chain>,
     certified: Option<BlockId>,
     contact: Contact,
-    /// `None` unless the node [rests](crate::net::rest).
-    spared: Option<Spared>,
     reports: Reports,
     mismatch: Mismatch,
     proofs: ProofGuard,
@@ -189,7 +185,6 @@ impl CrossCheck {
             won: None,
             certified: None,
             contact: Contact::default(),
-            spared: None,
             reports: Reports::default(),
             mismatch: Mismatch::default(),
             proofs: ProofGuard::new(
@@ -460,35 +455,6 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
-    /// Whether a tip round has ended, and some provider has been heard ever since.
-    pub fn knows_tip(&self) -> bool {
-        self.polls.knows_tip()
-    }
-
-    /// From now on the node dials none of these providers when it misses them, and holds no poll.
-    pub fn begin_rest(&mut self, providers: ProviderSet) {
-        self.spared = Some(Spared { providers, holds_up_block: false });
-        self.alarm.ring();
-    }
-
-    /// Those of them that it would otherwise be asking.
-    pub fn missed(&self, now: Duration) -> ProviderSet {
-        self.spared.map(|it| it.missed(now, &self.roster)).unwrap_or_default()
-    }
-
-    /// A provider that is still missed gets its say in a tip round. If that `calls_roll`, only new words answer it.
-    pub fn end_rest(&mut self, now: Duration, calls_roll: bool) {
-        // The next rest might cut a block's poll short again, and a roll call serves as one.
-        if calls_roll || self.spared.is_some_and(|it| it.holds_up_block) {
-            self.polls = Polls::starting(now, &self.roster, self.polls.schedule().afresh());
-            self.events.extend(self.roster.ids().map(CheckEvent::AskAnew));
-        } else if !self.missed(now).is_empty() || !self.polls.knows_tip() {
-            self.polls = Polls::returning(now, &self.roster, self.polls.schedule().afresh());
-        }
-        self.spared = None;
-        self.alarm.ring();
-    }
-
     /// The node is about to sign a swap, and must hear some provider first.
     pub fn want_contact(&mut self, now: Duration) {
         self.events.extend(self.contact.want(now, &self.roster).iter().map(CheckEvent::Ask));
@@ -643,7 +609,7 @@ impl CrossCheck {
         self.proofs.forget_providers();
         self.showing.unconfirm();
         (self.contact, self.reports, self.mismatch) = Default::default();
-        (self.minority_dissents, self.events, self.spared) = Default::default();
+        (self.minority_dissents, self.events) = Default::default();
         self.alarm.ring();
     }
 
@@ -673,7 +639,6 @@ impl CrossCheck {
         }
         self.roster.review_majority_work(now);
         let (verdict, choice) = self.vote(view);
-        self.spared.iter_mut().for_each(|it| it.holds_up_block = verdict.to_poll.is_some());
         self.roster.owe_poll = self.polls.unproven();
         if verdict.chosen.as_ref().is_none_or(|it| it.work() < view.tree.heaviest().work()) {
             let doubted = self.roster.ids().filter(|id| self.roster[*id].take_doubt());
@@ -781,8 +746,7 @@ impl CrossCheck {
             roster.assess(now, &mut self.alarm, &choice, applied);
             self.won = verdict.won.clone().filter(|_| knows_tip);
             let dossier = Dossier { won: self.won.as_ref(), ..dossier };
-            let (target, is_resting) = (&choice.target, self.spared.is_some());
-            let at = Situation { now, roster, dossier, verdict: &verdict, target, is_resting };
+            let at = Situation { now, roster, dossier, verdict: &verdict, target: &choice.target };
             let progress = self.polls.advance(&at, &mut self.alarm);
             self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
             let anew = if self.polls.knows_tip() { CheckEvent::Poll } else { CheckEvent::AskAnew };
@@ -853,9 +817,6 @@ impl CrossCheck {
         let heard = self.roster.last_signed();
         heard.is_none_or(|heard| self.alarm.reached(view.now.elapsed, heard + OUT_OF_TOUCH))
             || self.contact.is_lost(view.now.elapsed, &mut self.alarm)
-            || self
-                .spared
-                .is_some_and(|it| self.alarm.reached(view.now.elapsed, it.forgets_at(&self.roster)))
     }
 
     /// A block above the target that must be replayed before `wanted` can be shown. A dissent may
@@ -929,10 +890,7 @@ impl CrossCheck {
         };
         let is_deserted =
             self.is_out_of_touch(view) && !self.polls.has_just_asked(now, &mut self.alarm);
-        let spared_until = self.spared.map_or(Duration::MAX, |it| it.lapses_at(&self.roster));
-        let is_deserted = is_deserted || self.alarm.reached(now, spared_until);
-        let vouched_until =
-            self.roster.last_vouched().map(|at| spared_until.min(at + OUT_OF_TOUCH));
+        let vouched_until = self.roster.last_vouched().map(|at| at + OUT_OF_TOUCH);
         let vouched_until = vouched_until.filter(|until| !self.alarm.reached(now, *until));
         let reason = match (vouched_until, shown) {
             _ if self.mismatch.holds() => Reason::LedgerMismatch,

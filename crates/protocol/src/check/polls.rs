@@ -36,7 +36,6 @@ struct Poll {
     proving: Vec<(ProviderId, Duration)>,
     /// If it has taken the place of a poll with late dials, the backers whose [echoes](super::echoes) were flowing.
     echoing: Option<ProviderSet>,
-    trusts_relays: bool,
 }
 
 pub(super) struct Polls {
@@ -57,8 +56,6 @@ pub(super) struct Situation<'a> {
     pub dossier: Dossier<'a>,
     pub verdict: &'a Verdict,
     pub target: &'a Chain,
-    /// The node makes no dials for the cross-check, so a provider's silence shows nothing.
-    pub is_resting: bool,
 }
 
 #[derive(Default)]
@@ -83,7 +80,7 @@ impl Situation<'_> {
 
 impl Poll {
     fn new(subject: Option<(Chain, ProviderSet)>, since: Duration, round: Round) -> Self {
-        Self { subject, since, round, proving: Vec::new(), echoing: None, trusts_relays: true }
+        Self { subject, since, round, proving: Vec::new(), echoing: None }
     }
 
     fn about(block: &Chain, at: &Situation) -> Self {
@@ -177,7 +174,7 @@ impl Poll {
         let anchored = answered.with(roster.those(|watch| watch.clock(now).is_some()));
         Tally {
             needs_roll_call: !are_most,
-            relays_suffice: self.trusts_relays && roster.is_majority(anchored.len()),
+            relays_suffice: roster.is_majority(anchored.len()),
             looks_stale: !are_most && (roster.is_majority(known) || known > 2 * answered.len()),
             most_agree: roster.is_majority(agreeing.count()),
             ..tally
@@ -230,12 +227,6 @@ impl Polls {
             schedule,
             echoes: Echoes::default(),
         }
-    }
-
-    /// After a rest, relays have had their chance.
-    pub fn returning(now: Duration, roster: &Roster, schedule: Schedule) -> Self {
-        let open = vec![Poll { trusts_relays: false, ..Self::tip_round(now, roster) }];
-        Self { open, ..Self::listening(now, roster, schedule) }
     }
 
     /// Relays hold each provider's last heartbeat, and pass on any change at once.
@@ -341,9 +332,7 @@ impl Polls {
     /// Opens the polls that are needed, and takes them as far as they can go, or until one closes.
     pub fn advance(&mut self, at: &Situation, alarm: &mut Alarm) -> Progress {
         let (now, roster) = (at.now, at.roster);
-        if at.is_resting {
-            self.open.clear();
-        } else if self.knows_tip {
+        if self.knows_tip {
             self.open_for_block(at, alarm);
         } else if self.open.is_empty() && roster.is_any_heard(now) {
             // With nobody in reach, the round waits for the first provider to be heard.

@@ -22,25 +22,8 @@ impl Machine {
         let (now, roster) = (self.out.now, &self.check.roster);
         let has_word = |provider| is_heard(roster, now, provider);
         let dials = Vec::from_iter(std::iter::from_fn(|| self.sendings.poll_dial(has_word)));
-        let (ration, roster) = (self.ration(), &self.check.roster);
-        let is_rationed =
-            |host| matches!(host, Listed::Provider(it) if ration.providers.contains(it));
-        let wanted = dials.iter().filter(|(host, purpose)| match *host {
-            Listed::Provider(it) if *purpose == Purpose::Probe && is_heard(roster, now, it) => {
-                false
-            }
-            host => is_rationed(host),
-        });
-        let wanted = wanted.count();
-        if wanted > 0 {
-            self.jam.on_datagram_lost(now);
-        }
-        if wanted > ration.dials {
-            self.begin_rest();
-        }
         for (host, purpose) in dials {
             match host {
-                _ if self.jam.is_resting() && is_rationed(host) => {}
                 Listed::Provider(provider)
                     if purpose == Purpose::Probe && is_heard(&self.check.roster, now, provider) =>
                 {
@@ -112,7 +95,6 @@ impl Machine {
             false => now.min(sent.asked_at + held),
         };
         self.dialler.on_answered(now, &statement.claim);
-        self.jam.on_datagram_answered(now, provider);
         if sent.is_prompt {
             self.check.on_first_try(provider, sent.left_at);
         }

@@ -62,7 +62,6 @@ impl Machine {
         let history = if self.signer.is_none() { self.needs_of_history() } else { [None; 2] };
         self.spare_providers(history);
         loop {
-            let ration = self.ration();
             let needs = match &self.signer {
                 Some(it) => Needs::Provider { id: it.id, has_source: it.source.is_some() },
                 None => Needs::Lite(Progress {
@@ -84,7 +83,6 @@ impl Machine {
                 turns,
                 peers,
                 sendings: &self.sendings,
-                ration,
                 keeps_visits: self.check.keeps_visits(),
                 roster,
                 busy,
@@ -106,9 +104,6 @@ impl Machine {
                 }
                 Some(dialler::Action::Dial(target, errand)) => _ = self.visit(target, errand),
                 Some(dialler::Action::Visit(ticket, errand)) => {
-                    if errand == Errand::Listen || ticket.priority != Priority::Routine {
-                        self.pay_for_dial(ticket.provider);
-                    }
                     self.visit_provider(ticket, errand);
                 }
                 Some(dialler::Action::Ask { purpose, asked, dialled, calls_roll }) => {
@@ -138,13 +133,10 @@ impl Machine {
                         // Only a probe that leaves before its provider is overdue has time to spare.
                         let is_early =
                             |it: &ProviderId| dialler::is_heard(&self.check.roster, now, *it);
-                        let early = busy.with(ration.providers).iter().filter(is_early).collect();
+                        let early = busy.iter().filter(is_early).collect();
                         self.sendings.expect_crowds(&mut self.out, early);
-                    } else {
-                        self.sendings.expect_losses(ration.providers);
                     }
                 }
-                Some(dialler::Action::Rest) => self.begin_rest(),
                 Some(dialler::Action::ForgetSilence) => self.sendings.forget_silence(),
                 Some(dialler::Action::DialPunched(target, lineage)) => {
                     let id = self.visit(target, Errand::Join);
@@ -230,10 +222,6 @@ impl Machine {
 
     /// After a wake. Answers to earlier nonces may be as old as the sleep, so those visits end.
     pub(crate) fn reconnect(&mut self, all_dead: bool, is_stall: bool) {
-        // Whatever has stalled this node may be the jam.
-        if !is_stall {
-            self.forget_jam();
-        }
         self.close_where(|peer| all_dead || peer.nonce.is_some());
         self.sendings.void(&mut self.out);
         match all_dead {

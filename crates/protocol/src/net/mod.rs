@@ -33,7 +33,6 @@ pub(crate) mod peers;
 pub(crate) mod pings;
 pub(crate) mod proving;
 pub(crate) mod reach;
-pub(crate) mod rest;
 pub(crate) mod roster_change;
 mod routers;
 pub(crate) mod sendings;

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use super::annexes::Annexes;
 use super::gossip::Gossip;
 use super::peer::{Kind, Peer, Phase};
-use super::rest::JamWatch;
 use crate::{Event, Feed, Machine, Message, NodeKey, PeerId, ProviderId, Records, Rules, Target};
 
 impl Machine {
@@ -49,7 +48,6 @@ impl Machine {
             signer.move_to(new_place(signer.id).expect("the roster has this provider"));
         }
         self.windows.change_roster(&former);
-        self.jam = JamWatch::new(self.out.now);
         let window = self.poll_window();
         self.check.change_roster(self.out.time(), &former, records, window, &self.replay.tip);
         self.sendings.change_roster(&mut self.out, &former);

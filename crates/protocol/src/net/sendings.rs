@@ -115,8 +115,6 @@ struct Sending {
     crowded: ProviderSet,
     /// These get only the repeat of the `SPARED_TURN`.
     spared: ProviderSet,
-    /// Their silence is likelier to be a lost packet than a closed port, so their dials wait as long as they can.
-    rationed: ProviderSet,
     has_reply: bool,
     questions: Vec<Sent>,
     turn: u8,
@@ -140,7 +138,6 @@ impl Sending {
                 _ if may_lack_udp && (self.tests.contains(place) || answered > 0) => {
                     FIRST_DIALS_AFTER
                 }
-                _ if self.rationed.contains(place) => MINORITY_DIAL_AFTER,
                 _ if asks_all && 2 * answered <= self.asked.len() => MINORITY_DIAL_AFTER,
                 _ => DIAL_AFTER,
             };
@@ -263,7 +260,6 @@ impl Sendings {
             tests: asked.iter().choose_multiple(&mut out.rng, FIRST_DIALS).into_iter().collect(),
             crowded: ProviderSet::default(),
             spared: ProviderSet::default(),
-            rationed: ProviderSet::default(),
             has_reply: false,
             questions: Vec::new(),
             turn: 0,
@@ -309,26 +305,6 @@ impl Sendings {
     pub fn spare(&mut self, down: ProviderSet, backers: ProviderSet) {
         let Some(sending) = self.open.values_mut().next_back() else { return };
         (sending.spared, sending.crowded) = (down.with(backers), backers);
-    }
-
-    /// The round's sending that has just begun may meet a [jam](super::rest) at these providers.
-    pub fn expect_losses(&mut self, providers: ProviderSet) {
-        let Some(sending) = self.open.values_mut().next_back() else { return };
-        sending.rationed = providers;
-    }
-
-    /// These providers get no more repeats or dials. Their answers still count.
-    pub fn give_up(&mut self, providers: ProviderSet) {
-        for sending in self.open.values_mut().filter(|it| it.purpose != Purpose::Reports) {
-            sending.awaited = sending.awaited.without(providers);
-        }
-    }
-
-    /// The datagrams that were lost in a rest say nothing of these providers. The line has shown this `way` to work.
-    pub fn forget_losses(&mut self, providers: ProviderSet, way: Way) {
-        for provider in providers.iter() {
-            self.providers[usize::from(provider)] = Experience { way: Some(way), is_silent: false };
-        }
     }
 
     fn ask(

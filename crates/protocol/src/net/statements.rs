@@ -42,12 +42,7 @@ impl Machine {
             self.take_annex(&statement, Some(from));
             let (now, provider) = (self.out.now, claim.provider);
             let was_heard = is_heard(&self.check.roster, now, provider);
-            let last_heard = self.check.roster[provider].heard;
             self.check.on_statement(now, statement);
-            if let Some(at) = self.check.roster[provider].heard.filter(|at| Some(*at) > last_heard)
-            {
-                self.jam.on_relayed(at);
-            }
             if !was_heard && is_heard(&self.check.roster, now, provider) {
                 self.sendings.on_returned(provider);
             }
@@ -75,7 +70,6 @@ impl Machine {
         self.dialler.on_answered(self.out.now, claim);
         let dialled_at = self.peers.get(&from).map_or(asked_at, |peer| peer.since);
         self.sendings.on_visit_answered(provider, asked_at);
-        self.judge_udp(provider, dialled_at);
         self.take_annex(&statement, None);
         self.check.on_answer(self.out.now, dialled_at, asked_at, statement);
         if let Some(latest) = &self.check.roster[provider].latest {

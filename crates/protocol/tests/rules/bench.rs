@@ -52,8 +52,6 @@ pub struct Script {
     pub window_s: u8,
     /// No datagram reaches it.
     pub lacks_udp: bool,
-    /// It drops the datagrams of a block's poll.
-    pub shuns_polls: bool,
     /// It has no place for the node.
     pub full: bool,
     /// It offers no blocks.

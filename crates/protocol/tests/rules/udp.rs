@@ -63,9 +63,6 @@ impl Bench {
             return None;
         }
         let script = &self.providers[usize::from(provider)];
-        if script.shuns_polls && !asked.question.waits {
-            return None;
-        }
         // A host that refuses dials is down, or behind a firewall.
         if self.outage.is_none() && !script.mute && !script.refuses && !script.lacks_udp {
             self.udp.flying.push((self.now + script.dial_takes, provider, asked));

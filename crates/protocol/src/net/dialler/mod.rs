@@ -54,7 +54,6 @@ pub(crate) struct View<'a> {
     pub turns: Turns,
     pub peers: &'a Peers,
     pub sendings: &'a Sendings,
-    pub ration: Ration,
     /// The cross-check needs connections to the providers, to see when the line drops.
     pub keeps_visits: bool,
     pub roster: &'a Roster,
@@ -65,15 +64,6 @@ pub(crate) struct View<'a> {
     pub takes_proofs: bool,
     pub reach: Reach,
     pub needs: Needs,
-}
-
-/// What the cross-check may dial in a [jam](super::rest).
-#[derive(Clone, Copy)]
-pub(crate) struct Ration {
-    /// These together get no more than so many `dials`. There are none outside a jam.
-    pub providers: ProviderSet,
-    pub dials: usize,
-    pub is_resting: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -112,8 +102,6 @@ pub(crate) enum Action {
     },
     /// The node's own outage is over, so providers are no longer expected to be silent.
     ForgetSilence,
-    /// The cross-check wants more dials than its [`Ration`] has.
-    Rest,
     /// Dials a relay that has opened its router, to join it.
     DialPunched(Target, Lineage),
     Close(PeerId),
@@ -130,8 +118,6 @@ struct Plan<'a> {
     turn: &'a mut TurnKeeper,
     alarm: &'a mut Alarm,
     rng: &'a mut ChaCha8Rng,
-    /// The rationed dials that it has wanted.
-    rationed: usize,
 }
 
 impl View<'_> {
@@ -147,8 +133,9 @@ impl View<'_> {
 
     /// Whether a datagram may well reach this provider, if it is up.
     fn may_probe(&self, provider: ProviderId) -> bool {
-        let works = self.sendings.do_work() && self.sendings.way(provider) != Some(Way::Visit);
-        self.asks_by_datagram() && (works || self.ration.providers.contains(provider))
+        self.asks_by_datagram()
+            && self.sendings.do_work()
+            && self.sendings.way(provider) != Some(Way::Visit)
     }
 
     /// Whether the providers' answers, with their referrals, may be just about to come.
@@ -167,13 +154,6 @@ impl Plan<'_> {
     /// Whether the gate would let such a dial out. If not, the dialler runs again when it would.
     fn may_visit(&mut self, now: Duration, provider: ProviderId, priority: Priority) -> bool {
         self.alarm.reached(now, self.gate.opens_at(provider, priority))
-    }
-
-    /// Whether the cross-check's ration has such a dial. If not, the node rests.
-    fn affords(&mut self, view: &View, provider: ProviderId) -> bool {
-        let is_rationed = view.ration.providers.contains(provider);
-        self.rationed += usize::from(is_rationed);
-        !is_rationed || self.rationed <= view.ration.dials
     }
 
     /// Whether the node may now ask a provider for what relays owe it. If not, the dialler runs again when it may.
@@ -265,11 +245,8 @@ impl Dialler {
             alarm,
             counter: _,
         } = self;
-        let plan = &mut Plan { actions, gate, turn, alarm, rng, rationed: 0 };
+        let plan = &mut Plan { actions, gate, turn, alarm, rng };
         providers.plan(view, plan);
-        if plan.rationed > view.ration.dials && !view.ration.is_resting {
-            plan.actions.push_back(Action::Rest);
-        }
         match view.needs {
             Needs::Provider { has_source, .. } => {
                 if !has_source && plan.alarm.reached(view.now, source.next) {
@@ -278,7 +255,7 @@ impl Dialler {
                 }
             }
             Needs::Lite(progress) => {
-                if plan.is_empty() && !view.ration.is_resting {
+                if plan.is_empty() {
                     outage.plan(view, plan, providers);
                 }
                 if plan.is_empty() {
@@ -443,11 +420,6 @@ impl Dialler {
         if !peer.is_greeted() {
             self.on_turned_away(peer);
         }
-    }
-
-    /// No back-off from a jam may hold up these providers' probes after it.
-    pub fn forget_losses(&mut self, providers: ProviderSet) {
-        providers.iter().for_each(|provider| self.providers.forget_losses(provider));
     }
 
     pub fn on_wake(&mut self, now: Duration, is_stall: bool) {

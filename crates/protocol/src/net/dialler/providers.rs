@@ -231,15 +231,7 @@ impl ProviderVisits {
         backoff.next = backoff.next.min(now + FIRST_RETRY);
     }
 
-    pub fn forget_losses(&mut self, provider: ProviderId) {
-        self.providers[usize::from(provider)].backoff = Backoff::NEW;
-    }
-
     pub fn plan(&mut self, view: &View, plan: &mut Plan) {
-        // A resting node holds no poll.
-        for visits in self.providers.iter_mut().filter(|_| view.ration.is_resting) {
-            visits.summons.take_if(|it| *it >= Summons::Polled);
-        }
         if let Needs::Provider { id, .. } = view.needs {
             self.providers[usize::from(id)].summons = None;
         }
@@ -361,7 +353,7 @@ impl ProviderVisits {
             return false;
         }
         visits.wanted = None;
-        plan.affords(view, provider) && self.visit(view, plan, provider, errand, Priority::Question)
+        self.visit(view, plan, provider, errand, Priority::Question)
     }
 
     fn send(
@@ -448,10 +440,6 @@ impl ProviderVisits {
         plan: &mut Plan,
         provider: ProviderId,
     ) -> Option<bool> {
-        let is_rationed = view.ration.providers.contains(provider);
-        if is_rationed && view.ration.is_resting {
-            return None;
-        }
         let (watch, member) = (&view.roster[provider], || view.peers.member_provider(provider));
         let unproven = watch.unresolved_since.filter(|_| !watch.failed_to_prove);
         let unproven = unproven.map_or(Duration::MAX, |since| {
@@ -464,9 +452,8 @@ impl ProviderVisits {
             && !watch.failed_to_prove
             && backoff.attempts == 0;
         let unproven = if is_urgent { Duration::ZERO } else { unproven };
-        let is_early = (view.busy.contains(provider) || is_rationed)
-            && view.may_probe(provider)
-            && member().is_none();
+        let is_early =
+            view.busy.contains(provider) && view.may_probe(provider) && member().is_none();
         let delay = if is_early { self.ask_delay - BUSY_PROBE_LEAD } else { self.ask_delay };
         let overdue_at = watch.heard.map_or(Duration::ZERO, |heard| heard + delay);
         let due = match anchoring {
@@ -494,7 +481,6 @@ impl ProviderVisits {
         let is_dialled = wants_header || dead.is_some() || !view.may_probe(provider);
         if is_dialled {
             plan.may_visit(view.now, provider, Priority::Routine).then_some(())?;
-            plan.affords(view, provider).then_some(())?;
             plan.actions.extend(dead.map(Action::Close));
             self.visit(view, plan, provider, Errand::Listen, Priority::Routine);
         } else {
