@@ -9,4 +9,4 @@ So a node whose visit to a live provider was reset made no second call until the
 
 It needs a node that gets no datagram from that provider. In the model it struck 3 of 700 naps, all without UDP. A real nap once took 10.06 s on the same day, and its logs were not kept.
 
-The round now calls such providers once more as soon as it waits for nobody else. A failure of that visit counts for nothing, so the round ends on the same evidence as before.
+The round now calls such providers once more as soon as it waits for nobody else. If that visit is refused or reset, the round goes on. If it hangs for 8 s, it counts like any visit that has timed out.

@@ -326,7 +326,7 @@ impl Round {
     }
 
     /// The providers whose visits have failed, if the round waits for nobody else. A visit to one that is overdue may
-    /// hang until the last call. These get one more visit before that, whose failure counts for nothing.
+    /// hang until the last call. These get one more visit before that, which can be no refusal.
     fn call_again(&mut self, tally: Tally) -> ProviderSet {
         let needed = self.awaited().without(tally.overdue);
         if !tally.most_agree || self.retry.is_some() || !needed.without(self.failed).is_empty() {
