@@ -791,6 +791,9 @@ The other 13 runs were not played, `storm` among them. Neither the audit nor the
 The wallet's random families ran on 80 fresh seeds of 64 cases each, with the product's code as in 3db3657b. Three cases failed: [one](bugs/pending-misfits-after-undone-cancellation.md) fails on 0.6.0 too, and [the](bugs/ended-child-is-mined.md) [others](bugs/changed-ending-has-no-event.md) do not.
 Later seeds replayed those first, so the two families that had them passed only about 1,600 cases each. The others passed all 80 seeds.
 
+The ten random tests later ran on 112 to 114 fresh seeds of 64 cases each, with no saved cases replayed. About three fifths ran on the code of 44942866, and the rest on ea6ccd31 and a build between. Nine tests passed every one, which is over 7,100 cases each.
+The feed's test passed 100 seeds. It failed 14, all on [a fault of its own check](changed-checks.md#the-wallets-fresh-cases), and those pass with the mended one. That is over 5,000 cases, and far from 5,000 seeds.
+
 Release builds of a72569ad and 3db3657b took turns on an idle 32-core AMD EPYC, with 100 real nodes in the home world, a mix of bad providers, no proofs, and seeds 1 to 3. Every promise held. Each cell has the three runs' p99, in seconds.
 
 | Wait | a72569ad | 3db3657b |
