@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::time::Duration;
 
 use kestrel_protocol::limits::LONGEST_SIGNED_WINDOW_S;
 use kestrel_protocol::{Input, Message, PeerId};
