@@ -464,7 +464,18 @@ def feed_at(block: int) -> Forgery:
 
 
 def credit_a_deposit_of_another_fork(story: Story) -> None:
-    reply("feed", "deposits", 0, state="confirmed", block=story.ids[INVALID])(story)
+    reply("feed", incomplete_from=9)(story)
+    reply("feed", "deposits", 0, state="confirmed", block=story.ids[UNSHARED])(story)
+
+
+def find_a_deposit_ahead(state: str, incomplete_from: int | None) -> Forgery:
+    def forge(story: Story) -> None:
+        reply("feed", incomplete_from=incomplete_from)(story)
+        reply("feed", "deposits", 0, state=state, block=story.ids[INVALID])(story)
+        for name in ("later feed", "last feed"):
+            story.lines.remove(story.calls[name])
+
+    return forge
 
 
 def poll_past_a_change(story: Story) -> None:
@@ -527,7 +538,12 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("feed", "deposits", 2, address=address(OURS[0])),
         lambda story: reply("feed", "deposits", 0, block=story.ids[3])(story),
     ],
-    "credited_deposits_are_buried": [feed_at(10), credit_a_deposit_of_another_fork],
+    "credited_deposits_are_buried": [
+        feed_at(10),
+        credit_a_deposit_of_another_fork,
+        find_a_deposit_ahead("confirmed", None),
+        find_a_deposit_ahead("final", 13),
+    ],
     "feeds_end_with_every_deposit": [
         drop("feed", "deposits", 1),
         drop("feed", "deposits", 2),
@@ -999,6 +1015,7 @@ class Rules(unittest.TestCase):
             (fills_add_up, claim_a_fill("50")),
             (offers_have_the_end_that_was_asked, list_with_an_end(80)),
             (offers_end_only_when_due, end_an_offer(5)),
+            (credited_deposits_are_buried, find_a_deposit_ahead("confirmed", 13)),
             (credited_deposits_are_buried, feed_at(11)),
             (
                 made_payments_never_read_conflicted,

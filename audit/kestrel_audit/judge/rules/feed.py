@@ -34,14 +34,17 @@ def deposit_rows_are_true(case: Case) -> Iterator[Check]:
 def credited_deposits_are_buried(case: Case) -> Iterator[Check]:
     """A deposit's last row is `reorged` unless the feed's chain has its block.
 
-    It is `final` only if that block is valid and has six on top.
+    It is `final` only if that block is valid and has six on top. While the feed is incomplete, its
+    block may trail that of a `confirmed` row.
     """
     for call, tip, rows in _books(case):
         wrong = []
         for row in (row for row in rows.values() if row["state"] != "reorged"):
             link = case.tree.find(row["block"])
+            is_ahead = link and link.holds(tip) and call.reply["incomplete_from"] is not None
+            is_there = link and (tip.holds(link) or is_ahead)
             is_safe = link and link.valid and tip.height - link.height >= FINAL_DEPTH
-            if not link or not tip.holds(link) or (row["state"] == "final" and not is_safe):
+            if not is_there or (row["state"] == "final" and not is_safe):
                 wrong.append(row)
         yield Check(not wrong, call, (tip.height, wrong))
 
