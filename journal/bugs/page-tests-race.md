@@ -20,3 +20,7 @@
 | Another test can take a restarting node's port, which was the system's choice | Ports come from a reserved range |
 
 Only the icon and the forms were seen to fail. The rest come from reading.
+
+**Afterwards,** on a loaded machine, the demo's tests passed 6 of 7 runs side by side, and those beside `litecoind` 7 of 8. In four of each, nodes, renderers or the driver were paused at random for 3 to 5 s.
+Both failed runs had pauses, and looked like a node that never comes back. Their shell had ended while a process was stopped, so the system sent the group `SIGHUP`, at which a node stops. That was shown in a third run's logs, and inferred for these two from their times.
+Start such runs with `setsid`. Then 121 of 121 frozen nodes showed their balance within 6 s of the thaw.
