@@ -496,6 +496,7 @@ We played it three times, with seed 1. The last two ran on the same machines, th
 - **The jam appears once answers are lost too,** for a 250th of the large run's cost. Nearly every node was unsynced within 20 s of the full block, and about half the purchases failed. We changed the servers' cap, their loss and the loss's length together, so we can't say which matters.
 - **Rests help, and are no cure.** They cut the dials to a third, and the median node's stall by a quarter. The slowest hundredth gained nothing. The last two rows suggest that a part of the gain may be the hosts'.
   In the middle run, six machines were also still settling at time zero, where at most two were with rests.
+- **The release has no rests,** for [their price in promise 3](rests.md). The middle column is the nearest to it.
 - **This jam did not keep itself going.** The share of synced nodes rose after each event while the loss lasted, and was 98% or more 50 s after it ended, under the same caps.
 - **Providers' doors were not what held it.** After the first 40 s each honest one served 2,000 to 3,900 callers a second without rests, and shed few but at the reorganisation. So the large run's 15 to 50 were probably its tunnels'.
   What remains looks like the blocks' own bytes on links that lose a fifth of all packets, and the hosts' cores. We did not trace a slow node.

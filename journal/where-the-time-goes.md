@@ -65,3 +65,30 @@ It keeps fewer figures than a real run. It has no 90% and no measured shares, an
 
 The p99 was 5.6 s and the last took 16.9. The median is the real run's, phase for phase, within 0.06 s. **The tail is not a slower machine here:** fibre's p99 was 5.1 s. The last ones waited for others to have the blocks.
 The one that the model names woke in the first second, when every relay was as far behind as it was. Then only providers have the blocks, and 3,300 nodes wake in each second.
+
+## After slices for a nap
+
+This pair ran side by side on four cores of the busy shared machine, with 50 nodes each, seed 1 and no proofs. The newer build is `d9c5c3ec` with [the changes for naps](naps.md#slices-for-a-nap), and still had [rests](rests.md).
+It is one run of each, with 60 wakes, so the 99% is the last. Every promise held, and **every wait is void.** Nothing was left to repeat the run of 1,000.
+
+| Phase | Before: half | 90% | Last | After: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| First answer | 0.09 | 0.16 | 0.30 | 0.09 | 0.16 | 0.27 |
+| Headers | 0.20 | 0.35 | 0.53 | 0.20 | 0.33 | 0.73 |
+| First data, now a slice | 0.43 | 0.68 | 1.23 | 0.29 | 0.48 | 0.89 |
+| All data, and synced | 0.73 | 1.28 | 2.34 | 0.77 | 1.32 | 2.15 |
+| Both balances | 0.75 | 1.29 | 2.35 | 0.79 | 1.36 | 2.16 |
+| Preview | 0.87 | 1.38 | 2.53 | 0.90 | 1.50 | 2.35 |
+| **Bought** | **0.94** | **1.42** | **2.68** | **0.97** | **1.56** | **2.53** |
+| Bought, with four providers bad: 30 wakes | 0.97 | 1.29 | 2.25 | 0.89 | 1.04 | 2.22 |
+| Bought, by a new process: 30 starts | 1.11 | 2.19 | 3.08 | 1.00 | 1.42 | 2.81 |
+
+| Up to the 90% | Computing | On the line | Disk | Queued | Waiting | Half on cable, limit 0.28 | On a mobile line, limit 1.15 |
+|---|---|---|---|---|---|---|---|
+| Before | 16% | 20% | 3% | 25% | 35% | 0.89 | 2.17 |
+| After | 17% | 20% | 3% | 24% | 36% | 0.98 | 2.00 |
+
+**A good day's wake shows no gain beyond the noise.** The bad day and the start were about a tenth quicker at the median. The slowest five were on mobile lines in both runs.
+Before, the slowest two had each lost over half a second on their last block. After, no mobile node in the list lost over 0.2 s there.
+
+So only mobile lines are within twice the limit, and cable is at three and a half times. [Four round trips and small windows](naps.md#what-stands-in-the-way) stand in the way.
