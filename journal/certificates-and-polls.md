@@ -68,6 +68,15 @@ These ran while the rule was being mended, so only some of them saw its last for
 - `long-lead` 9600026, which 0.6.0 passes: after damage and two power cuts, a node reopens an older snapshot of an invalid branch, and not its newer one of the valid chain. That was [a fault in the store](bugs/rebuilt-table-revives-old-branch.md), and is fixed.
 - Drawn split 15002096, by datagram, showed an invalid block. One backer answered a wake by datagram, and another on a dial that TCP repeated a second later, in another split. That dial was the node's only one, so it passed for the quickest. Answers then counted towards that time too, and no dial vouches for another any more.
 
+### On the last rules of 0.7.0
+
+On `79d5b9c8`, 50,000 fresh seeds passed both tests of drawn splits: from 82,000,000 over TCP, and from 83,000,000 by datagram. `lab faults --family all` played 435 seeds from 81,000,000, which is 10,005 runs. None had a wrong answer, and **two never became ready**.
+
+Both are `homes` with two providers, and their traces show [the stated limit](bugs/dead-providers-no-holds-node.md) of one no against one backer. The model's check makes no allowance for it, and we added none.
+
+- 81000249: a provider was last heard at block 24, after the other had named later ones, and then fell silent. `ea6ccd31` fails it too.
+- 81000267: a provider was heard at block 31 when 32 was known, and then signed only false tips. `ea6ccd31` passes it, probably because its timing makes no such note.
+
 ## The first block after a sudden loss
 
 At first a poll's 10 s began after the 3 s wait for a certificate. In `providers-gone`, with 40 modelled nodes, the first block then took 13.9 s at the 99th percentile, against the scenario's 12 s.
