@@ -57,6 +57,77 @@ The third row may be slightly worse than the first, which one run cannot show. I
 The same storm took 37.6, 37.6 and 44.3 s, on a ledger of 50,000 entries at 22.7 KB a block. Each wallet's lookups then take 1,065 KB in place of 35 KB.
 Providers sent only 665 Mbit/s of history, against 1,185, and the median wallet was ready 7 s after its tokens. Only wallets that arrive in an outage's first 45 s [make those lookups](unhelpful-providers.md#a-provider-that-is-down).
 
+## What stands in the way at 5,000 nodes
+
+`storm-release` with 5,000 nodes, the small size and seed 1 had a far longer tail than with 1,000, and rollbacks with no reorganisation. We guessed that the wait grows with the crowd, because the providers' uplinks stayed full.
+**That was wrong. The rollbacks are the tail, and they also fill those uplinks.** [A patch](attempts/storm-tally.patch) printed each rollback, each dispute that ran out of time, and who sent what to whom. It changed no figure of the report.
+
+| Build | Rollbacks | Median on cable, DSL and mobile | p99 | p99 of all |
+|---|---|---|---|---|
+| 0.6.0 | 79 | 9.0, 12.4, 29.4 | 55, 84, 43 | 62 |
+| `ea6ccd31` | 59 | 9.2, 12.7, 30.6 | 43, 74, 41 | |
+| `79d5b9c8` | 52 | 9.2, 12.5, 29.8 | 36, 31, 151 | 40 |
+| The same run, tokens only, without those 52 nodes | | 9.1, 12.5, 29.8 | 25, 26, 39 | |
+| The target | | | 12, 15, 30 | |
+
+So 0.6.0 is as slow, though its rollbacks were only counted. About one node in a hundred rolls back, so a line's p99 jumps with the lines that they happen to have, and these single runs do not rank the builds. The rest of this section is from `79d5b9c8`.
+
+### Each block starts a rush of disputes
+
+All 52 rollbacks went back below run proofs, each after a forfeit by the provider that signs false ledger hashes. That is the fall-back of [N30](bugs/N30.md). It costs time and no right answer, since the node has shown none of those blocks.
+But this liar wanted to answer, and its uplink had room:
+
+1. Its lowest hash differs, so it loses each dispute without a conviction. It therefore [gets another](../docs/spec/disputes.md#who-gets-a-dispute) for each block that it signs, from every node that rests on proofs.
+2. A block came 72 s into the storm, when about 3,500 nodes were ready. In the next 15 s the liar got about 15,900 `GetPastHashes`, retries included, and answered 3,500. Until then it had answered every one.
+3. By the code, each costs 1 ms of a provider's 250 ms of effort a second, and the provider hangs up on the rest. It can't tell who is in a hurry.
+4. A ready node's dispute may take three minutes, and its forfeit undoes nothing. A node that has just caught up has 10 s. All 52 forfeits came 10 to 16 s after the block.
+
+[A small scenario](attempts/dispute-rush.toml) shows it in two minutes on one core, with `kestrel lab model FILE --out DIR --nodes 3000`. It has no other fault, and no provider's line is full.
+
+| Nodes | Rollbacks | p99 |
+|---|---|---|
+| 1,000 | 0 | 7.0 s |
+| 2,000 | 10 | 8.9 s |
+| 3,000 | 27 | 13.3 s |
+| 3,000, with no block | 0 | 7.0 s |
+| 3,000, with 0.6.0 | 38 | 13.5 s |
+
+By calculation, one provider can answer about 16,000 nodes between two blocks. With many more on proofs the rush would never end, and most catch-ups would run twice. A provider whose ledger is merely damaged would probably do the same.
+
+### Where the providers' bytes go
+
+| Seconds from the first arrival | Blocks from all providers | To whom |
+|---|---|---|
+| 3 to 83 | 840 to 1,000 Mbit/s, mostly proven runs | Half to leaves, and half to nodes that punched relays could serve |
+| 83 to 93, as the arrivals end | 920 Mbit/s | 44% to the 52 |
+| 93 to 133 | 890 to 920 Mbit/s, nearly all plain bundles | 84% to the 52 at first, and then 97 to 100% |
+
+Each of the 52 fetched 123 MB of plain bundles, where a catch-up by proofs takes 27 MB. Providers sent 96% of that, **since relays that came by proofs have no plain bundles of those blocks.** The 6.1 GB take the providers 53 s.
+Those nodes waited 27 to 163 s, and were 48 of the slowest 50. No other node waited over 42 s for its tokens.
+
+The least that the swarm needs of providers is one copy, or 27 MB. They sent 16.5 GB, and relays sent 118 GB. A full line during the arrivals is no fault by itself, since a node asks every supplier that has room.
+Arrivals demand 12.3 Gbit/s, and providers gave under a tenth of it.
+
+### What is left without the rollbacks
+
+The storm gets **better** as it goes on. These are cable's medians for tokens, without the 52:
+
+| Arrived in | Dialable | Punchable | Random ports | No UDP |
+|---|---|---|---|---|
+| The first 30 s | 13.3 | 14.5 | 20.3 | 22.5 |
+| The next 30 s | 7.2 | 7.2 | 11.9 | 14.3 |
+| The last 29 s | 8.4 | 8.3 | 9.0 | 10.5 |
+
+So the p99 of 25 s is the cold start that [the first section](#the-storm-is-bound-by-uplinks) describes, and it would still miss the target. Between 23 and 33 s, punched relays sent 42% of their lines and dialable ones 63%.
+Leaves alone demand 3.7 Gbit/s, and dialable relays add 0.165 each second. If leaves had those lines and the providers' to themselves, that section's formula gives a longest wait of 6 s, besides a node's own line.
+
+None of these cures was tried. The first three touch the guard against false proofs, so each needs a review.
+
+- Give no further dispute over the same proven heights to a provider that has lost one. It may have been repaired, so this needs a rule for when it gets its say back.
+- Spread the disputes that do not hold the ledger over their three minutes. That serves only about 45,000 nodes.
+- Let the question say that its dispute holds, and answer those first. A provider could also keep its signed answer, since these nodes all ask for the same heights.
+- Have some relays keep plain bundles, so that a fall-back does not land on the providers alone.
+
 ## A full night is bound by its bytes
 
 `full-night` at 200 nodes took 37.6, 38.4 and 111 s, against a target of 10, 26 and 75 s. A node receives 139 MB, which takes the three lines 11, 37 and 111 s.

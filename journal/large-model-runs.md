@@ -153,6 +153,7 @@ These ran at eddf1f28 with the full ledger and seed 1.
 That run of `storm-wake` printed each rollback's cause, and each dispute that ran out of time. Its 1,328 rollbacks all went back below run proofs, and there were exactly as many forfeits. All of those were by the provider that signs false ledger hashes.
 A node [takes its night again without proofs](../docs/spec/disputes.md#what-the-node-shows-meanwhile) after a forfeit, which is [N30](bugs/N30.md).
 They came in bursts after two blocks, when that provider's line was probably full. With the providers on 1 Mbit/s, 200 wakes give 137 such forfeits and 137 rollbacks.
+A later trace of another storm found [a likelier cause](home-storm.md#each-block-starts-a-rush-of-disputes) than the line.
 
 ## The reorganisation at 200,000
 
@@ -185,5 +186,5 @@ Three figures are for cable, DSL and mobile lines. The small size has a ledger o
 - **`liars` slows with the fleet,** from 0.91 s with 3,000 nodes on an earlier build. Even its median is 1.66 s, of which 1.5 pass between the header and the last of the data. One honest provider feeds everybody there, with 16.6 copies.
 - **`storm-wake` no longer queues at 110 wakes a second,** where its p99 was once 17, 27 and 59 s. But these arrivals lasted 36 s, and the old queue took minutes to grow.
 - `home-burst` had its full rate of 1,100 arrivals a second, but for only 13 s, beside 10,800 awake nodes and with shared stores. Its nights took 4.8, 5.6 and 12.0 s.
-- **`storm-release` got worse with its length.** With 1,000 nodes the p99 was 22, 23 and 38 s. Here arrivals last 89 s, and every honest provider's uplink was still full 40 s after the last. The slowest hundredth spent 79 s between its first and last data, and nodes without UDP had a p99 of 129 s.
-  There were 59 rollbacks with no reorganisation. We traced neither.
+- **`storm-release` got worse with its size.** With 1,000 nodes the p99 was 22, 23 and 38 s. Here arrivals last 89 s, and every honest provider's uplink was still full 40 s after the last. The slowest hundredth spent 79 s between its first and last data, and nodes without UDP had a p99 of 129 s.
+  There were 59 rollbacks with no reorganisation. [The rollbacks proved to be the cause](home-storm.md#what-stands-in-the-way-at-5000-nodes) of that tail, and not the storm's length.

@@ -137,6 +137,7 @@ None of these has a test yet.
 - Beside 0.6.0, the median reorganisation on a good day is 25 to 30% slower, in void runs, and one seed of `reorg-storm` was 16% slower. A node sends two to three times the bytes for a mean block. [Neither is cured](reorganisation-cost.md#why-070-seemed-slower).
 - `home-fleet-outage` with 2,400 nodes on saturated machines left nodes unsynced for over 120 s 139 times.
 - The lab's `host_loss` does not see a tunnel's loss.
-- The modelled `storm-release` with 5,000 nodes has [a p99 of up to 74 s, and 59 rollbacks](large-model-runs.md#the-wake-and-the-liars-at-200000). Seed 1's node 890 is one of the slowest.
+- One provider with false ledger hashes gets [a rush of disputes at each block](home-storm.md#each-block-starts-a-rush-of-disputes). From about 2,000 modelled nodes on, some that are catching up then run out of time, and fetch their blocks again from the providers.
+  That is traced and repeatable, and 0.6.0 has it too. It is the tail of `storm-release`, whose p99 would still be 25, 26 and 39 s without it. No cure has been tried, and no real nodes.
 - In the model's `all-wake` at 10,000 nodes, a provider sent 228 copies of a block.
 - Some notices are dated by their order.
