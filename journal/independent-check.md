@@ -927,3 +927,35 @@ Of the other 11, W45 can no longer fail there, since it reads a field that is go
 | C12 for fast blocks | Used 81 times, in a load in which two of four providers lost their full nodes while three blocks came in 10 s. Promise 2's limit names only providers that hang or are out of reach |
 | T8/W46 for a restored copy | Too narrow. It failed for two orders of an old folder, which gained their mined parts as the manual says. A later repeat of their keys probably switched the allowance off |
 | T6 | It failed once, 1 s after a fork. The maker had just answered with a worse price, and its row then left the books for a second. That is [accepted](crossing.md) |
+
+### 0.7.0, last: what ran
+
+**On 79d5b9c8 no balance was wrong, no invalid block was confirmed, nothing acknowledged was lost, and no key paid twice.** Later commits change no product code but a comment.
+All 22 runs were played once with a fresh seed, on ten cores that `./test.sh` shared, at a load of 20 to 215. With two upgrades they had 997,552 calls, 7,923 orders and 2,542 kills.
+Every one of the 149 rules was tested, and 146 held. **So that audit fails,** by a, b and c below.
+
+| Build | Seed | Runs | Failures |
+|---|---|---|---|
+| 79d5b9c8 | 7053 | All 22. Also `old_folders` and `money` as upgrades from 0.6.0 | a, b, c |
+| ea6ccd31, on four cores like the rest | 5401 | `old_folders`, `ring`, `releases`, `repair`, `crowd`, `maker`, `ladder`, `proofs`, `desk`, `twins`, `limits`, `full_nodes` | d to g |
+| With the paced bars of 11302c31 | 54 | `rough_chain` with `invalid_branches`, by the unchanged player. `liars`, `dissent`, `old_folders`, `maker`, `races`, `book`, `roots`. `old_folders` and `ring` as upgrades | h |
+| Two builds from before the rests were taken out | 5402, 5403 | `stale`, `frozen`, `monitors`, `desk`, `payments_are_undone`, `customers_pay_a_desk` | i |
+
+| | Rule | Trace | What it is |
+|---|---|---|---|
+| a | `served_nodes_get_synced`, 29 readings of one node in `roots` | It lost its ledger, and was unsynced for 72 s while it replayed 2,640 blocks on a line of 5 Mbit/s. A table was also damaged meanwhile. The blocks' transfers and txids are about 70 MB | Probably the line. Promise 2 allows a node to say that it is unsynced. The rule is unchanged |
+| b | `acts_reach_their_ends`, in `proofs` | Liars dissented falsely from the tip, while the act held the miner still and waited 90 s for a laptop to show that very block. It stayed synced one block below. Other nodes went back and forth between the two | The act. Promise 3 lets a dissent cost 2 blocks. It is unchanged, and was not played again |
+| c | `long_polls_end_at_a_change`, once in `frozen` and once in `releases` | After a table was damaged, balances said `local_fault` while the status said `catching_up`. The poll was of the status, whose cursor had not changed | The new rule, which compares the two routes' cursors. It is unchanged |
+| d | `valid_blocks_bar_no_honest_provider`, in `old_folders`, `maker`, `releases`, `proofs` and `desk` | In `maker`, 11 blocks completed a count that an earlier burst had begun | [The known bug](bugs/burst-bars-honest-providers.md). No run had it after the fix |
+| e | `acts_reach_their_ends`, in `proofs` | The prover has the lowest priority, and took up to 164 s for a run. The second proof came 9 s late | The machine |
+| f | `histories_add_up`, `nothing_is_left_under_way` and `outputs_end_complete`, for one wallet in `proofs` | Two offers reached their ends 5 s after the last block, and the node rightly signed their endings | The player, which now waits for such ends before its last blocks. No rule changed |
+| g | `deposit_rows_are_true`, 7 rows in `releases` | A recovery's row has no tokens, so that they are not credited twice | The new rule, which now requires that. The feed does list the recovery's 330 units of coin, which `received` leaves out |
+| h | `all_end_certified`, at one node in `roots` | Its clock was set back, and each start revived blames that had lapsed | **A new bug,** which is fixed: [slow-clock-revives-blame](bugs/slow-clock-revives-blame.md) |
+| i | `credited_deposits_are_buried`, once in `monitors` | After a start, an incomplete feed had a true `confirmed` row above its own block | The new rule, which now allows that. A `final` row is judged as before |
+
+The changes for f, g and i are the checker's own, and the checker knows of no second reading of them.
+
+### 0.7.0, last: what did not run
+
+`proofs` reached its end on neither build, because of b and e. Laptops did catch up over proofs under kills, but no proven block was replaced, and no laptop was restored afterwards.
+The other 20 runs were not played as upgrades on 79d5b9c8, and no upgrade began before 0.6.0. The record on `litecoind` ran once, on ea6ccd31. The outside cases and `lab faults` were no part of this check.
