@@ -4,7 +4,9 @@
 
 ## The figures of 0.7.0
 
-We compared `6f893d0a` with `a72569ad` (0.6.0) on an otherwise idle 32-core AMD EPYC virtual machine. Both were built with `cargo build --release --locked --bin kestrel`, and each was driven by its own lab.
+There were two sittings, with one method. The performance page has [the second](#the-second-sitting).
+
+First we compared `6f893d0a` with `a72569ad` (0.6.0) on an otherwise idle 32-core AMD EPYC virtual machine. Both were built with `cargo build --release --locked --bin kestrel`, and each was driven by its own lab.
 The versions took turns, 0.6.0 first, with seeds 9701 to 9703. No run was discarded or repeated. At least 15 commits changed the product after `6f893d0a`, among them the earlier dial after a lost probe and the book's separate paths.
 
 To fit the time, each turn played five things side by side, each in its own network namespace and pinned with `taskset`:
@@ -94,6 +96,59 @@ The costs are means over 36 nodes, and over the four late ones for a start. Bloc
 - A node sends two to three times as much for a mean block, and receives the same. We did not trace that either. In so small a fleet it may only mean that relays send what providers did.
 - The purchases are not timed quite alike. The newer lab's buyer tries a preview as soon as it wakes, as the command does, and that [gives it a head start](order-cost.md).
 - The first turn of 0.6.0 was disturbed: the virtual machine's cores waited for their host for 378 s in all, against 16 to 62 s in the other turns. That probably flatters 0.7.0's first ratios of CPU time, which are its best.
+
+### The second sitting
+
+This compared `79d5b9c8` with `a72569ad` in the same way, on the same kind of machine. All 30 runs kept every promise. In the 24 below no balance was wrong and every wait ended. No run was discarded or repeated.
+**Both turns of seed 9702 were disturbed** by the machine's host, 0.7.0's most, and every wait of that one is void. The third turn of 0.6.0 was disturbed too.
+
+| Event | 0.6.0, seed 9701 | 9702 | 9703 | 0.7.0, seed 9701 | 9702 | 9703 |
+|---|---|---|---|---|---|---|
+| Good: `first-block` | 0.81 (0.27) | 0.90 (0.28) | 1.25 (0.78) | 0.70 (0.30) | 1.21 (0.74)\* | 0.69 (0.31) |
+| Good: `block` | 0.74 (0.28) | 1.53 (0.93) | 0.72 (0.28) | 0.76 (0.28) | 1.08 (0.37)\* | 0.68 (0.28) |
+| Good: `reorg` | 1.54 (0.85) | 3.23 (2.58) | 1.49 (0.92) | 1.79 (0.91)\* | 2.61 (1.75)\* | 2.04 (1.17)\* |
+| Good: `buy` | 3.05 (0.82) | 1.64 (0.74) | 2.05 (0.62) | 0.82 (0.28)\* | 0.55 (0.24)\* | 0.57 (0.24) |
+| Good: `wake-10` | 2.58 (0.91) | 3.74 (0.90) | 2.80 (0.84) | 2.72 (0.83) | 2.66 (0.84)\* | 2.60 (0.80) |
+| On fibre | 1.10 (0.64) | 0.64 (0.54) | 0.68 (0.64) | 0.63 (0.53) | 0.59 (0.52) | 0.59 (0.49) |
+| On cable | 1.61 (0.85) | 2.03 (0.88) | 1.39 (0.81) | 1.53 (0.80) | 1.26 (0.80) | 1.31 (0.79) |
+| On DSL | 1.74 (1.00) | 1.89 (1.02) | 1.44 (0.97) | 1.80 (0.94) | 1.82 (0.95) | 1.46 (0.94) |
+| On mobile | 2.58 (2.40) | 3.74 (2.56) | 2.80 (2.40) | 2.72 (2.38) | 2.66 (2.45) | 2.60 (2.37) |
+| Good: `wake-10-buy` | 4.21 (1.65) | 4.98 (1.58) | 4.42 (1.42) | 2.81 (0.96) | 2.87 (0.99)\* | 2.71 (0.94) |
+| Mixed: `first-block` | 38.8 (38.7) | 38.2 (37.9) | 37.9 (37.9) | 3.30 (1.90)\* | 4.66 (2.78)\* | 3.25 (1.99)\* |
+| Its tokens alone | 2.13 | 2.33 | 2.59 | 2.22\* | 3.26\* | 2.28\* |
+| Mixed: `block` | 2.29 (2.11) | 3.22 (2.37) | 2.24 (2.11) | 2.26 (1.54) | 2.27 (1.74)\* | 2.27 (1.52) |
+| Mixed: `reorg` | 2.46 (2.38) | 3.76 (2.91) | 2.37 (2.26) | 2.35 (2.19)\* | 2.43 (2.29)\* | 2.38 (2.22)\* |
+| Mixed: `buy` | 4.86 (4.58) | 6.57 (4.80) | 5.12 (4.35) | 0.56 (0.48) | 0.78 (0.48)\* | 0.79 (0.45) |
+| Mixed: `wake-10` | 4.68 (2.61) | 6.48 (2.74) | 4.54 (2.61) | 2.82 (2.16) | 3.82 (2.16)\* | 3.07 (2.16) |
+| On fibre | 2.46 | 3.51 | 2.44 | 2.13 | 3.11 | 2.13 |
+| On cable | 4.67 | 6.48 | 3.24 | 2.80 | 3.82 | 3.01 |
+| On DSL | 4.68 | 4.00 | 3.13 | 2.82 | 3.73 | 3.05 |
+| On mobile | 3.93 | 5.59 | 4.54 | 2.46 | 2.84 | 3.07 |
+| Mixed: `wake-10-buy` | 8.11 (6.85) | 8.48 (6.88) | 8.10 (4.83) | 2.96 (2.30) | 3.97 (2.30)\* | 3.05 (2.30) |
+| `mean-block` | 0.44 (0.30) | 0.43 (0.26) | 0.44 (0.28) | 0.46 (0.27) | 0.61 (0.31)\* | 0.41 (0.28) |
+| `reorg-storm` | 1.21 (0.94) | 1.04 (0.85) | 1.45 (1.14) | 1.11 (0.88) | 0.93 (0.64)\* | 1.14 (0.88) |
+| Seconds that the cores waited for their host | 3 | 305 | 165 | 4 | 762 | 54 |
+
+| One node | 0.6.0, seed 9701 | 9702 | 9703 | 0.7.0, seed 9701 | 9702 | 9703 |
+|---|---|---|---|---|---|---|
+| CPU ms: an idle minute | 28.9 | 30.3 | 29.3 | 28.8 | 40.6 | 24.9 |
+| A mean block | 19.0 | 17.8 | 19.1 | 17.4 | 15.6 | 18.4 |
+| A full block | 65.5 | 52.1 | 54.8 | 69.0 | 53.6 | 65.9 |
+| A reorganisation | 85.3 | 58.7 | 63.6 | 73.7 | 66.4 | 69.5 |
+| A start | 363.1 | 413.1 | 330.4 | 336.7 | 316.5 | 317.4 |
+| Wake-ups in an idle minute | 261 | 260 | 261 | 216 | 292 | 212 |
+| Packets received in an idle minute | 113 | 115 | 122 | 84 | 124 | 86 |
+| Packets received for a mean block | 192 | 190 | 189 | 147 | 141 | 148 |
+| KB received for a mean block | 123 | 123 | 122 | 123 | 122 | 123 |
+| KB sent for a mean block | 28 | 32 | 35 | 61 | 26 | 71 |
+| KB sent for a reorganisation | 339 | 315 | 358 | 588 | 376 | 580 |
+| KB received at a start | 3,363 | 3,383 | 3,381 | 3,707 | 3,663 | 3,788 |
+| Private memory, KiB | 7,849 | 7,849 | 7,863 | 8,349 | 8,377 | 8,325 |
+
+- **A good day's nap gained little:** 0.03 to 0.08 s at the median beside 0.6.0, and nothing clear on mobile lines. No bad day had a nap of 10 s, though 120 naps are too few to show that [its cure](bugs/reset-visit-waits-for-last-call.md) works.
+- **The good day's reorganisation is still slower** in the two quieter pairs: by 16 and 37% at p99, and by 7 and 27% at the median. All three of 0.7.0's waits are void. `reorg-storm` was quicker in all three pairs, so the first sitting's 16% was not repeated.
+- `mean-block` was 42% slower in the disturbed pair, and within 7% in the others.
+- A node sent twice as much for a mean block in two runs, and less than in 0.6.0 in the third. So that may depend on who becomes a provider's member. It was not traced.
 
 ### A provider's answers
 

@@ -134,7 +134,7 @@ None of these has a test yet.
 - The third monitor voids no false root if it answers after 3 s, is over two blocks behind, or has no index yet.
 - A router that forgets a mapping in 10 to 22 s would drop quiet connections, now that keep-alives are rarer. The lab has no such router.
 - At three times the scaled fleet, 88 of 165 orders failed, and one wait with seven providers down never ended. Those runs were void.
-- Beside 0.6.0, the median reorganisation on a good day is 25 to 30% slower, in void runs, and one seed of `reorg-storm` was 16% slower. A node sends two to three times the bytes for a mean block. [Neither is cured](reorganisation-cost.md#why-070-seemed-slower).
+- Beside 0.6.0, the median reorganisation on a good day is 7 to 30% slower, in void runs. A node sends two to three times the bytes for a mean block. [Neither is cured](reorganisation-cost.md#why-070-seemed-slower).
 - `home-fleet-outage` with 2,400 nodes on saturated machines left nodes unsynced for over 120 s 139 times.
 - The lab's `host_loss` does not see a tunnel's loss.
 - One provider with false ledger hashes gets [a rush of disputes at each block](home-storm.md#each-block-starts-a-rush-of-disputes). From about 2,000 modelled nodes on, some that are catching up then run out of time, and fetch their blocks again from the providers.

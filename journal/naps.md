@@ -97,6 +97,7 @@ A catch-up of 3 to 20 blocks now takes slices, if a relay offers the blocks. A r
 | Its blocks | 0.29, 0.84 | 0.26, 0.76 |
 
 Each is a single run. The machine was overloaded, and more so for the bundles: threads queued for 2.6 s against 0.75. An earlier run with bundles, 80 nodes and 1.0 s of queueing gave medians of 0.98 s on cable and 2.30 on mobile lines, so **the real gain is uncertain by about its own size**.
+[Quieter runs](figures.md#the-second-sitting) then put it at about 0.05 s of the median, so most of that difference was the machine's, and **the gain that matters is beside bad relays**.
 The model shows none on a good day, probably because it has no buffer to overflow and so no window that shrinks. The first three rows are of the switch, which sliced up to 16 blocks.
 
 The price is 3% more bytes for the slices' branches, and up to 12% more on a mobile line for second copies. Slices also escape the pace that keeps history from filling a relay's uplink, though not its cap.

@@ -81,4 +81,6 @@ Beside 0.6.0, [the median on a good day rose by a quarter](figures.md#what-these
 A provider took 165 against 212. Each node now gets 69 KB of the index's tables where it got 46 KB of lookups, and relays serve some of those. That may also be why nodes send more for a mean block. Neither cause was isolated.
 
 **`reorg-storm`'s tail is the protocol's.** In two of three traces the slowest node was a leaf that is a member of one provider. A member asks for no stripes, so it pulled over 100 of its 119 slices from that provider, while its relays said nothing until 0.5 s. One node in a thousand is a member in a large fleet.
-[Giving such a leaf stripes too](attempts/member-stripes.patch) made all four seeds worse: medians of 0.79 to 0.82 s, and p99s of 0.98 to 1.01. The relays' uplinks are the scarcer thing. It was not kept, and **the regression stands**.
+[Giving such a leaf stripes too](attempts/member-stripes.patch) made all four seeds worse: medians of 0.79 to 0.82 s, and p99s of 0.98 to 1.01. The relays' uplinks are the scarcer thing. It was not kept.
+
+In [a second sitting](figures.md#the-second-sitting) real runs of `reorg-storm` were quicker than 0.6.0's, but **the home world's regression stands**.
