@@ -82,7 +82,7 @@ But this liar wanted to answer, and its uplink had room:
 3. By the code, each costs 1 ms of a provider's 250 ms of effort a second, and the provider hangs up on the rest. It can't tell who is in a hurry.
 4. A ready node's dispute may take three minutes, and its forfeit undoes nothing. A node that has just caught up has 10 s. All 52 forfeits came 10 to 16 s after the block.
 
-[A small scenario](attempts/dispute-rush.toml) shows it in two minutes on one core, with `kestrel lab model FILE --out DIR --nodes 3000`. It has no other fault, and no provider's line is full.
+The scenario of [the bug's test](bugs/disputes-rush-at-each-block.md) shows it in two minutes on one core. It has no other fault, and no provider's line is full.
 
 | Nodes | Rollbacks | p99 |
 |---|---|---|

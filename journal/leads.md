@@ -137,7 +137,8 @@ None of these has a test yet.
 - Beside 0.6.0, the median reorganisation on a good day is 7 to 30% slower, in void runs. A node sends two to three times the bytes for a mean block. [Neither is cured](reorganisation-cost.md#why-070-seemed-slower).
 - `home-fleet-outage` with 2,400 nodes on saturated machines left nodes unsynced for over 120 s 139 times.
 - The lab's `host_loss` does not see a tunnel's loss.
-- One provider with false ledger hashes gets [a rush of disputes at each block](home-storm.md#each-block-starts-a-rush-of-disputes). From about 2,000 modelled nodes on, some that are catching up then run out of time, and fetch their blocks again from the providers.
-  That is traced and repeatable, and 0.6.0 has it too. It is the tail of `storm-release`, whose p99 would still be 25, 26 and 39 s without it. No cure has been tried, and no real nodes.
+- The feed of deposits lists a recovery's 330 units as a deposit of base coin, which `received` leaves out.
+- After a table is damaged, balances can say `local_fault` while the status says `catching_up`.
+- Fast blocks also leave a node unsynced while half of the providers have lost their full nodes. Promise 2's limit names only those that hang or are out of reach.
 - In the model's `all-wake` at 10,000 nodes, a provider sent 228 copies of a block.
 - Some notices are dated by their order.

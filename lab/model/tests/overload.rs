@@ -266,3 +266,21 @@ fn a_full_fleet_is_synced_within_a_minute_of_a_jams_end() {
     let is_sparing = calls["question"] + calls["unheard"] < 50 * 200_000;
     assert!(is_quick && is_sparing, "open bug late-heartbeats-jam-the-fleet\n{report}");
 }
+
+/// One provider signs false ledger hashes, and a block comes while a crowd catches up by proofs.
+#[test]
+#[should_panic(expected = "open bug disputes-rush-at-each-block")]
+fn a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice() {
+    let scenario = "
+        run.give_up_s = 60
+        world = { live_outputs = 5_000, snapshot_age_blocks = 260, mean_transfers = 2, other_transactions = 200 }
+        fleet = [{ start = 'release' }]
+        step = [
+            { at_s = 0, do = 'lie', providers = [9], lies = ['wrong-ledger-hash'] },
+            { at_s = 1, do = 'start', nodes = 'all', over_s = 30, event = 'main' },
+            { at_s = 26, do = 'mine' },
+        ]";
+    let report = report(scenario, 2_000);
+    assert!(report.passed(), "{report}");
+    assert!(report.resources.rollbacks == 0, "open bug disputes-rush-at-each-block\n{report}");
+}
