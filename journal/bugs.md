@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,089 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -898,6 +898,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,089 f
 | revived-swap-is-silent-beside-a-lost-rival | fixed | [revived-swap-is-silent-beside-a-lost-rival.md](bugs/revived-swap-is-silent-beside-a-lost-rival.md) | `crates/wallet/tests/trading/random.rs::a_swap_that_a_fork_has_revived_says_so_if_providers_lack_its_rival` |
 | revocation-makes-order-read-untraded | fixed | [revocation-makes-order-read-untraded.md](bugs/revocation-makes-order-read-untraded.md) | `crates/wallet/tests/trading/revoked.rs::a_limit_order_counts_what_it_has_bought_and_spent_when_its_amounts_go` |
 | revoked-archive-is-signed-as-correction | fixed | [revoked-archive-is-signed-as-correction.md](bugs/revoked-archive-is-signed-as-correction.md) | `tests/operator/downloads.rs::a_package_from_before_a_revocation_is_not_signed_as_the_correction` |
+| revoked-phone-loses-its-dialog | fixed | [revoked-phone-loses-its-dialog.md](bugs/revoked-phone-loses-its-dialog.md) | `tests/page/phone.js` |
 | revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`, `crates/wallet/tests/trading/revoked.rs::so_do_such_tokens_that_were_all_passed_on` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |

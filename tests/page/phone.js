@@ -113,8 +113,14 @@ export function phone(test) {
       if (route.request().method() === "POST") await run("access revoke pocket");
       await route.continue();
     });
-    await tab.press("Confirm and sign");
+    const refusalOf = (/** @type {string} */ path) =>
+      page.waitForResponse((reply) => reply.status() === 401 && reply.url().includes(path));
+    await Promise.all([refusalOf("/v1/wallet"), tab.press("Confirm and sign")]);
+    // The dialog must outlast the redrawing that those refusals bring.
+    for (let round = 0; round < 3; round++) await refusalOf("/v1/status");
     await tab.sees("The node no longer takes this device’s token.", tab.dialog);
+    await tab.press("Close", tab.dialog);
+    await tab.sees("Pair this device");
     await tab.close();
   });
 

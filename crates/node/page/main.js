@@ -52,7 +52,8 @@ function guardSecrets() {
     eraseSecrets(app);
   }
   // No dialog works without a session, and one would hide the form that asks for the link.
-  if (last.session && !session) closeDialog();
+  // A paired device's dialog holds no secret, and is all that says what became of its order.
+  if (last.session && !session && !isRemote) closeDialog();
   last = { session, locked };
 }
 
