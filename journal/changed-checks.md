@@ -791,7 +791,7 @@ Three models that wrote none of these read them.
 `everyone_follows_though_one_provider_started_from_the_release_and_is_stuck` failed 3 of 48 runs side by side, and 3 of 24 with the program of `ea6ccd31`. In each, the node that waited had saved a note that the stopped provider lacked the new branch, and the other node had none.
 The test forked within about 100 ms of stopping that provider, so its last statement could arrive after the fork's headers. One no then stood against one backer, which is [a stated limit](bugs/dead-providers-no-holds-node.md) of promise 2.
 
-The test now forks once that provider's last word is too old to count, and asserts what it did before. It no longer plays a provider that still counts as heard when the fork comes.
+The test now forks once that provider's last word is too old to count, and asserts what it did before. A second reader agreed that it was wrong, and missed a provider that still counts as heard when the fork comes. `a_provider_that_hangs_just_before_a_deep_fork_…` now plays that, with its last word on each side of the headers.
 
 ## The wallet's fresh cases
 

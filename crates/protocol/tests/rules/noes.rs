@@ -446,6 +446,26 @@ fn a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102()
 }
 
 #[test]
+fn a_provider_that_hangs_just_before_a_deep_fork_is_a_no_only_if_it_is_heard_after_the_headers() {
+    for (is_heard_after, shown) in [(false, Some("c112")), (true, None)] {
+        let mut bench = Bench::synced(3);
+        bench.fork("b", "a1", 110);
+        bench.fork("c", "a1", 111);
+        bench.change(2..3, |script| script.mute = true);
+        bench.reach(0..2, "b111");
+        bench.wait(30);
+        bench.change(1..2, |_| {});
+        assert_eq!(bench.shows(), Ok("b111"));
+        bench.providers[1].mute = !is_heard_after;
+        bench.reach(0..1, "c112");
+        bench.change(1..2, |_| {});
+        bench.providers[1].mute = true;
+        bench.wait(15);
+        assert_eq!(bench.shows().ok(), shown, "heard after the headers: {is_heard_after}");
+    }
+}
+
+#[test]
 fn half_of_the_roster_do_not_stop_a_node_for_good_with_one_statement_each() {
     let mut bench = Bench::synced(4);
     bench.fork("b", "a1", 300);
