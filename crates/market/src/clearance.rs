@@ -4,6 +4,8 @@
 //! A driver gives a [`Clearance`] to [`Trading::clear`](crate::Trading::clear), which does the waits. Once
 //! it is back, the driver has it place the order in one turn of the wallet.
 
+use std::sync::Arc;
+
 use bitcoin::Psbt;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Advice, Outcome, Placement, Preview};
@@ -11,9 +13,9 @@ use kestrel_wallet::{
     Action, Error, Ledger, Order, Proposal, Quoting, Relisting, RunId, Side, Wallet,
 };
 
-use crate::BestRows;
 use crate::price::{Prices, fee_warning};
 use crate::trading::{Heard, Needs};
+use crate::{BestRows, Warrant};
 
 #[derive(Clone)]
 pub struct Clearance {
@@ -23,11 +25,16 @@ pub struct Clearance {
     allows_crossing: bool,
     /// An error says why the waits could not be done.
     heard: Result<Heard, Error>,
+    warrant: Option<Arc<dyn Warrant>>,
 }
 
 impl Clearance {
     pub fn new(order: Order, allows_crossing: bool, run: RunId) -> Self {
-        Self { order, run, allows_crossing, heard: Err(Error::Unsynced) }
+        Self { order, run, allows_crossing, heard: Err(Error::Unsynced), warrant: None }
+    }
+
+    pub fn under(self, warrant: Option<Arc<dyn Warrant>>) -> Self {
+        Self { warrant, ..self }
     }
 
     /// Ending a ladder is often urgent, and needs no search.
@@ -83,6 +90,10 @@ impl Clearance {
             return Ok(Outcome::Preview(preview).into());
         }
         if is_new {
+            if let Some(warrant) = &self.warrant {
+                let preview = warrant.needs_preview().then(|| proposal.preview()).transpose()?;
+                warrant.admit(proposal.wallet(), time, preview.as_ref())?;
+            }
             self.admit(proposal.wallet(), listed)?;
         }
         proposal.place(self.allows_crossing)

@@ -34,6 +34,7 @@ mod taken;
 mod trade;
 mod trading;
 mod vetting;
+mod warrant;
 mod wish;
 
 pub use book::Book;
@@ -53,4 +54,5 @@ pub use taken::TakenNote;
 pub use trade::Trade;
 pub use trading::{Effect, OrderError, OwnSwaps, Situation, Trading, find_own};
 pub use vetting::Inquiry;
+pub use warrant::Warrant;
 pub use wish::{Fill, Wish};

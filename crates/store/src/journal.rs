@@ -152,6 +152,11 @@ impl Journal {
         firsts.pop_first().filter(|_| firsts.is_empty()).map(|record| record.to_vec())
     }
 
+    /// Whether files of this journal have come into the folder as copies since its last write. It reads none.
+    pub fn has_copied_files(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+        Ok(Marker::list(disk, name)?.into_iter().any(|marker| marker.is_copy(disk, name)))
+    }
+
     /// The name of the journal to which a file belongs, unless it has been set aside.
     pub fn name_in(file: &str) -> Option<&str> {
         let parts = match file.trim_end_matches(marker::NOTE_SUFFIX).rsplit_once('.') {

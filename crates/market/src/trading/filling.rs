@@ -271,6 +271,12 @@ impl Filling {
     fn advance(&mut self, turn: &mut Turn, ticket: &Ticket) -> Poll<Result<(), Error>> {
         loop {
             let may_sign = self.races.poll(turn)?;
+            // A swap that is signed is seen through, since leaving it would cost a cancellation.
+            match &self.stage {
+                Stage::Sending(..) => {}
+                Stage::Swapping(_, swap) if swap.is_signed() => {}
+                _ => ticket.require_in_force()?,
+            }
             let (fill, made) = match &mut self.stage {
                 Stage::Syncing | Stage::Choosing if turn.is_closing && !self.wish.is_filled() => {
                     return Poll::Ready(Err(Error::Stopping));
@@ -290,6 +296,7 @@ impl Filling {
                     let Some(choice) = ready!(self.choose(turn)) else {
                         return Poll::Ready(Ok(()));
                     };
+                    ticket.require_within_bounds(turn)?;
                     self.begin(turn, ticket, choice);
                     continue;
                 }

@@ -38,6 +38,7 @@ mod waits;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{Callee, Now, Origin, PeerId, ProviderId, ProviderSet, Service, Target};
@@ -63,7 +64,7 @@ use self::turn::{Agenda, Turn};
 pub(crate) use self::waits::{Heard, Needs};
 use crate::api::{Order, Traded};
 use crate::limits::AWAY_BLOCKS;
-use crate::{Clearance, Gossip, Listing};
+use crate::{Clearance, Gossip, Listing, Warrant};
 
 /// What the node knows beside its wallet, its ledger and its book.
 pub struct Situation {
@@ -160,9 +161,20 @@ impl Trading {
     /// gives the fills that were made, even if a crash cut the order short, and never adds to them.
     /// A limit order is saved, and goes on by itself.
     pub fn order(&mut self, side: Side, order: Order, key: Option<String>) -> u64 {
+        self.order_under(side, order, key, None)
+    }
+
+    /// The same for a caller whose authority has bounds, or can end.
+    pub fn order_under(
+        &mut self,
+        side: Side,
+        order: Order,
+        key: Option<String>,
+        warrant: Option<Arc<dyn Warrant>>,
+    ) -> u64 {
         self.agenda.wake_now();
         self.head_start.note_order();
-        self.orders.add(side, order, key)
+        self.orders.add(side, order, key, warrant)
     }
 
     /// Starts the waits of any other order. `waiter` is the driver's own number for it.

@@ -1,6 +1,7 @@
 //! A taker's orders: their keys, their repeats and their results.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use bitcoin::OutPoint;
@@ -14,6 +15,7 @@ use super::filling::Filling;
 use super::resumer::Resumer;
 use super::waits::{Needs, SearchWait, Waits, best_rows};
 use super::{Effect, Turn, limit};
+use crate::Warrant;
 use crate::agreement::Tolerance;
 use crate::api::{self, Traded};
 use crate::limits::MAX_FILLS;
@@ -53,9 +55,19 @@ pub(super) struct Ticket {
     pub root: Option<OutPoint>,
     /// The saved limit order that this goes on with. No client waits for the result.
     pub resumes: Option<u64>,
+    pub warrant: Option<Arc<dyn Warrant>>,
 }
 
 impl Ticket {
+    pub fn require_in_force(&self) -> Result<(), Error> {
+        self.warrant.iter().try_for_each(|warrant| warrant.require_in_force())
+    }
+
+    /// Refuses a step that its caller's bounds do not allow as the wallet stands now.
+    pub fn require_within_bounds(&self, turn: &Turn) -> Result<(), Error> {
+        self.warrant.iter().try_for_each(|warrant| warrant.admit(turn.wallet, turn.time(), None))
+    }
+
     pub fn ties(&self) -> Ties {
         Ties { key: self.key.clone(), order: self.resumes, root: self.root, ..Ties::default() }
     }
@@ -206,8 +218,14 @@ struct Entry {
 }
 
 impl Orders {
-    pub fn add(&mut self, side: Side, order: api::Order, key: Option<String>) -> u64 {
-        self.start(Ticket { side, order, key, mandate: None, root: None, resumes: None })
+    pub fn add(
+        &mut self,
+        side: Side,
+        order: api::Order,
+        key: Option<String>,
+        warrant: Option<Arc<dyn Warrant>>,
+    ) -> u64 {
+        self.start(Ticket { side, order, key, mandate: None, root: None, resumes: None, warrant })
     }
 
     fn start(&mut self, ticket: Ticket) -> u64 {
@@ -338,6 +356,7 @@ impl Entry {
                     return Poll::Ready(done.repeat(ticket.order.dry_run));
                 }
                 ready!(self.before.poll(turn));
+                ticket.require_within_bounds(turn)?;
                 if let Some(rest) = ticket.order.rest {
                     ticket.mandate = Some(limit::admit(turn, ticket, rest, max_fee)?);
                 }
@@ -370,7 +389,7 @@ impl Entry {
             Ok(()) if !filling.is_filled() => {
                 match ready!(self.listing.poll(turn)).lacks_provider {
                     true => Err(Error::Unsynced),
-                    false => Ok(()),
+                    false => ticket.require_within_bounds(turn),
                 }
             }
             stopped => stopped,

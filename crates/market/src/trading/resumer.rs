@@ -72,6 +72,7 @@ impl Resumer {
             mandate: Some(mandate),
             root: None,
             resumes: Some(id),
+            warrant: None,
         })
     }
 }

@@ -109,6 +109,10 @@ impl Swap {
             && matches!(&self.stage, Stage::Sharing(_, asking) if asking.waits == 0)
     }
 
+    pub fn is_signed(&self) -> bool {
+        self.signed.is_some()
+    }
+
     /// It fails only while nothing is signed.
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Result<Milestone, Failure>> {
         loop {

@@ -24,7 +24,7 @@ impl From<Error> for ApiError {
                 StatusCode::BAD_REQUEST
             }
             BadDescriptors(_) | BadPsbt(_) => StatusCode::BAD_REQUEST,
-            Locked | WatchOnly | WrongPassphrase => StatusCode::FORBIDDEN,
+            Locked | WatchOnly | WrongPassphrase | NotAllowed(_) => StatusCode::FORBIDDEN,
             NoWallet | NotFound(_) | NoUnsignedOrder(_) => StatusCode::NOT_FOUND,
             WalletExists | WrongState(_) | OrderHeld(_) | Changed(_) | KeyReused
             | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired

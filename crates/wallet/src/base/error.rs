@@ -114,6 +114,9 @@ pub enum Error {
     OrderHeld(&'static str),
     #[error("the node is stopping")]
     Stopping,
+    /// The caller's token has ended, or the order is out of its bounds.
+    #[error("{0}")]
+    NotAllowed(String),
     #[error("that idempotency key belongs to another request, or to another wallet")]
     KeyReused,
     #[error(
@@ -194,6 +197,7 @@ impl Error {
             Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",
             Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",
             Self::Stopping => "stopping",
+            Self::NotAllowed(_) => "not_allowed",
             Self::KeyReused => "key_reused",
             Self::KeyUsedElsewhere(_) => "key_used_elsewhere",
             Self::KeyUnverifiable(_) => "key_unverifiable",

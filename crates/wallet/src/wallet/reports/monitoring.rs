@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::api::{KeyedOrder, Kind, Units};
 use crate::base::{Ledger, Result};
 use crate::facts::{Known, sum};
-use crate::intents::Role;
+use crate::intents::{Activity, Role};
 use crate::wallet::Wallet;
 
 impl KeyedOrder {
@@ -32,16 +32,7 @@ impl Wallet {
             item.time >= time
                 && (item.is_restock || matches!(item.kind, Some(Kind::Buy | Kind::Sell)))
         });
-        let fee =
-            |known: &Known| known.made.as_ref().filter(|_| !known.dead).map_or(0, |it| it.fee);
-        let fees = trades.map(|item| {
-            let of = |role| item.versions(&self.graph, role).map(|it| fee(it.1)).sum::<u64>();
-            // An offer's ending pays its whole reserve, but for the least change.
-            let threats = item.threats(&self.graph).into_iter();
-            let lots = threats.filter_map(|it| self.graph.output(&it.lot?));
-            let ending = lots.map(|lot| lot.value.to_sat().saturating_sub(2 * self.network.dust));
-            of(Role::Deal) + of(Role::Split) + of(Role::Cancel).max(ending.max().unwrap_or(0))
-        });
+        let fees = trades.map(|item| self.most_fees_of(item));
 
         let under_way = self.activities.unsettled.iter();
         let quotes = under_way.filter_map(|&id| {
@@ -54,6 +45,22 @@ impl Wallet {
             Some((Some(quote).filter(|_| !self.postings.is_rung(quote)), left))
         });
         sum(fees.chain(BTreeMap::from_iter(budgets).into_values()))
+    }
+
+    /// What one trade counts for in that sum, whatever its age.
+    pub fn trading_fees_of(&self, id: u64) -> Result<Units> {
+        Ok(self.most_fees_of(self.activities.get(id)?).into())
+    }
+
+    fn most_fees_of(&self, item: &Activity) -> u64 {
+        let fee =
+            |known: &Known| known.made.as_ref().filter(|_| !known.dead).map_or(0, |it| it.fee);
+        let of = |role| item.versions(&self.graph, role).map(|it| fee(it.1)).sum::<u64>();
+        // An offer's ending pays its whole reserve, but for the least change.
+        let threats = item.threats(&self.graph).into_iter();
+        let lots = threats.filter_map(|it| self.graph.output(&it.lot?));
+        let ending = lots.map(|lot| lot.value.to_sat().saturating_sub(2 * self.network.dust));
+        of(Role::Deal) + of(Role::Split) + of(Role::Cancel).max(ending.max().unwrap_or(0))
     }
 
     /// Each metric's name, meaning and value. An unknown one is left out.

@@ -1,0 +1,17 @@
+//! On whose authority an order is placed.
+
+use kestrel_wallet::api::Preview;
+use kestrel_wallet::{Error, Wallet};
+
+/// It travels with an order, and is asked in the very turn that would sign. An order's key is looked
+/// up first, so no bound hides an order that has been placed.
+pub trait Warrant: Send + Sync {
+    /// Refuses once the authority has ended.
+    fn require_in_force(&self) -> Result<(), Error>;
+
+    /// Whether [`Warrant::admit`] needs the order's preview.
+    fn needs_preview(&self) -> bool;
+
+    /// Refuses a new order, or its next swap, that is out of bounds. `time` is in Unix seconds.
+    fn admit(&self, wallet: &Wallet, time: u64, preview: Option<&Preview>) -> Result<(), Error>;
+}
