@@ -97,6 +97,9 @@ pub fn state(item: &Activity) -> String {
     }
     let caveat = if item.certified { "" } else { ", not certified" };
     match (item.state, item.depth, &item.offer) {
+        (State::Confirmed, Some(depth @ FINAL_DEPTH..), _) => {
+            format!("confirmed, depth {depth}, without {FINAL_DEPTH} certified blocks on top")
+        }
         (State::Confirmed, Some(depth), _) => {
             format!("confirmed, depth {depth} of {FINAL_DEPTH}{caveat}")
         }

@@ -199,13 +199,19 @@ impl Handle {
 
     /// The first view whose reason and block `accept` takes. Other changes do not wake the task.
     pub(crate) async fn wait_for_shown(&self, accept: impl Fn(Reason, BlockId) -> bool) -> View {
-        self.board().wait_shown(self.clock(), accept).await
+        self.board().wait_shown(self.clock(), |view| accept(view.reason, view.block())).await
     }
 
     /// The first view with another block or reason than `seen`. A node that has stopped has no
     /// further view, so wait for [`Handle::stopping`] beside it.
     pub async fn changed(&self, seen: &View) -> View {
         self.wait_for_shown(|reason, block| (reason, block) != (seen.reason, seen.block())).await
+    }
+
+    /// The same, or with another certified block.
+    pub(crate) async fn changed_or_certified(&self, seen: &View) -> View {
+        let marks = |view: &View| (view.reason, view.block(), view.certified);
+        self.board().wait_shown(self.clock(), |view| marks(view) != marks(seen)).await
     }
 
     /// Reads logged bundles and recent views. `None` while the ledger is being reopened.

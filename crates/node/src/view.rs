@@ -107,7 +107,7 @@ impl Board {
         // A waiter may have read the old status before its expiry, or after.
         if [old.reason, old.reason_at(clock.elapsed()), status.reason_at(clock.elapsed())]
             != [status.reason; 3]
-            || old_ledger.block() != block
+            || (old_ledger.block(), old.certified) != (block, status.certified)
         {
             self.shown.send_replace(());
         }
@@ -207,14 +207,9 @@ impl Board {
         self.wait_on(self.latest.subscribe(), clock, accept).await
     }
 
-    /// The same, for a test of only the reason and the shown block.
-    pub async fn wait_shown(
-        &self,
-        clock: &dyn Clock,
-        accept: impl Fn(Reason, BlockId) -> bool,
-    ) -> View {
-        self.wait_on(self.shown.subscribe(), clock, move |view| accept(view.reason, view.block()))
-            .await
+    /// The same, for a test of only the reason, the shown block and the certified one.
+    pub async fn wait_shown(&self, clock: &dyn Clock, accept: impl Fn(&View) -> bool) -> View {
+        self.wait_on(self.shown.subscribe(), clock, accept).await
     }
 
     async fn wait_on<T>(
@@ -294,7 +289,7 @@ mod tests {
         let poll = tokio::spawn(async move {
             tokio::join!(
                 poller.0.wait(&poller.1, |view| !view.is_synced()),
-                poller.0.wait_shown(&poller.1, |reason, _| reason != Reason::Current),
+                poller.0.wait_shown(&poller.1, |view| view.reason != Reason::Current),
             );
             poller.1.elapsed()
         });
@@ -325,6 +320,7 @@ mod tests {
             (Status { target: BlockId { height: 999, ..before.target }, ..before }, false),
             (Status { reason: Reason::CatchingUp, ..before }, true),
             (Status { valid_until: Duration::ZERO, ..before }, true),
+            (Status { certified: Some(before.block), ..before }, true),
         ] {
             let (board, clock) = synced();
             let shown = board.shown.subscribe();

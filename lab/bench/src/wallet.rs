@@ -65,6 +65,10 @@ impl Ledger for Chain {
         true
     }
 
+    fn certified(&self) -> Option<BlockId> {
+        Some(self.block())
+    }
+
     fn header(&self, height: u32) -> Option<Header> {
         self.headers.get(height as usize).copied()
     }

@@ -52,6 +52,10 @@ impl Ledger for Shown {
         self.is_synced
     }
 
+    fn certified(&self) -> Option<BlockId> {
+        Some(self.block())
+    }
+
     fn header(&self, height: u32) -> Option<Header> {
         self.headers.get(height.checked_sub(1)? as usize).copied()
     }

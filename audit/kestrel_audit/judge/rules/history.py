@@ -10,8 +10,23 @@ from ..rule import Check
 _UNDER_WAY = ("pending", "reorged", "cancelling", "confirmed")
 
 
+def _has_right_finality(view: View, item: Json) -> bool:
+    """Earlier releases name no certified block, and go by depth."""
+    certified = view.call.reply.get("certified", view.call.reply["block"])
+    top = min(certified["height"], view.tip.height) if certified else 0
+    is_final = item["state"] == "final"
+    if is_final == (item["block"]["height"] + FINAL_DEPTH <= top):
+        return True
+    # Items keep their states on a replaced chain, and after an upgrade until a certificate comes.
+    is_kept = certified is None or view.call.reply["incomplete_from"] is not None
+    return is_kept and is_final == (item["depth"] >= FINAL_DEPTH)
+
+
 def mined_items_are_in_their_blocks(case: Case) -> Iterator[Check]:
-    """A mined item has its true block and depth on the reply's chain, and is final from depth 6."""
+    """A mined item has its true block and depth on the reply's chain.
+
+    It is final from 6 blocks below the reply's certified one.
+    """
     for _, view in _views(case):
         for item in view.items.values():
             if item["state"] in MINED or item["block"]:
@@ -21,10 +36,7 @@ def mined_items_are_in_their_blocks(case: Case) -> Iterator[Check]:
                     move is not None
                     and case.tree.find(item["block"]) is move.block
                     and item["depth"] == depth
-                    and (
-                        item["state"] not in MINED
-                        or (item["state"] == "final") == (item["depth"] >= FINAL_DEPTH)
-                    ),
+                    and (item["state"] not in MINED or _has_right_finality(view, item)),
                     view.call,
                     (depth, item),
                 )

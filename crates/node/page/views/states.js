@@ -47,7 +47,7 @@ const STATES = {
   confirmed: {
     tone: "good",
     label: "Confirmed",
-    meaning: `It is in a block, and final once ${FINAL_DEPTH} more are on top.`,
+    meaning: `It is in a block, and final once most providers have signed ${FINAL_DEPTH} more on top.`,
   },
   final: {
     tone: "good",

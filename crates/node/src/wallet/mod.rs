@@ -418,7 +418,7 @@ impl Purse {
                 tracing::warn!(%error, "the wallet could not follow the chain");
             }
             self.0.search.notify_one();
-            self.0.handle.changed(&view).await;
+            self.0.handle.changed_or_certified(&view).await;
         }
     }
 

@@ -44,3 +44,21 @@ fn a_payment_that_one_provider_of_three_has_signed_is_not_certified_until_anothe
     let _second = bench.provider(1);
     expect(bench.tip(), &[true, true, true]);
 }
+
+#[test]
+fn a_certificate_that_comes_late_makes_an_event_with_no_new_block() {
+    let bench = Bench::new(3);
+    let [_first, second, third] = [0, 1, 2].map(|index| bench.provider(index));
+    let trader = Trader::funded(&bench, "shop", &MemoryDisk::new(), "");
+    [second, third].into_iter().for_each(|provider| bench.stop(provider));
+    bench.mine(Order::extend(6, LOAD));
+    let history = eventually(|| {
+        let history = trader.get("/history");
+        (history["block"] == json!(bench.tip())).then(|| history.clone()).ok_or(history.to_string())
+    });
+    assert_eq!(history["items"][0]["state"], "confirmed");
+
+    let mut events = trader.events(&history["cursor"], 1);
+    let _second = bench.provider(1);
+    assert_eq!(events.next().unwrap()["state"], "final");
+}

@@ -45,9 +45,9 @@ pub enum State {
     Signed,
     /// Complete, and sent to the providers.
     Pending,
-    /// In a block, with fewer than 6 on top.
+    /// In a block, with fewer than 6 certified blocks on top.
     Confirmed,
-    /// In a block, with 6 or more on top.
+    /// In a block, with 6 or more certified blocks on top.
     Final,
     /// A reorganisation has removed its block, or the block that had ended it. It may confirm.
     Reorged,
@@ -74,7 +74,7 @@ pub struct Activity {
     pub block: Option<BlockId>,
     /// Blocks on top of `block`.
     pub depth: Option<u32>,
-    /// Whether most of the roster are known to back `block`. No event tells of a change.
+    /// Whether most of the roster are known to back `block`.
     #[serde(default)]
     pub certified: bool,
     /// The transaction that completes or cancels it. An offer has none until then.
@@ -269,6 +269,10 @@ pub struct History {
     /// The block from which depths are counted.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,
+    /// The highest block up to `block` that is known to be certified. Items six or more below it are final.
+    #[serde(default)]
+    #[schema(value_type = Option<Block>)]
+    pub certified: Option<BlockId>,
     /// Set unless the wallet has seen everything up to `block`. What was mined from this height on
     /// may be absent, or listed as not yet mined.
     pub incomplete_from: Option<u32>,

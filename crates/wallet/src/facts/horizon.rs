@@ -8,14 +8,11 @@
 //! If those blocks have replaced some with the wallet's transactions, the wallet can't tell yet which of
 //! these the new chain holds. The history then stays on the *old chain* until the search has passed once.
 
-use std::collections::BTreeSet;
-
-use bitcoin::{OutPoint, Txid};
+use bitcoin::Txid;
 use kestrel_chain::BlockId;
 
 use crate::api::State;
-use crate::base::FINAL_DEPTH;
-use crate::facts::{Facts, Known};
+use crate::facts::Facts;
 
 impl Facts<'_> {
     /// The block that the history is of.
@@ -49,31 +46,7 @@ impl Facts<'_> {
         self.search.horizon().is_some_and(|horizon| block.height > horizon.height)
     }
 
-    pub fn is_final(&self, known: &Known) -> bool {
-        known.block.is_some_and(|block| self.depth(block) >= FINAL_DEPTH)
-    }
-
     pub fn depth(&self, block: BlockId) -> u32 {
         self.history_block().map_or(0, |tip| tip.height.saturating_sub(block.height))
-    }
-
-    /// Whether a final block has spent a coin, or has replaced one of its ancestors.
-    pub fn is_gone_for_good(&self, named: OutPoint) -> bool {
-        let final_spender =
-            |coin| self.graph.mined_spender(&coin).filter(|(_, known)| self.is_final(known));
-        if final_spender(named).is_some() {
-            return true;
-        }
-        let (mut seen, mut next) = (BTreeSet::new(), vec![named.txid]);
-        while let Some(txid) = next.pop() {
-            let dead = self.graph.txs.get(&txid).filter(|known| known.dead && seen.insert(txid));
-            for (from, by) in dead.into_iter().flat_map(|known| known.needs(txid)) {
-                if final_spender(from).is_some_and(|(winner, _)| winner != by) {
-                    return true;
-                }
-                next.push(from.txid);
-            }
-        }
-        false
     }
 }

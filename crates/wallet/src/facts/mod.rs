@@ -3,6 +3,7 @@
 mod amounts;
 mod coverage;
 mod entries;
+mod finality;
 mod followed;
 mod graph;
 mod horizon;
@@ -19,6 +20,7 @@ mod verdicts;
 
 pub(crate) use self::coverage::*;
 pub(crate) use self::entries::*;
+pub(crate) use self::finality::*;
 pub(crate) use self::followed::*;
 pub(crate) use self::graph::*;
 pub(crate) use self::legs::*;
@@ -46,6 +48,7 @@ pub(crate) struct Facts<'a> {
     pub entries: &'a Entries,
     pub provenance: &'a Provenance,
     pub followed: &'a Followed,
+    pub finality: &'a Finality,
     pub search: &'a Search,
     pub older: &'a OlderFindings,
     pub verdicts: &'a Verdicts,

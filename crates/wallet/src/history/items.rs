@@ -93,8 +93,7 @@ impl<'a> Reader<'a> {
 
     /// An item's state, and the transaction that decides it.
     pub fn assess(&self, item: &Activity) -> (State, Option<Txid>) {
-        let height = self.history_block().map_or(0, |tip| tip.height);
-        self.read(item).state(height, |spender, lot| self.takes(spender, lot))
+        self.read(item).state(self.listed_final_height(), |spender, lot| self.takes(spender, lot))
     }
 
     /// The transactions of an item whose fees are paid, are expected to be, or can't be told.

@@ -317,6 +317,8 @@ pub(crate) enum Record {
     },
     /// The first record's seed has been put under another passphrase. It tells the newer of two such files.
     Resealed,
+    /// How far the chain of the position that is saved with this is certified.
+    Certified(Option<crate::facts::Certified>),
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

@@ -6,9 +6,11 @@
 //! | Up to 7457b59 | The chain on which a wallet was made, and the blocks from there to its first sync. Some strangers' payments read as offers |
 //! | Up to a42652a4 | Writes have version 1, with records that have since been retired |
 //! | Up to a72569ad | Whom an address was given to. After the last address, they gave paid ones to further payers |
+//! | Up to 73fd7b9c | The certified block. Their items became final by depth alone |
 
 use kestrel_search::Gap;
 
+use crate::api::State;
 use crate::base::FINAL_DEPTH;
 use crate::intents::{Quota, Settings};
 use crate::keys::{Branch, DerivedKeys, Handout, Handouts, KeyId};
@@ -25,10 +27,20 @@ impl Wallet {
             self.handouts.iter_mut().for_each(Handouts::presume_copy);
             self.customers.is_resumed.get_or_insert(false);
         }
+        self.keep_final_items();
         self.search_skipped_blocks();
         self.derive();
         self.unlist_invented_offers();
         self.upgrade_quotes();
+    }
+
+    /// An upgrade takes no item's state back, even while no block is known to be certified.
+    fn keep_final_items(&mut self) {
+        let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
+        let finals = items.filter(|item| item.state == Some(State::Final));
+        let blocks = finals.filter_map(|item| self.graph.txs[&self.reader().assess(item).1?].block);
+        let highest = blocks.map(|block| block.height).max();
+        self.finality.inherit(highest);
     }
 
     /// Any address that those releases gave out may be a payer's.

@@ -33,7 +33,7 @@ pub use self::reports::*;
 pub use self::sync::*;
 use crate::api::{Change, Info};
 use crate::base::{Error, Network, ProviderKey, Result, RunId};
-use crate::facts::{Entries, Facts, Followed, Graph, Provenance, Verdicts};
+use crate::facts::{Entries, Facts, Finality, Followed, Graph, Provenance, Verdicts};
 use crate::history::{Listings, Memo, Reader};
 use crate::intents::{
     Activities, Activity, Batches, Endings, Labels, LimitOrders, Part, Postings, Requests,
@@ -64,6 +64,7 @@ pub struct Wallet {
     entries: Entries,
     provenance: Provenance,
     followed: Followed,
+    finality: Finality,
     activities: Activities,
     batches: Batches,
     labels: Labels,
@@ -76,8 +77,6 @@ pub struct Wallet {
     verdicts: Verdicts,
     outbox: Outbox,
     run: Run,
-    /// The height up to which the history's blocks are certified. It is not saved.
-    certified: Option<u32>,
     memo: Memo,
     search: Search,
     older: OlderFindings,
@@ -91,7 +90,7 @@ pub struct Wallet {
 
 impl Wallet {
     fn facts(&self) -> Facts<'_> {
-        let Self { network, keys, graph, entries, provenance, followed, .. } = self;
+        let Self { network, keys, graph, entries, provenance, followed, finality, .. } = self;
         let Self { search, older, verdicts, fee_rates, .. } = self;
         Facts {
             network,
@@ -100,6 +99,7 @@ impl Wallet {
             entries,
             provenance,
             followed,
+            finality,
             search,
             older,
             verdicts,
@@ -134,8 +134,8 @@ impl Wallet {
     }
 
     fn report(&self) -> Report<'_> {
-        let (Self { labels, custody, certified, .. }, shared) = (self, SharedStock::default());
-        Report { maker: self.maker(), labels, custody, certified: *certified, shared }
+        let (Self { labels, custody, .. }, shared) = (self, SharedStock::default());
+        Report { maker: self.maker(), labels, custody, shared }
     }
 
     pub fn derived_keys(&self) -> DerivedKeys {
@@ -158,6 +158,7 @@ impl Wallet {
         self.record_search(!self.unsaved.is_empty());
         if !self.unsaved.is_empty() {
             self.keep_entries();
+            self.finality.unsaved().into_iter().for_each(|it| self.record(Record::Certified(it)));
             write(&encode_write(&self.unsaved))?;
             self.unsaved = Vec::new();
         }
@@ -241,6 +242,7 @@ impl Wallet {
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::SearchedOlder(findings) => self.older = findings,
             Record::Read { .. } | Record::Resealed => {}
+            Record::Certified(certified) => self.finality.load(certified),
             Record::Held(change) => self.entries.load(change),
             Record::Dated { id, time } => self.activities.fill(id, time)?,
             Record::Purposed { id, purpose, raises } => {

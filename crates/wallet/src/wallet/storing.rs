@@ -7,7 +7,7 @@ use bitcoin::bip32::Xpub;
 use kestrel_search::{OlderFindings, Search, trail_of};
 
 use crate::base::{COMPACTED_CHANGES, Error, Ledger, Network, QUOTE_CHANGE_BYTES, Result};
-use crate::facts::{Entries, Followed, Graph, Provenance, Verdicts};
+use crate::facts::{Entries, Finality, Followed, Graph, Provenance, Verdicts};
 use crate::history::Memo;
 use crate::intents::{Activities, Batches, Endings, Labels, LimitOrders, Postings, Requests};
 use crate::keys::{
@@ -149,7 +149,6 @@ impl Wallet {
             endings: Endings::default(),
             search: Search::default(),
             older: OlderFindings::default(),
-            certified: None,
             memo: Memo::default(),
             reviewed: None,
             is_ringed: false,
@@ -159,6 +158,7 @@ impl Wallet {
             entries: Entries::default(),
             provenance: Provenance::default(),
             followed: Followed::default(),
+            finality: Finality::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
             run: Default::default(),

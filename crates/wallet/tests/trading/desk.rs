@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::{OutPoint, ScriptBuf, TxMerkleNode};
-use kestrel_chain::{BlockId, Chain, Header};
-use kestrel_ledger::{Entry, Owner, View};
+use bitcoin::{OutPoint, ScriptBuf};
 use kestrel_wallet::api::{
     Customer, DepositRow, DepositState, Deposits, NewCustomer, NewCustomers, Placement, Units,
     Unswept,
@@ -17,52 +15,9 @@ use proptest::prelude::*;
 
 use crate::providers::{Line, Provider};
 use crate::trader::{TOKENS, Trader, market, send};
-use crate::world::{Shown, World};
+use crate::world::World;
 
 const CUSTOMERS: u32 = 60;
-
-/// A ledger whose blocks are certified up to a height.
-struct Certified(Shown, u32);
-
-impl View for Certified {
-    fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
-        self.0.entry(outpoint)
-    }
-
-    fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
-        self.0.merkle_root(height)
-    }
-
-    fn genesis_height(&self) -> u32 {
-        self.0.genesis_height()
-    }
-}
-
-impl Ledger for Certified {
-    fn block(&self) -> BlockId {
-        self.0.block()
-    }
-
-    fn is_synced(&self) -> bool {
-        true
-    }
-
-    fn certified(&self) -> Option<BlockId> {
-        self.0.at.chain.ancestor(self.1.min(self.block().height)).map(Chain::id)
-    }
-
-    fn header(&self, height: u32) -> Option<Header> {
-        self.0.header(height)
-    }
-
-    fn recent_chain(&self) -> Option<&Chain> {
-        self.0.recent_chain()
-    }
-
-    fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)> {
-        self.0.entries_of(owner)
-    }
-}
 
 /// A desk's own records: each outpoint's last row.
 #[derive(Default)]
@@ -85,8 +40,8 @@ impl Books {
     }
 
     /// Gives the states of the new rows that pay deposit addresses.
-    fn read(&mut self, trader: &mut Trader, world: &World, certified: u32) -> Vec<DepositState> {
-        trader.wallet.follow(&Certified(world.shown(), certified));
+    fn read(&mut self, trader: &mut Trader, world: &World) -> Vec<DepositState> {
+        trader.wallet.follow(&world.shown());
         trader.save();
         let mut states = Vec::new();
         loop {
@@ -175,7 +130,7 @@ fn deposits_are_apart_until_they_are_swept_and_every_copy_gives_the_same_totals(
         assert_eq!(totals(&mut copy, &world), swept);
         assert_eq!(copy.balance(&world).deposits, unswept(0, 9_000));
         let mut books = Books::default();
-        books.read(&mut copy, &world, u32::MAX);
+        books.read(&mut copy, &world);
         let rows = books.rows.values().filter(|row| row.deposit_address);
         assert_eq!(BTreeSet::from_iter(rows.map(|row| row.index)), [0, 5, CUSTOMERS - 1].into());
     }
@@ -221,9 +176,10 @@ fn a_deposit_is_final_only_once_it_is_deep_and_certified_and_a_deep_fork_is_told
     let ann = give(&mut desk, None, "Ann").unwrap();
     let outpoint = world.pay(&script(&world, &ann.coin_address), 9_000, 0);
     let mut step = |world: &mut World, certified| {
+        world.certify_up_to(certified);
         desk.restart(world);
         desk.sync(world);
-        books.read(&mut desk, world, certified)
+        books.read(&mut desk, world)
     };
     world.mine(1);
     let height = world.height();
@@ -231,8 +187,8 @@ fn a_deposit_is_final_only_once_it_is_deep_and_certified_and_a_deep_fork_is_told
     world.mine(FINAL_DEPTH - 1);
     assert_eq!(step(&mut world, u32::MAX), []);
     world.mine(1);
-    assert_eq!(step(&mut world, height - 1), []);
-    assert_eq!(step(&mut world, height), [Final]);
+    assert_eq!(step(&mut world, height + FINAL_DEPTH - 1), []);
+    assert_eq!(step(&mut world, height + FINAL_DEPTH), [Final]);
     assert_eq!(step(&mut world, u32::MAX), []);
 
     let payment = world.transaction(outpoint.txid).unwrap().clone();
@@ -251,19 +207,32 @@ fn a_deposit_is_final_only_once_it_is_deep_and_certified_and_a_deep_fork_is_told
 }
 
 #[test]
+fn a_sweep_leaves_a_deposit_until_six_certified_blocks_lie_on_it() {
+    let (mut world, mut desk) = desk();
+    pay(&mut world, &mut desk, 1, 9_000, 0);
+    world.certify_up_to(world.height() + FINAL_DEPTH);
+    world.mine(2 * FINAL_DEPTH);
+    desk.sync(&mut world);
+    let refusal = desk.order(&mut world, Action::SweepDeposits).unwrap_err().to_string();
+    assert!(refusal.contains("no final deposit"), "{refusal}");
+    world.certify_up_to(u32::MAX);
+    desk.place(&mut world, Action::SweepDeposits);
+}
+
+#[test]
 fn the_cursor_of_a_disk_that_was_put_back_begins_again() {
     let ((mut world, mut desk), mut books) = (desk(), Books::default());
     let image = desk.folder();
     let lost = pay(&mut world, &mut desk, 1, 9_000, 0);
     world.mine(1);
     desk.sync(&mut world);
-    books.read(&mut desk, &world, u32::MAX);
+    books.read(&mut desk, &world);
     desk.put_back(&world, &image);
     let lost = world.transaction(lost.txid).unwrap().clone();
     world.reorganise(1, Vec::new());
     world.mine_only(vec![lost]);
     desk.sync(&mut world);
-    assert_eq!(books.read(&mut desk, &world, u32::MAX), [DepositState::Confirmed]);
+    assert_eq!(books.read(&mut desk, &world), [DepositState::Confirmed]);
     assert_eq!(books.restarts, 1);
 }
 
@@ -286,7 +255,7 @@ fn a_restored_wallet_vouches_for_no_sum_until_it_has_its_addresses_and_has_searc
     pay(&mut world, &mut desk, 7, 9_000, 0);
     world.mine(FINAL_DEPTH + 1);
     let read = |trader: &mut Trader, world: &World| {
-        trader.wallet.follow(&Certified(world.shown(), u32::MAX));
+        trader.wallet.follow(&world.shown());
         let page = Deposits::after(&trader.wallet, None, 100).unwrap();
         let rows = page.deposits.iter().filter(|row| row.deposit_address).count();
         (rows, page.final_to, page.incomplete)
@@ -408,6 +377,8 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
 fn read_beside(moves: Vec<Move>) {
     let ((mut world, mut desk), mut books) = (desk(), Books::default());
     let (first, mut paid) = (world.height(), BTreeSet::new());
+    let mut certified = first;
+    world.certify_up_to(certified);
     for next in moves {
         match next {
             Move::Pay(index, is_token) => {
@@ -426,26 +397,31 @@ fn read_beside(moves: Vec<Move>) {
                 desk.sync(&mut world);
             }
             Move::Restart => desk.restart(&world),
-            Move::Sweep => _ = desk.order(&mut world, Action::SweepDeposits),
+            Move::Sweep => {
+                certified = world.height();
+                world.certify_up_to(certified);
+                _ = desk.order(&mut world, Action::SweepDeposits);
+            }
             Move::ReadPage(lag) => {
-                let certified = world.height().saturating_sub(lag);
-                desk.wallet.follow(&Certified(world.shown(), certified));
+                certified = certified.max(world.height().saturating_sub(lag));
+                world.certify_up_to(certified);
+                desk.wallet.follow(&world.shown());
                 desk.save();
                 for row in books.read_page(&desk, 1).deposits {
                     let is_safe = row.block.is_some_and(|block| {
                         world.shown().contains(block) == Some(true)
-                            && block.height
-                                <= certified.min(world.height().saturating_sub(FINAL_DEPTH))
+                            && block.height + FINAL_DEPTH <= certified
                     });
                     assert!(row.state != DepositState::Final || is_safe, "{row:?}");
                 }
             }
         }
     }
+    world.certify_up_to(u32::MAX);
     desk.sync(&mut world);
     world.mine(FINAL_DEPTH + 1);
     desk.sync(&mut world);
-    books.read(&mut desk, &world, u32::MAX);
+    books.read(&mut desk, &world);
 
     let addresses = paid.into_iter().flat_map(|index| {
         let to = give(&mut desk, Some(index), "").unwrap();

@@ -100,6 +100,7 @@ fn catch_up(world: &World, trader: &mut Trader, block: TokenBlock) -> Shown {
             delta,
             indexed,
             transactions: Vec::new(),
+            certified: tip.certified.clone(),
         }),
         synced: true,
     }

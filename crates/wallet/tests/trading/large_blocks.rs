@@ -77,6 +77,7 @@ pub fn block_on(tip: &Applied, txdata: Vec<Transaction>) -> Shown {
         delta: Default::default(),
         indexed: Indexed::new(&raw).unwrap(),
         transactions: block.txdata,
+        certified: tip.certified.clone(),
     };
     Shown { at: Rc::new(at), synced: true }
 }

@@ -21,6 +21,7 @@ mod exporting;
 mod false_proofs;
 mod fees;
 mod figures;
+mod finality;
 mod guesses;
 mod images;
 mod kinds;

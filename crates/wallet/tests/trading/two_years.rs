@@ -100,6 +100,10 @@ impl Ledger for Years {
         true
     }
 
+    fn certified(&self) -> Option<BlockId> {
+        Some(self.block())
+    }
+
     fn header(&self, height: u32) -> Option<Header> {
         (height <= TIP).then(|| self.headers.get(&height).copied().unwrap_or(blank_header(height)))
     }

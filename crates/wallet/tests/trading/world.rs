@@ -30,6 +30,8 @@ pub struct Applied {
     pub delta: Delta,
     pub indexed: Indexed,
     pub transactions: Vec<Transaction>,
+    /// The height up to which its world's providers certify blocks.
+    pub certified: Rc<Cell<u32>>,
 }
 
 impl Applied {
@@ -82,6 +84,10 @@ impl Ledger for Shown {
         self.synced
     }
 
+    fn certified(&self) -> Option<BlockId> {
+        self.at.chain.ancestor(self.at.certified.get().min(self.block().height)).map(Chain::id)
+    }
+
     fn header(&self, height: u32) -> Option<Header> {
         self.at
             .chain
@@ -132,6 +138,10 @@ impl Ledger for Lapsing {
         self.1.replace(self.1.get().saturating_sub(1)) > 0
     }
 
+    fn certified(&self) -> Option<BlockId> {
+        self.0.certified()
+    }
+
     fn header(&self, height: u32) -> Option<Header> {
         self.0.header(height)
     }
@@ -168,6 +178,7 @@ pub struct World {
     spacing: u32,
     /// How many wallets have been started.
     runs: Cell<u64>,
+    certified: Rc<Cell<u32>>,
 }
 
 impl World {
@@ -205,6 +216,7 @@ impl World {
             time: end_time,
             spacing,
             runs: Cell::new(0),
+            certified: Rc::new(Cell::new(u32::MAX)),
         };
         while let Some(block) = world.builder.next_in_history() {
             world.apply(&block);
@@ -225,9 +237,17 @@ impl World {
         }
         let (chain, indexed) = (block.chain.clone(), Indexed::new(&raw).unwrap());
         let transactions = bitcoin::consensus::deserialize::<bitcoin::Block>(&raw).unwrap().txdata;
-        let genesis_height = self.network.genesis_height;
-        let applied =
-            Applied { genesis_height, chain, ledger, bundle, delta, indexed, transactions };
+        let (genesis_height, certified) = (self.network.genesis_height, self.certified.clone());
+        let applied = Applied {
+            genesis_height,
+            chain,
+            ledger,
+            bundle,
+            delta,
+            indexed,
+            transactions,
+            certified,
+        };
         applied.add_to(&mut self.index, applied.entries());
         self.blocks.insert(applied.chain.hash(), applied.into());
     }
@@ -236,6 +256,11 @@ impl World {
     pub fn start(&self, mut wallet: Wallet) -> Wallet {
         wallet.set_run(self.runs.replace(self.runs.get() + 1).to_le_bytes());
         wallet
+    }
+
+    /// From now on no higher block is certified, as when half of the roster are away.
+    pub fn certify_up_to(&self, height: u32) {
+        self.certified.set(height);
     }
 
     pub fn height(&self) -> u32 {

@@ -26,7 +26,8 @@ impl Process {
         };
         let view = own.shown.as_ref().unwrap_or(own.worker.store().view()).clone();
         let is_synced = || synced;
-        let ledger = Shown::new(view, context.world.coin.genesis_height, &is_synced);
+        let ledger = Shown::new(view, context.world.coin.genesis_height, &is_synced)
+            .with_certified(self.status.and_then(|it| it.certified));
         let parcels = trader.run(errand, node, &mut own.wallet, &ledger, context);
         let mut calls = Vec::new();
         match &mut self.market {

@@ -73,7 +73,8 @@ impl Process {
             return false;
         }
         let is_synced = || status.reason_at(now.elapsed).state() == State::Synced;
-        let ledger = Shown::new(view.clone(), world.coin.genesis_height, &is_synced);
+        let ledger = Shown::new(view.clone(), world.coin.genesis_height, &is_synced)
+            .with_certified(status.certified);
         let client: Option<(_, &mut dyn Client)> =
             match (self.shopper.as_deref_mut(), own_file, bot) {
                 (Some((shopper, Some(file))), ..) => Some((file, shopper)),

@@ -3,7 +3,6 @@
 use bitcoin::{OutPoint, Txid};
 
 use crate::api::State;
-use crate::base::FINAL_DEPTH;
 use crate::facts::{Graph, Known};
 use crate::history::{Doubt, View};
 use crate::intents::{Activities, Activity, Role, Threat};
@@ -77,11 +76,11 @@ impl<'a> ItemView<'a> {
         self.item.is_cancel_asked(self.graph) && self.is_unopposed()
     }
 
-    /// Its state at a tip of this `height`, and the transaction that decides that. `takes` tells whether
-    /// the spender of an offer's output buys the offer.
+    /// Its state, and the transaction that decides that. `takes` tells whether the spender of an offer's
+    /// output buys the offer.
     pub fn state(
         &self,
-        height: u32,
+        final_height: Option<u32>,
         takes: impl Fn(&Known, &OutPoint) -> bool,
     ) -> (State, Option<Txid>) {
         let Self { item, graph, view, .. } = *self;
@@ -95,7 +94,7 @@ impl<'a> ItemView<'a> {
         };
         let deal = sold.or(self.version(Role::Deal));
         if let Some((txid, &Known { block: Some(block), .. })) = deal {
-            let is_final = height.saturating_sub(block.height) >= FINAL_DEPTH;
+            let is_final = Some(block.height) <= final_height;
             return (if is_final { State::Final } else { State::Confirmed }, Some(txid));
         }
         let (order, cancellation) =

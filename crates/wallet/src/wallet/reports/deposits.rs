@@ -6,7 +6,7 @@
 use bitcoin::Txid;
 
 use crate::api::{DepositRow, DepositState, Deposits, Kind};
-use crate::base::{Error, FINAL_DEPTH, Result};
+use crate::base::{Error, Result};
 use crate::facts::txid_of;
 use crate::wallet::{Report, Wallet};
 
@@ -59,9 +59,9 @@ struct Feed<'a> {
 
 impl<'a> Feed<'a> {
     fn new(report: Report<'a>) -> Self {
-        let deep = report.history_block().and_then(|tip| tip.height.checked_sub(FINAL_DEPTH));
+        let is_current = report.search.old_chain().is_none();
         let knows_amounts = report.has_entries_at_tip() && !report.coverage().is_rescanning;
-        Self { final_height: deep.min(report.certified).filter(|_| knows_amounts), report }
+        Self { final_height: report.final_height().filter(|_| knows_amounts && is_current), report }
     }
 
     /// More keys may give rows to moves that the reader has passed, so their number is part of it.

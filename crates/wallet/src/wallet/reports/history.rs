@@ -57,6 +57,7 @@ impl Wallet {
         History {
             unknown: items.iter().any(|item| item.tokens.is_none()).then(why_unknown),
             block: self.facts().history_block(),
+            certified: self.facts().certified_block(),
             incomplete_from,
             incomplete,
             event: self.last_event(),
@@ -181,7 +182,7 @@ impl Report<'_> {
             traded_at: sold_at.map(|time| activity.time.max(time.into())).or(activity.filled_at),
             block,
             depth: block.map(|block| self.depth(block)),
-            certified: block.is_some_and(|block| Some(block.height) <= self.certified),
+            certified: block.is_some_and(|block| self.is_certified(block)),
             txid: txid
                 .filter(|txid| !is_open_offer && !activity.txs.contains(&(*txid, Role::Split))),
             tokens: legs.tokens.map(Units),

@@ -24,7 +24,6 @@ pub(super) struct Report<'a> {
     pub maker: Maker<'a>,
     pub labels: &'a Labels,
     pub custody: &'a Custody,
-    pub certified: Option<u32>,
     pub shared: SharedStock,
 }
 rests_on!(Report.maker: Maker);

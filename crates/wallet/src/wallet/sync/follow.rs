@@ -176,14 +176,6 @@ impl Wallet {
     /// last one, as after a dissent. But only a chain with another block in its place takes a final
     /// transaction out of the history, so neither a rebuilt ledger nor stale providers can.
     pub fn follow(&mut self, ledger: &dyn Ledger) {
-        self.follow_chain(ledger);
-        // The history may still be that of a chain which the ledger has left.
-        let is_shared =
-            self.facts().history_block().and_then(|block| ledger.contains(block)) == Some(true);
-        self.certified = ledger.certified().filter(|_| is_shared).map(|block| block.height);
-    }
-
-    fn follow_chain(&mut self, ledger: &dyn Ledger) {
         self.postings.is_synced = ledger.is_synced();
         let shown = ledger.block();
         let tip = self.search.tip();
@@ -191,7 +183,14 @@ impl Wallet {
         // A ledger that is rebuilt comes back to the same block, by way of some that were missed.
         let is_current = self.entries.block() == Some(shown)
             && self.graph.unplaced().all(|block| ledger.contains(block) != Some(true));
-        if !ledger.is_synced() || is_current {
+        if !ledger.is_synced() {
+            return;
+        }
+        if is_current {
+            // A certificate may come long after its block.
+            if self.follow_certificates(ledger, None) {
+                self.restate_unsettled();
+            }
             return;
         }
         let fork = self.fork_height(ledger);
@@ -205,6 +204,7 @@ impl Wallet {
             self.search.move_to(ledger, fork);
             self.resend();
         }
+        self.follow_certificates(ledger, fork);
         let has_seen_the_way = self.entries.changes_up_to(shown).is_some();
         let has_skipped = !has_seen_the_way || self.entries.block() != tip;
         self.followed.note_shown(ledger);
@@ -238,6 +238,19 @@ impl Wallet {
         self.restate_unsettled();
         let oldest = self.search.front().min(shown.height).saturating_sub(2 * FINAL_DEPTH);
         self.entries.forget_seen_below(oldest);
+    }
+
+    /// Has the items between the old final height and the new one restated. Says whether there are any.
+    fn follow_certificates(&mut self, ledger: &dyn Ledger, left_above: Option<u32>) -> bool {
+        if self.search.tip() != Some(ledger.block()) {
+            return false;
+        }
+        let before = self.facts().listed_final_height().unwrap_or(0);
+        self.finality.follow(ledger, left_above);
+        let now = self.facts().listed_final_height().unwrap_or(0);
+        let changed = self.graph.mined_between(before.min(now), before.max(now));
+        changed.iter().for_each(|&txid| self.unsettle(txid));
+        !changed.is_empty()
     }
 
     /// Has the entries saved if they tell amounts that no replay did. The history needs them after a

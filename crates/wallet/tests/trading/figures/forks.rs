@@ -126,6 +126,13 @@ fn a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of
     assert_eq!(event, None);
 }
 
+/// A history's items as they read after a fork, which leaves no replaced block certified.
+fn once_forked(history: &History, world: &World) -> Vec<Activity> {
+    let is_kept = |block| world.shown().contains(block) == Some(true);
+    let item = |it: &Activity| Activity { certified: it.block.is_some_and(is_kept), ..it.clone() };
+    history.items.iter().map(item).collect()
+}
+
 /// A wallet with three final deposits and a payment, and those transactions but the deposit of 7,000.
 fn before_a_fork() -> (World, Trader, Vec<Transaction>) {
     let (mut world, mut trader, mut payer) = market();
@@ -155,7 +162,10 @@ fn a_history_stays_on_the_old_chain_until_the_search_has_told_what_an_unread_for
     let (world, mut trader, before) = after_an_unread_fork();
     for _ in 0..2 {
         let held = trader.wallet.history(None, 99, false);
-        assert_eq!((held.block, &held.items[..4]), (before.block, &before.items[..4]));
+        assert_eq!(
+            (held.block, &held.items[..4]),
+            (before.block, &once_forked(&before, &world)[..4])
+        );
         assert!(held.incomplete.is_some() && trader.wallet.csv().is_err());
         trader.save();
         trader.restart(&world);
@@ -189,7 +199,7 @@ fn a_history_on_the_old_chain_names_the_opening_that_this_chain_has() {
         seller.skip(&world);
         seller.wallet.follow(&world.shown());
         let held = seller.wallet.history(None, 1, false);
-        assert_eq!((held.block, held.items), (before.block, before.items));
+        assert_eq!((held.block, held.items), (before.block, once_forked(&before, &world)));
     }
 }
 
@@ -281,7 +291,10 @@ fn a_second_fork_leaves_a_history_on_the_old_chain_as_it_is() {
         trader.observe(&world, &world.shown());
         trader.wallet.follow(&world.shown());
         let held = trader.wallet.history(None, 99, false);
-        assert_eq!((held.block, &held.items[..4]), (before.block, &before.items[..4]));
+        assert_eq!(
+            (held.block, &held.items[..4]),
+            (before.block, &once_forked(&before, &world)[..4])
+        );
     }
     trader.audit(&mut world);
     assert_eq!(told(&trader, before.event), [(removed.id, State::Confirmed)]);
@@ -367,7 +380,10 @@ fn a_cancellation_that_an_unread_fork_has_kept_has_no_event() {
         trader.skip(&world);
         trader.wallet.follow(&world.shown());
         trader.wallet.submitted(cancellation, Some("bad-txns-inputs-missingorspent"));
-        assert_eq!(trader.wallet.history(None, 99, false).items[..2], before.items[..2]);
+        assert_eq!(
+            trader.wallet.history(None, 99, false).items[..2],
+            once_forked(&before, &world)[..2]
+        );
         pass(&mut Line::to([Provider::honest()]), &world, &mut trader, &[0], 10);
         let told = Vec::from_iter(told(&trader, before.event).into_iter().filter(|it| it.0 == id));
         assert_eq!(told, Vec::from_iter((!is_kept).then_some((id, State::Cancelling))));
