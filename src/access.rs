@@ -61,7 +61,13 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::List => return context.show(&client.get("/v1/tokens", &[])?, describe),
         Command::Revoke { name } => {
             let left = client.post("/v1/tokens/revoke", &json!({ "name": name }))?;
-            return context.show(&left, describe);
+            let said = |left: &ScopedTokens| match left.tokens.is_empty() {
+                true => format!("The token {name} is revoked. No scoped token is left."),
+                false => {
+                    format!("The token {name} is revoked. These are left:\n{}", describe(left))
+                }
+            };
+            return context.show(&left, said);
         }
     };
     let issued: IssuedToken = client.post("/v1/tokens", &Grant { name, scope, bounds })?;

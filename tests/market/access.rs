@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::floor::{Floor, Trader};
 
-const TRADE: &str = "trade bot --buy-at-most 0.000009 --sell-at-least 0.000011 --daily-fees";
+pub const TRADE: &str = "trade bot --buy-at-most 0.000009 --sell-at-least 0.000011 --daily-fees";
 
 /// A GET if there is no body. It reads no body of a success, which may be a stream.
 fn request(
@@ -27,7 +27,7 @@ fn request(
 }
 
 /// The code of the refusal, if there is one.
-fn refusal(trader: &Trader, token: &str, path: &str, body: Option<Value>) -> Option<String> {
+pub fn refusal(trader: &Trader, token: &str, path: &str, body: Option<Value>) -> Option<String> {
     let mut reply = request(trader, token, path, body.as_ref());
     let code = |reply: Value| reply["code"].as_str().unwrap().into();
     (!reply.status().is_success()).then(|| code(reply.body_mut().read_json().unwrap()))
@@ -106,7 +106,6 @@ fn a_trade_token_keeps_to_its_prices_and_its_fees() {
     for (path, body) in [
         ("/wallet/take", json!({"offer": dear.offer.unwrap().text})),
         ("/wallet/sell", json!({"tokens": "100", "price": "109999"})),
-        ("/wallet/sell", json!({"tokens": "-100", "price": "-110000"})),
         ("/wallet/sell", json!({"tokens": "100", "price": "110000", "fee_rate": 2000})),
         ("/market/buy", json!({"tokens": "100"})),
         ("/market/buy", json!({"tokens": "100", "limit": "90001"})),
@@ -124,6 +123,8 @@ fn a_trade_token_keeps_to_its_prices_and_its_fees() {
     ] {
         assert_eq!(post(path, body.clone()).as_deref(), Some("not_allowed"), "{path} {body}");
     }
+    let negative = json!({"tokens": "-100", "price": "-110000"});
+    assert_eq!(post("/wallet/sell", negative).as_deref(), Some("bad_amount"));
     assert_eq!(post("/market/buy", json!({"tokens": "100", "dry_run": true})), None);
     assert_eq!(post(&change("buy"), json!({"price": "80000", "per": "100"})), None);
 

@@ -12,7 +12,7 @@ use kestrel_market::message::{Note, decode};
 use kestrel_market::prices;
 use kestrel_node::{Clock, Config, Hooks, Node, SystemClock};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
-use kestrel_store::MemoryDisk;
+use kestrel_store::{Disk, DiskOverlay, MemoryDisk};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Activity, Addresses, Balance, History};
 use serde::de::DeserializeOwned;
@@ -35,6 +35,7 @@ pub struct Trader<'a> {
     bench: &'a Bench,
     name: &'static str,
     pub disk: MemoryDisk,
+    pub brake: Arc<Brake>,
     node: Option<Node>,
     /// How many more of the market's calls its node hears.
     pub hearing: Arc<AtomicUsize>,
@@ -44,6 +45,31 @@ pub struct Trader<'a> {
     pub on_event: Option<PathBuf>,
     pub tls_api: Option<kestrel_node::api::TlsApi>,
     laptop: Arc<Laptop>,
+}
+
+/// While its lock is held, a node hangs in reading its wallet's files.
+#[derive(Default)]
+pub struct Brake {
+    pub lock: std::sync::RwLock<()>,
+    pub waiting: AtomicUsize,
+}
+
+struct Braked(MemoryDisk, Arc<Brake>);
+
+impl DiskOverlay for Braked {
+    fn under(&self) -> &dyn Disk {
+        &self.0
+    }
+
+    fn map(&self, name: &str) -> std::io::Result<axum::body::Bytes> {
+        if !name.starts_with("wallet") {
+            return Disk::map(&self.0, name);
+        }
+        self.1.waiting.fetch_add(1, Ordering::SeqCst);
+        drop(self.1.lock.read());
+        self.1.waiting.fetch_sub(1, Ordering::SeqCst);
+        Disk::map(&self.0, name)
+    }
 }
 
 /// While it sleeps, its node misses the book's news. Each sleep counts as 5 s.
@@ -193,6 +219,7 @@ impl Floor {
             bench: &self.bench,
             name,
             disk: MemoryDisk::new(),
+            brake: Arc::default(),
             node: None,
             hearing,
             missed: Arc::default(),
@@ -279,7 +306,7 @@ impl Floor {
 impl Trader<'_> {
     pub fn start(&mut self) {
         let (disk, tap) = (
-            Arc::new(self.disk.clone()),
+            Arc::new(Braked(self.disk.clone(), self.brake.clone())),
             Box::new(Deaf(
                 self.hearing.clone(),
                 Vec::new(),

@@ -6,6 +6,7 @@ mod access;
 #[allow(dead_code)]
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;
+mod bounds;
 mod crossing;
 mod floor;
 mod guards;
@@ -22,6 +23,7 @@ mod prices;
 mod programs;
 mod providers;
 mod python;
+mod revoking;
 mod seeds;
 mod shops;
 mod slips;

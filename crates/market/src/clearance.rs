@@ -37,6 +37,10 @@ impl Clearance {
         Self { warrant, ..self }
     }
 
+    pub fn is_cancellation(&self) -> bool {
+        matches!(self.order.action, Action::Cancel(_)) || !self.needs_search()
+    }
+
     /// Ending a ladder is often urgent, and needs no search.
     pub(crate) fn needs_search(&self) -> bool {
         !matches!(&self.order.action, Action::Quote(quoting)

@@ -11,6 +11,8 @@ pub enum Error {
     Folder { path: PathBuf, cause: io::Error },
     #[error("{} holds the data of another network, {name:?}; choose another folder", path.display())]
     OtherNetwork { path: PathBuf, name: String },
+    #[error("cannot read api.token in {}: {cause}; delete it to get a new one, which ends all scoped tokens", folder.display())]
+    Token { folder: PathBuf, cause: io::Error },
     #[error("cannot listen for {whom} on {address}: {cause}")]
     Listen { whom: &'static str, address: SocketAddr, cause: io::Error },
     #[error(

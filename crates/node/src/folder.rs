@@ -1,5 +1,6 @@
 //! The data folder's lock, its copy of the network file, and the files by which commands find a running node.
 
+mod mark;
 mod token;
 
 use std::fs::{self, File, TryLockError};
@@ -77,6 +78,10 @@ impl LockedFolder {
             _ => keep_copy(&self.folder, network),
         }
         Ok(())
+    }
+
+    pub(crate) fn end_tokens_of_copy(&mut self) -> Result<(), Error> {
+        self.token.end_if_copied()
     }
 
     pub(crate) fn token_file(&self) -> TokenFile {

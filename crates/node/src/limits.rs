@@ -225,6 +225,21 @@ pub const UNMINED_WAIT: Duration = Duration::from_secs(5);
 /// A request's line and headers. A query for 500 balances takes 36 KB.
 pub const API_HEAD_BYTES: usize = 64 << 10;
 pub const API_CONNECTIONS: usize = 512;
+/// When all are taken, scoped tokens keep this many between them.
+pub const SCOPED_CONNECTIONS: usize = 384;
+/// When all of the TLS address's are taken, each token keeps this many.
+pub const TLS_CONNECTIONS_OF_TOKEN: usize = 16;
+/// How many tasks one scoped token, and the owner's, may have in the wallet's queue.
+pub const TOKEN_WALLET_TASKS: usize = 4;
+pub const OWNER_WALLET_TASKS: usize = 64;
+/// A scoped token's dry runs of market orders at work. With its one real order, 100 tokens leave the owner room.
+pub const TOKEN_REHEARSALS: usize = 4;
+/// Its other orders at work, and as many cancellations.
+pub const TOKEN_ORDERS: usize = 16;
+/// Its look-ups of unmined transactions at work.
+pub const TOKEN_LOOKUPS: usize = 16;
+/// All look-ups that one provider owes an answer to. The rest of its open calls are left for transactions.
+pub const PROVIDER_LOOKUPS: usize = 4;
 /// The API's TLS address has these besides.
 pub const TLS_CONNECTIONS: usize = 128;
 /// Of those, the ones whose latest request had no token. A browser opens six.

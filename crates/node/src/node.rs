@@ -44,8 +44,9 @@ impl Node {
         if let Some(address) = config.api.filter(|address| !address.ip().is_loopback()) {
             return Err(Error::PublicApi(address));
         }
-        let folder = LockedFolder::open(&config.folder)?;
+        let mut folder = LockedFolder::open(&config.folder)?;
         folder.adopt(&config.network)?;
+        folder.end_tokens_of_copy()?;
         let disk = hooks.disk.unwrap_or_else(|| Arc::new(folder.disk().clone()));
         platform::allow_many_files();
         crate::tuning::share_one_arena();

@@ -5,18 +5,17 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header, uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 
 use super::ApiError;
 use super::access::authorise;
-use super::server::Caller;
+use super::authority::{Authority, Call};
+use super::caller::Caller;
 use super::tokens::{Bearer, Tokens};
 use crate::limits::API_HEAD_BYTES;
-use crate::wallet::Purse;
 
 /// Refuses requests that a foreign web page could have made, and marks replies as not to be kept.
 pub async fn local(request: Request, next: Next) -> Response {
@@ -46,7 +45,7 @@ pub fn check_site(
 ) -> Result<(), ApiError> {
     let forbid = |code, message: &str| Err(ApiError::new(StatusCode::FORBIDDEN, code, message));
     // A page whose own name was rebound to this address still sends that name. Any port passes, for tunnels.
-    let is_own = |host: &&[u8]| Authority::try_from(*host).is_ok_and(|it| is_own(it.host()));
+    let is_own = |host: &&[u8]| uri::Authority::try_from(*host).is_ok_and(|it| is_own(it.host()));
     let Some(host) = headers.get(header::HOST).map(HeaderValue::as_bytes).filter(is_own) else {
         return forbid("bad_host", &format!("the Host header must be {own_names}"));
     };
@@ -85,20 +84,34 @@ pub async fn head_size(request: Request, next: Next) -> Response {
     next.run(request).await
 }
 
-/// Notes a token on any route, so that its sender's connection is never closed for a stranger's.
+/// Notes a token on any route, so that its sender's connection is never closed for a stranger's, and
+/// ends the request with the token.
 pub async fn identify(
     State(tokens): State<Arc<Tokens>>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    if let Some(offered) = offered_token(request.headers()).map(str::to_owned)
-        && let Some(bearer) = tokens.accept(&offered).await
-    {
-        request.extensions().get().into_iter().for_each(Caller::trust);
-        request.extensions_mut().insert(bearer);
-        return streamed_until(next.run(request).await, tokens.revoked(offered));
+    let Some(offered) = offered_token(request.headers()).map(str::to_owned) else {
+        return next.run(request).await;
+    };
+    // This very request may show that the connection's earlier token has been replaced.
+    let caller = request.extensions().get::<Caller>().cloned().unwrap_or_default();
+    let earlier = caller.hold(None);
+    let Some(bearer) = tokens.accept(&offered).await else {
+        caller.hold(earlier.filter(|it| !it.has_ended()));
+        return next.run(request).await;
+    };
+    let (authority, only_reads) = (bearer.authority(), request.method().is_safe());
+    caller.hold(Some(authority.clone()));
+    request.extensions_mut().insert(bearer);
+    let call = Call { authority: authority.clone(), trade: None };
+    tokio::select! {
+        biased;
+        () = authority.clone().ended() => {}
+        response = call.serve(next.run(request)) => return streamed_until(response, authority.ended()),
     }
-    next.run(request).await
+    // An order may have been placed just before, and a refusal would deny that. The connection is closed.
+    if only_reads { Authority::refusal().into_response() } else { std::future::pending().await }
 }
 
 pub fn offered_token(headers: &HeaderMap) -> Option<&str> {
@@ -114,11 +127,11 @@ fn streamed_until(response: Response, end: impl Future<Output = ()> + Send + 'st
 }
 
 /// Refuses a request on which [`identify`] found no token, or one that does not allow it.
-pub async fn token(State(purse): State<Option<Purse>>, request: Request, next: Next) -> Response {
+pub async fn token(request: Request, next: Next) -> Response {
     match request.extensions().get().cloned() {
-        Some(Bearer::Owner) => return next.run(request).await,
+        Some(Bearer::Owner(_)) => return next.run(request).await,
         Some(Bearer::Scoped(holder)) => {
-            return authorise(holder, purse, request, next).await.into_response();
+            return authorise(holder, request, next).await.into_response();
         }
         None => {}
     }

@@ -1,6 +1,8 @@
 //! The HTTP API: its server, its guards, and the routes that every node has. `docs/reference/api.md` is its manual.
 
 mod access;
+mod authority;
+mod caller;
 mod clock;
 mod error;
 mod guard;
@@ -23,6 +25,7 @@ use utoipa::openapi::{Info, OpenApi, RefOr};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use access::{Bounds, Grant, IssuedToken, Pairing, Scope, ScopedTokens};
+pub(crate) use authority::{Lane, Place};
 pub use error::{ApiError, ErrorBody};
 pub use link_code::LinkCode;
 pub use monitor::{MonitorReply, MonitoredProvider};
@@ -46,7 +49,7 @@ const TOKEN_SCHEME: &str = "token";
 pub(crate) struct Sections {
     pub open: Vec<Routes>,
     pub private: Vec<Routes>,
-    /// A trade token's bounds are weighed against it.
+    /// A token's end waits for the work that it has under way there.
     pub purse: Option<crate::wallet::Purse>,
 }
 
@@ -58,7 +61,13 @@ pub(crate) async fn serve(
     tls: Option<(TlsListener, tokio::runtime::Handle)>,
 ) {
     let run = handle.0.run.clone();
-    let tokens = Arc::new(Tokens::new(&token, Some(file), run, Some(socket.address)));
+    let tokens = Arc::new(Tokens::new(
+        &token,
+        Some(file),
+        run,
+        Some(socket.address),
+        sections.purse.clone(),
+    ));
     let site = tls.as_ref().map(|(listener, _)| listener.site.clone());
     let api = routes(sections, handle.clone(), tokens.clone(), site);
     if let Some((listener, runtime)) = tls {
@@ -70,7 +79,7 @@ pub(crate) async fn serve(
 
 /// The API as loopback has it, with no socket and no files.
 pub(crate) fn router(sections: Sections, handle: Handle, token: &str) -> Router {
-    let tokens = Tokens::new(token, None, handle.0.run.clone(), None);
+    let tokens = Tokens::new(token, None, handle.0.run.clone(), None, None);
     routes(sections, handle, tokens.into(), None).layer(middleware::from_fn(guard::local))
 }
 
@@ -84,7 +93,7 @@ fn routes(
     let guarded = |routes: Routes| {
         routes
             .route_layer(middleware::from_fn(guard::no_query))
-            .route_layer(middleware::from_fn_with_state(sections.purse.clone(), guard::token))
+            .route_layer(middleware::from_fn(guard::token))
     };
     let clock = clock::routes().with_state(handle.clone());
     let access = access::routes(&tokens).merge(access::invitations(&tokens, handle.clone(), site));

@@ -1,11 +1,10 @@
 //! Serves the API's connections, within a fixed amount of memory.
 //!
 //! Any program on the machine can connect. When the table of connections is full, one that has never
-//! sent the token makes room, so strangers can neither exhaust the node nor lock its owner out.
+//! sent the token makes room, so strangers can neither exhaust the node nor lock its owner out. Nor
+//! can scoped tokens, since the one with the most connections makes room once they have their share.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::Router;
 use axum::http::Request;
@@ -18,23 +17,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tower::ServiceExt;
 
-use crate::limits::{API_CONNECTIONS, API_HEAD_BYTES};
-
-/// The other end of a connection. Each request carries it as an extension.
-#[derive(Clone, Default)]
-pub(super) struct Caller {
-    has_token: Arc<AtomicBool>,
-}
-
-impl Caller {
-    pub fn trust(&self) {
-        self.has_token.store(true, Ordering::Relaxed);
-    }
-
-    fn is_stranger(&self) -> bool {
-        !self.has_token.load(Ordering::Relaxed)
-    }
-}
+use super::caller::{Caller, Shares};
+use crate::limits::{API_CONNECTIONS, API_HEAD_BYTES, SCOPED_CONNECTIONS};
 
 pub(super) async fn serve(mut listener: TcpListener, router: Router) {
     // This builds each route once, and not for every request.
@@ -46,8 +30,8 @@ pub(super) async fn serve(mut listener: TcpListener, router: Router) {
         let _ = socket.set_nodelay(true);
         open.retain(|(_, task)| !task.is_finished());
         if open.len() == API_CONNECTIONS {
-            let stranger = open.iter().position(|(caller, _)| caller.is_stranger());
-            let Some((_, task)) = stranger.and_then(|place| open.remove(place)) else { continue };
+            let leaver = makes_room(open.iter().map(|(caller, _)| caller));
+            let Some((_, task)) = leaver.and_then(|place| open.remove(place)) else { continue };
             task.abort();
             // Its buffers are free only once it has ended.
             let _ = task.await;
@@ -57,11 +41,23 @@ pub(super) async fn serve(mut listener: TcpListener, router: Router) {
     }
 }
 
+/// The owner's new connection is a stranger's until its first request, so it must not be the only one to go.
+fn makes_room<'a>(mut callers: impl Iterator<Item = &'a Caller> + Clone) -> Option<usize> {
+    match (Shares::of(callers.clone()), callers.position(Caller::is_stranger)) {
+        (Some(shares), stranger) if shares.total > SCOPED_CONNECTIONS || stranger.is_none() => {
+            Some(shares.first_of_largest)
+        }
+        (_, stranger) => stranger,
+    }
+}
+
 async fn answer(socket: TcpStream, router: Router, caller: Caller) {
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(caller.clone());
         router.clone().oneshot(request)
     });
     let mut http = http1::Builder::new();
-    let _ = http.max_buf_size(API_HEAD_BYTES).serve_connection(TokioIo::new(socket), service).await;
+    let connection =
+        http.max_buf_size(API_HEAD_BYTES).serve_connection(TokioIo::new(socket), service);
+    caller.attend(connection, |it| it.graceful_shutdown()).await;
 }

@@ -19,10 +19,11 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::access::{Grants, Holder};
+use super::authority::{self, Authority};
 use super::link_code::{LinkCode, Nonce};
 use super::{ApiError, ErrorBody, Routes};
 use crate::folder::TokenFile;
-use crate::wallet::Body;
+use crate::wallet::{Body, Purse};
 
 /// Anyone may send a code, so its body is held to little more than one needs.
 pub(super) const CODE_BODY_BYTES: usize = 1_024;
@@ -40,8 +41,8 @@ impl Session {
         let mut engine = HmacEngine::<sha256::Hash>::new(lasting.as_bytes());
         engine.input(format!("{} {}", self.run, self.address).as_bytes());
         let derived = hex::encode(Hmac::from_engine(engine).to_byte_array());
-        let grants = Grants::of(&lasting, file.and_then(TokenFile::read_grants).as_deref());
-        Accepted { hashes: [hash(&lasting), hash(&derived)], lasting, grants }
+        let (grants, owner) = (Grants::read(&lasting, file), Authority::of_owner());
+        Accepted { hashes: [hash(&lasting), hash(&derived)], lasting, owner, grants }
     }
 }
 
@@ -49,20 +50,40 @@ struct Accepted {
     lasting: String,
     /// Of both tokens. Hashes compare in constant time.
     hashes: [blake3::Hash; 2],
-    grants: Grants,
+    owner: Arc<Authority>,
+    /// While their file can't be read, no scoped token is taken and none can be changed.
+    grants: Result<Grants, Error>,
 }
 
 /// Who has sent a token.
 #[derive(Clone)]
 pub(super) enum Bearer {
-    Owner,
+    Owner(Arc<Authority>),
     Scoped(Arc<Holder>),
+}
+
+impl Bearer {
+    pub fn authority(&self) -> Arc<Authority> {
+        match self {
+            Self::Owner(authority) => authority.clone(),
+            Self::Scoped(holder) => holder.authority.clone(),
+        }
+    }
 }
 
 impl Accepted {
     fn bearer(&self, token: &str) -> Option<Bearer> {
-        let owner = self.hashes.contains(&hash(token)).then_some(Bearer::Owner);
-        owner.or_else(|| self.grants.find(token).map(Bearer::Scoped))
+        let owner = self.hashes.contains(&hash(token)).then(|| Bearer::Owner(self.owner.clone()));
+        owner.or_else(|| self.holder(token).map(Bearer::Scoped))
+    }
+
+    fn holder(&self, token: &str) -> Option<Arc<Holder>> {
+        self.grants.as_ref().ok()?.find(token)
+    }
+
+    fn end(&self) {
+        self.owner.end();
+        self.grants.iter().for_each(Grants::end_all);
     }
 }
 
@@ -73,6 +94,7 @@ pub(super) struct Tokens {
     file: Option<Arc<Mutex<TokenFile>>>,
     /// Only a holder of the lasting token can add to these.
     used_codes: Mutex<BTreeSet<Nonce>>,
+    purse: Option<Purse>,
 }
 
 impl Tokens {
@@ -81,6 +103,7 @@ impl Tokens {
         file: Option<TokenFile>,
         run: String,
         address: Option<SocketAddr>,
+        purse: Option<Purse>,
     ) -> Self {
         let session = Session { run, address: address.map_or(String::new(), |it| it.to_string()) };
         Self {
@@ -88,11 +111,12 @@ impl Tokens {
             session,
             file: file.map(|it| Arc::new(it.into())),
             used_codes: Mutex::default(),
+            purse,
         }
     }
 
     /// A token that is not known may be one that the owner has since put in the file.
-    pub async fn accept(&self, offered: &str) -> Option<Bearer> {
+    pub async fn accept(self: &Arc<Self>, offered: &str) -> Option<Bearer> {
         let bearer = || self.accepted.borrow().bearer(offered);
         if bearer().is_none() {
             self.read_file().await;
@@ -102,57 +126,97 @@ impl Tokens {
 
     /// Unlike [`Tokens::accept`], this never goes to the disk.
     pub fn is_scoped(&self, offered: &str) -> bool {
-        self.accepted.borrow().grants.find(offered).is_some()
+        self.accepted.borrow().holder(offered).is_some()
     }
 
-    async fn read_file(&self) {
+    /// It is carried through if its client hangs up.
+    async fn read_file(self: &Arc<Self>) {
         let Some(file) = self.file.clone() else { return };
-        let (file, session) = (file.lock_owned().await, self.session.clone());
-        let known = self.accepted.borrow().lasting.clone();
+        let (file, tokens) = (file.lock_owned().await, self.clone());
         let renew = move || {
-            let lasting = file.renewed().filter(|lasting| *lasting != known);
-            (lasting.map(|lasting| session.accepted(lasting, Some(&file))), file)
+            let (known, lacks_grants) = {
+                let accepted = tokens.accepted.borrow();
+                (accepted.lasting.clone(), accepted.grants.is_err())
+            };
+            if let Some(lasting) = file.renewed().filter(|lasting| *lasting != known) {
+                tokens.accepted.send_replace(tokens.session.accepted(lasting, Some(&file))).end();
+                file.note_ending();
+                return true;
+            }
+            if lacks_grants {
+                let grants = Grants::read(&known, Some(&file));
+                tokens.accepted.send_modify(|accepted| accepted.grants = grants);
+            }
+            false
         };
-        if let (Some(accepted), _turn) = crate::blocking(renew).await {
-            self.accepted.send_replace(accepted);
+        if crate::blocking(renew).await {
+            self.await_work_under_way().await;
         }
     }
 
-    pub fn grants(&self) -> Grants {
+    /// Work that began before a token ended is over by then, and any later work has seen the end.
+    async fn await_work_under_way(&self) {
+        if let Some(purse) = &self.purse {
+            purse.finish_present_work().await;
+        }
+    }
+
+    pub async fn grants(self: &Arc<Self>) -> Result<Grants, Error> {
+        if self.accepted.borrow().grants.is_err() {
+            self.read_file().await;
+        }
+        self.known_grants()
+    }
+
+    /// Unlike [`Tokens::grants`], this never goes to the disk.
+    pub fn known_grants(&self) -> Result<Grants, Error> {
         self.accepted.borrow().grants.clone()
     }
 
-    /// A change counts once it is on the disk, and is carried through if its client hangs up.
+    /// Runs `work` in its turn at the file. It is carried through if its client hangs up.
+    async fn with_grants(
+        self: Arc<Self>,
+        work: impl FnOnce(&mut Grants, &TokenFile) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let file =
+            self.file.clone().ok_or(Error::WrongState("this API has no data folder".into()))?;
+        self.grants().await?;
+        let file = file.lock_owned().await;
+        if !authority::is_in_force() {
+            return Err(Error::NotAllowed(Authority::refusal().body.message));
+        }
+        let done = crate::blocking(move || {
+            let mut grants = self.known_grants()?;
+            work(&mut grants, &file)?;
+            self.accepted.send_modify(|accepted| accepted.grants = Ok(grants));
+            Ok(())
+        });
+        done.await
+    }
+
+    /// A change counts once it is on the disk.
     pub async fn change_grants(
         self: Arc<Self>,
         change: impl FnOnce(&mut Grants) -> Result<(), Error> + Send + 'static,
     ) -> Result<(), Error> {
-        let file =
-            self.file.clone().ok_or(Error::WrongState("this API has no data folder".into()))?;
-        let file = file.lock_owned().await;
-        let saved = crate::blocking(move || {
-            let mut grants = self.grants();
-            change(&mut grants)?;
-            let text = serde_json::to_vec_pretty(&grants).expect("plain data always encodes");
-            file.save_grants(&text).map_err(|cause| Error::Storage(cause.to_string()))?;
-            self.accepted.send_modify(|accepted| accepted.grants = grants);
-            Ok(())
-        });
-        saved.await
+        self.with_grants(|grants, file| change(grants).and_then(|()| grants.save(file))).await
+    }
+
+    /// A revocation counts at once, whatever the disk does.
+    pub async fn revoke(self: Arc<Self>, name: String) -> Result<(), Error> {
+        let revoked =
+            self.clone().with_grants(move |grants, file| grants.revoke(&name, file)).await;
+        self.await_work_under_way().await;
+        revoked
     }
 
     /// Gives the lasting token for a code, the first time only.
-    async fn redeem(&self, code: &str) -> Option<String> {
+    async fn redeem(self: &Arc<Self>, code: &str) -> Option<String> {
         let code = LinkCode::parse(code)?;
         self.read_file().await;
         let lasting = self.accepted.borrow().lasting.clone();
         let nonce = code.nonce_if_made_from(&lasting, &self.session.run)?;
         self.used_codes.lock().await.insert(nonce).then_some(lasting)
-    }
-
-    /// Resolves once this token is no longer accepted.
-    pub async fn revoked(self: Arc<Self>, token: String) {
-        let _ = self.accepted.subscribe().wait_for(|it| it.bearer(&token).is_none()).await;
     }
 
     pub fn routes(self: &Arc<Self>) -> Routes {
@@ -206,7 +270,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_code_works_once_and_only_for_its_own_run_and_token() {
-        let tokens = Tokens::new("secret", None, "second run".into(), None);
+        let tokens = Arc::new(Tokens::new("secret", None, "second run".into(), None, None));
         let code = |token, run| LinkCode::new(token, run).unwrap().to_string();
         let (first, second) = (code("secret", "second run"), code("secret", "second run"));
         assert!(tokens.accept(&first).await.is_none(), "a code is no token");

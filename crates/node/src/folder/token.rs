@@ -1,34 +1,75 @@
 //! The secret that the wallet's routes ask for. It lasts until its file is removed or replaced.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use kestrel_os::beacon::{self, Beacon};
 use kestrel_os::file::{Readers, create_new};
-use kestrel_store::{Folder, replace_file};
+use kestrel_store::{Disk, Folder, replace_file};
 
-use super::{STAND_IN_FILE, TOKEN_FILE, report, write_line};
+use super::{STAND_IN_FILE, TOKEN_FILE, mark, report, write_line};
 use crate::Error;
 
 const TOKEN_BYTES: usize = 32;
 /// The hashes of the scoped tokens, with what each may do.
 const GRANTS_FILE: &str = "api.token.scoped";
+/// Starts the name of an empty file, which ends in the hash of a token that was revoked on a full disk.
+const REVOKED: &str = "api.revoked-";
+const READ_TRIES: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct TokenFile {
     folder: Folder,
     /// A token that the disk has refused, and the beacon that tells it to the owner's commands.
     unsaved: Arc<Mutex<Option<(String, Beacon)>>>,
+    /// The token came with a copy of the folder, and could not be replaced.
+    is_of_copy: bool,
 }
 
 impl TokenFile {
     pub(super) fn new(folder: Folder) -> Self {
-        Self { folder, unsaved: Arc::default() }
+        Self { folder, unsaved: Arc::default(), is_of_copy: false }
+    }
+
+    /// A copy of the folder may be older than a revocation, and can't know of it. So its tokens all end.
+    pub fn end_if_copied(&mut self) -> Result<(), Error> {
+        // A file that fails to be examined looks like a copy.
+        let look = || mark::shows_copy(&self.folder);
+        let is_copy = (1..READ_TRIES).fold(look(), |last, _| match last {
+            Ok(false) => last,
+            _ => look(),
+        });
+        if is_copy.map_err(|cause| Error::Folder { path: self.folder.path().into(), cause })? {
+            match self.folder.remove(TOKEN_FILE).and_then(|()| self.folder.sync_names()) {
+                Ok(()) => tracing::warn!(
+                    "this data folder is a copy, so the node makes a new {TOKEN_FILE}, and all scoped tokens end"
+                ),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                // The owner needs the token to get the seed off such a disk.
+                Err(error) => {
+                    tracing::error!(%error, "this data folder is a copy, but its {TOKEN_FILE} can't be replaced; no scoped token works");
+                    self.is_of_copy = true;
+                    return Ok(());
+                }
+            }
+        }
+        // The owner may have replaced the token while the node was stopped.
+        let _ = mark::renew(&self.folder);
+        Ok(())
+    }
+
+    /// Makes every earlier copy of the folder show as one, even if it is put over this.
+    pub fn note_ending(&self) {
+        if let Err(error) = mark::renew(&self.folder).and_then(|()| self.folder.sync_names()) {
+            tracing::warn!(%error, "cannot note in the data folder that a token has ended");
+        }
     }
 
     pub fn token(&self) -> Result<String, Error> {
-        self.settle(saved_token(self.folder.path())).or_else(|error| {
+        let unreadable = |cause| Error::Token { folder: self.folder.path().into(), cause };
+        self.settle(self.saved().map_err(unreadable)?).or_else(|error| {
             report(TOKEN_FILE, error);
             new_token()
         })
@@ -36,19 +77,51 @@ impl TokenFile {
 
     /// The same for a node that is running. None if it must keep the token that it has, since the disk fails.
     pub fn renewed(&self) -> Option<String> {
-        let saved = match fs::read(self.folder.path().join(TOKEN_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            bytes => parse_token(&bytes.ok()?),
+        self.settle(self.saved().ok()?).ok()
+    }
+
+    fn saved(&self) -> io::Result<Option<String>> {
+        Ok(self.read(TOKEN_FILE)?.and_then(|bytes| parse_token(&bytes)))
+    }
+
+    /// None only if there is no such file.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let read = || match fs::read(self.folder.path().join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => bytes.map(Some),
         };
-        self.settle(saved).ok()
+        (1..READ_TRIES).fold(read(), |bytes, _| bytes.or_else(|_| read()))
     }
 
-    pub fn read_grants(&self) -> Option<Vec<u8>> {
-        fs::read(self.folder.path().join(GRANTS_FILE)).ok()
+    pub fn read_grants(&self) -> io::Result<Option<Vec<u8>>> {
+        if self.is_of_copy { Ok(None) } else { self.read(GRANTS_FILE) }
     }
 
+    /// `text` must have no token that is [marked as revoked](Self::mark_as_revoked).
     pub fn save_grants(&self, text: &[u8]) -> io::Result<()> {
-        replace_file(&self.folder, GRANTS_FILE, text)
+        replace_file(&self.folder, GRANTS_FILE, text)?;
+        for hash in self.revoked().unwrap_or_default() {
+            let _ = self.folder.remove(&format!("{REVOKED}{hash}"));
+        }
+        Ok(())
+    }
+
+    /// A name needs no room. If the disk refuses even that, all scoped tokens end at the next start.
+    pub fn mark_as_revoked(&self, hash: &str) -> io::Result<()> {
+        if let Err(error) = self.folder.create(&format!("{REVOKED}{hash}")) {
+            self.folder.remove(GRANTS_FILE).or_else(|error| match error.kind() {
+                io::ErrorKind::NotFound => Ok(()),
+                _ => Err(error),
+            })?;
+            tracing::warn!(%error, "cannot save a revocation, so all scoped tokens end when the node stops");
+        }
+        self.folder.sync_names()
+    }
+
+    /// The hashes of the tokens that are marked as revoked.
+    pub fn revoked(&self) -> io::Result<BTreeSet<String>> {
+        let files = self.folder.list()?;
+        Ok(files.iter().filter_map(|file| Some(file.name.strip_prefix(REVOKED)?.into())).collect())
     }
 
     /// Gives a token that [`read_token`] finds: the saved one, or else the unsaved one, or else a new one.
@@ -63,6 +136,8 @@ impl TokenFile {
             let beacon = beacon.or_else(|| self.light(&token, &error)).ok_or(error)?;
             *unsaved = Some((token.clone(), beacon));
         }
+        // A power cut must not bring back a token that the owner has deleted.
+        let _ = self.folder.sync_names();
         Ok(token)
     }
 

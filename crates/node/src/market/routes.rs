@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 
 use super::Market;
 use super::trades::Place;
-use crate::api::{ApiError, with_key};
+use crate::api::{self, ApiError, Lane, with_key};
 use crate::blocking;
 use crate::limits::{
     BOOK_PAGE, LONGEST_BOOK_PAGE, LONGEST_POLL, MAX_TRADES, TRADES_PAGE, USUAL_POLL,
@@ -108,9 +108,10 @@ async fn sell(
 /// An order goes on if its client hangs up, so that no swap is left half done.
 async fn trade(market: Market, side: Side, order: Order, key: Option<String>) -> Reply<Value> {
     let (dry_run, purse) = (order.dry_run, &market.0.purse);
+    let place = api::Place::take(if dry_run { Lane::Rehearsals } else { Lane::MarketOrders }).await;
     let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
     let given = key.clone().filter(|_| dry_run);
-    let result = market.order(side, order, key.clone(), slot).await;
+    let result = market.order(side, order, key.clone(), (slot, place)).await;
     let result = match result.ok_or_else(ApiError::stopping)? {
         Err(OrderError::Wallet(fault)) => {
             let cause = "this key has placed an order before, and the history has its items";

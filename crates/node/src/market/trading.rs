@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::under_way::Slot;
 use super::{Market, lock};
-use crate::api::ApiError;
+use crate::api::{ApiError, Lane, Place};
 use crate::{Call, blocking};
 
 type Outcome = Result<Box<Traded>, OrderError>;
@@ -28,7 +28,7 @@ type Waiter = oneshot::Sender<Vec<u64>>;
 
 /// The orders' slots, the API's connections and the peers' open calls bound how many of these can wait.
 pub(super) enum Input {
-    Order { side: Side, order: Order, key: Option<String>, reply: Reply },
+    Order { side: Side, order: Order, key: Option<String>, reply: Reply, place: Place },
     Clear(Box<Clearance>, oneshot::Sender<Clearance>),
     Drain(Waiter),
     Close(Waiter),
@@ -43,16 +43,18 @@ impl Market {
         side: Side,
         order: Order,
         key: Option<String>,
-        slot: Slot,
+        (slot, place): (Slot, Place),
     ) -> Option<Outcome> {
         let (reply, outcome) = oneshot::channel();
         self.0.purse.attend();
-        self.0.trading.send(Input::Order { side, order, key, reply: (reply, slot) }).ok()?;
+        self.0.trading.send(Input::Order { side, order, key, reply: (reply, slot), place }).ok()?;
         outcome.await.ok()
     }
 
     /// Waits for all that any other order needs before it is previewed or signed.
     pub(super) async fn clear(&self, clearance: Clearance) -> Result<Clearance, ApiError> {
+        let lane = if clearance.is_cancellation() { Lane::Cancellations } else { Lane::Orders };
+        let clearance = clearance.under(Some(Arc::new(Place::take(lane).await)));
         let (reply, cleared) = oneshot::channel();
         self.0.purse.attend();
         let _ = self.0.trading.send(Input::Clear(clearance.into(), reply));
@@ -206,8 +208,9 @@ impl Driver {
     fn take(&mut self, input: Input) {
         let mut trading = lock(&self.trading);
         match input {
-            Input::Order { side, order, key, reply } => {
-                self.orders.insert(trading.order(side, order, key), reply);
+            Input::Order { side, order, key, reply, place } => {
+                let order = trading.order_under(side, order, key, Some(Arc::new(place)));
+                self.orders.insert(order, reply);
             }
             Input::Delivered(call, sealed) => {
                 self.last_caller += 1;

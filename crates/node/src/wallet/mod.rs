@@ -37,6 +37,7 @@ use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
+use crate::api::{Lane, Place};
 use crate::blocking::SerialQueue;
 use crate::limits::{BALANCE_PATIENCE, PULSE, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Setup};
@@ -325,8 +326,19 @@ impl Purse {
         &self,
         work: impl FnOnce(&Self, &mut WalletFile) -> T + Send + 'static,
     ) -> T {
-        let purse = self.clone();
-        self.0.file_work.run(move || purse.use_file(|file| work(&purse, file))).await
+        let (purse, place) = (self.clone(), Place::take(Lane::Wallet).await);
+        let work = move || place.is_in_force().then(|| purse.use_file(|file| work(&purse, file)));
+        match self.0.file_work.run(work).await {
+            Some(result) => result,
+            // The request ends with its token.
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Waits until all work that has begun on the wallet is saved.
+    pub(crate) async fn finish_present_work(&self) {
+        drop(self.0.stretching.lock().await);
+        self.0.file_work.run(|| ()).await
     }
 
     /// It blocks. No work sees keys whose time has run out, however late the timer is.

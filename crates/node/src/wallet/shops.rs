@@ -1,16 +1,22 @@
 //! Labels, payment links and unmined payments over HTTP.
 
-use axum::Json;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use bitcoin::Txid;
 use futures_util::future::join_all;
+use kestrel_wallet::ProviderKey;
 use kestrel_wallet::api::{
     ImportLabels, ImportedLabels, Label, Labels, LinkRequest, PaymentLink, Unmined,
 };
-use kestrel_wallet::query::{self, Recipient, Request};
+use kestrel_wallet::query::{self, Answer, Recipient, Request};
 use serde::Deserialize;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -18,16 +24,17 @@ use utoipa_axum::routes;
 
 use super::http::{Body, Refusal, Reply, bad_request};
 use super::{Purse, keys_of};
-use crate::api::ApiError;
-use crate::limits::{LABELS_BODY_BYTES, UNMINED_WAIT};
+use crate::api::{ApiError, Lane, Place};
+use crate::limits::{LABELS_BODY_BYTES, PROVIDER_LOOKUPS, UNMINED_WAIT};
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
+        .routes(routes!(unmined))
+        .layer(Extension(Lookups::default()))
         .routes(routes!(labels, set_label))
         .routes(routes!(export_labels))
         .routes(routes!(import_labels))
         .routes(routes!(payment_link))
-        .routes(routes!(unmined))
 }
 
 /// Every label of an address or an item.
@@ -85,15 +92,31 @@ struct Sought {
     responses((status = OK, body = Unmined), Refusal))]
 async fn unmined(
     State(purse): State<Purse>,
+    Extension(lookups): Extension<Lookups>,
     sought: Result<Query<Sought>, QueryRejection>,
 ) -> Reply<Unmined> {
     let Query(Sought { txid }) = sought.map_err(bad_request)?;
     let txid = kestrel_ledger::unpaste(&txid).parse();
     let txid = txid.map_err(|_| bad_request("a transaction id has 64 hexadecimal digits"))?;
-    let calls = keys_of(&purse.0.handle.roster()).into_iter().map(|key| {
-        let (to, query) = (Recipient::Provider(key), query::Query::Unmined(txid));
-        timeout(UNMINED_WAIT, purse.send(Request { id: 0, to, query }))
-    });
+    let _place = Place::take(Lane::Lookups).await;
+    let calls = keys_of(&purse.0.handle.roster()).into_iter();
+    let calls = calls.map(|key| timeout(UNMINED_WAIT, lookups.ask(purse.clone(), key, txid)));
     let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
     purse.reply(move |wallet, _| Ok(wallet.unmined(txid, &answers))).await
+}
+
+/// The places for look-ups among each provider's calls.
+#[derive(Clone, Default)]
+struct Lookups(Arc<Mutex<BTreeMap<ProviderKey, Arc<Semaphore>>>>);
+
+impl Lookups {
+    /// A call can't be taken back, so it keeps its place until it is over, even if nobody waits for it.
+    async fn ask(&self, purse: Purse, key: ProviderKey, txid: Txid) -> Option<Answer> {
+        let new = || Semaphore::new(PROVIDER_LOOKUPS).into();
+        let places = self.0.lock().ok()?.entry(key).or_insert_with(new).clone();
+        let place = places.acquire_owned().await.ok()?;
+        let (to, query) = (Recipient::Provider(key), query::Query::Unmined(txid));
+        let call = async move { (purse.send(Request { id: 0, to, query }).await, place).0 };
+        tokio::spawn(call).await.ok()?
+    }
 }

@@ -3,14 +3,16 @@
 //! Its thief can trade with an accomplice. So it sells only at or above one price, and buys only at or below
 //! another that is no higher. No number of round trips can then lose anything but fees, and those have a cap.
 
-use kestrel_wallet::api::Units;
-use kestrel_wallet::{Asset, Side};
+use kestrel_wallet::api::{Activity, Kind, Preview, Units};
+use kestrel_wallet::{Asset, Error, Side, Wallet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub(super) const DAY_SECONDS: u64 = 86_400;
+const DAY_SECONDS: u64 = 86_400;
 /// The estimate may fall between a preview and its order.
 const MOST_FEE_RATE_OVER_USUAL: f64 = 2.0;
+/// More than a cancellation takes that outbids nothing.
+const CANCELLATION_VBYTES: f64 = 400.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -33,8 +35,8 @@ pub(super) struct Ask {
     pub fee_rate: Option<f64>,
     pub max_fee: Option<Units>,
     pub fee_budget: Option<Units>,
-    /// Whether it adds to the day's fees. The ladder has only one budget, however often it is placed.
-    pub pays_fee: bool,
+    /// Whether it may replace a transaction, so that only its preview tells what it costs and stops.
+    pub has_preview: bool,
     pub dry_run: bool,
 }
 
@@ -73,8 +75,7 @@ impl Bounds {
             .is_some_and(|(buy, sell)| !is_at_most(buy, sell))
     }
 
-    /// Backing off is always allowed, since each cancellation takes an earlier order.
-    pub(super) fn admit(
+    fn admit(
         &self,
         ask: &Ask,
         item_side: Option<Side>,
@@ -110,4 +111,73 @@ impl Bounds {
             _ => return Ok(()),
         })
     }
+}
+
+/// A trade token's call.
+pub(in crate::api) struct Trade {
+    pub(super) bounds: Bounds,
+    pub(super) ask: Ask,
+    /// The item that it acts on.
+    pub(super) item: Option<u64>,
+}
+
+impl Trade {
+    pub fn needs_preview(&self) -> bool {
+        self.ask.has_preview
+    }
+
+    pub fn admit(
+        &self,
+        wallet: &Wallet,
+        time: u64,
+        preview: Option<&Preview>,
+    ) -> Result<(), Error> {
+        let item = self.item.map(|id| wallet.activity(id)).transpose()?;
+        let no_trade = || Error::NotAllowed("that item is no trade".into());
+        let side = item.as_ref().map(|item| side_of(item).ok_or_else(no_trade)).transpose()?;
+        let (since, usual_rate) =
+            (time.saturating_sub(DAY_SECONDS), wallet.fee_rate(None)? as f64 / 1000.0);
+        let fees_today = wallet.trading_fees_since(since);
+        self.bounds.admit(&self.ask, side, usual_rate, fees_today).map_err(Error::NotAllowed)?;
+
+        let Some(preview) = preview else { return Ok(()) };
+        for &id in &preview.agreed.stops {
+            if side_of(&wallet.activity(id)?).is_none() {
+                return Err(Error::NotAllowed(format!(
+                    "this would also stop item {id}, which is no trade; try again after the next block"
+                )));
+            }
+        }
+        let Some(item) = item else { return Ok(()) };
+        // The day's sum leaves an older item's fees out, so any number of those could pass it.
+        let room = if item.time >= since { self.bounds.daily_fees.0 - fees_today.0 } else { 0 };
+        let most = room.max(fee_for_backing_off(wallet, &item, usual_rate)?);
+        (preview.fee.0 <= most).then_some(()).ok_or_else(|| {
+            let [fee, most] = [preview.fee, Units(most)].map(|it| it.named(Asset::COIN));
+            Error::NotAllowed(format!(
+                "this cancellation would pay {fee}, and this token's fees for a day leave it {most}"
+            ))
+        })
+    }
+}
+
+/// None if the item is no trade.
+fn side_of(item: &Activity) -> Option<Side> {
+    match item.kind {
+        Kind::Buy => Some(Side::Buy),
+        Kind::Sell => Some(Side::Sell),
+        _ => item.order.as_ref().map(|order| order.side),
+    }
+}
+
+/// What a cancellation may pay however high the day's fees are, since each takes an earlier order. That
+/// is untrue of a quote's fills, whose amounts return to the quote.
+fn fee_for_backing_off(wallet: &Wallet, item: &Activity, usual_rate: f64) -> Result<i128, Error> {
+    let parts = match &item.order {
+        Some(order) => &order.parts[..],
+        None if item.quote.is_some() => &[],
+        None => std::slice::from_ref(&item.id),
+    };
+    let usual = (MOST_FEE_RATE_OVER_USUAL * usual_rate * CANCELLATION_VBYTES) as i128;
+    parts.iter().map(|&id| Ok(wallet.trading_fees_of(id)?.0 + usual)).sum()
 }

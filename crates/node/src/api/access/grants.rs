@@ -8,7 +8,6 @@ use axum::extract::State;
 use kestrel_protocol::Now;
 use kestrel_wallet::Error;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -16,7 +15,9 @@ use utoipa_axum::routes;
 use super::Bounds;
 use super::pairing::Invitation;
 use crate::api::Routes;
+use crate::api::authority::Authority;
 use crate::api::tokens::Tokens;
+use crate::folder::TokenFile;
 use crate::wallet::{Body, Refusal, Reply};
 
 const MAX_TOKENS: usize = 100;
@@ -74,15 +75,15 @@ pub struct ScopedTokens {
 pub(in crate::api) struct Holder {
     pub grant: Grant,
     hash: String,
-    /// Its orders that pay fees take turns.
-    #[serde(skip)]
-    pub turn: Mutex<()>,
+    #[serde(skip, default = "Authority::scoped")]
+    pub authority: Arc<Authority>,
 }
 
 /// They last only as long as the owner's token that issued them, whose thief could have issued some too.
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::api) struct Grants {
     issuer: String,
+    /// One that has ended stays here for as long as the disk would bring it back.
     holders: Vec<Arc<Holder>>,
     /// Oldest first. None has a holder's name.
     #[serde(skip)]
@@ -94,19 +95,57 @@ fn hash(token: &str) -> String {
 }
 
 impl Grants {
-    /// Those in a file, unless it is damaged or another token has issued them.
-    pub fn of(owners_token: &str, file: Option<&[u8]>) -> Self {
-        let (issuer, read) = (hash(owners_token), file.map(serde_json::from_slice::<Self>));
-        let read = read.and_then(|it| {
-            it.inspect_err(|error| tracing::warn!(%error, "cannot read the scoped tokens")).ok()
-        });
-        let holders = read.filter(|it| it.issuer == issuer).map(|it| it.holders);
-        Self { issuer, holders: holders.unwrap_or_default(), invitations: Vec::new() }
+    /// Those in the folder, unless another token has issued them.
+    pub fn read(owners_token: &str, file: Option<&TokenFile>) -> Result<Self, Error> {
+        let issuer = hash(owners_token);
+        let read = |file: &TokenFile| -> std::io::Result<_> {
+            let Some(text) = file.read_grants()? else { return Ok(Vec::new()) };
+            let (mut saved, revoked): (Self, _) = (serde_json::from_slice(&text)?, file.revoked()?);
+            saved.holders.retain(|it| saved.issuer == issuer && !revoked.contains(&it.hash));
+            Ok(saved.holders)
+        };
+        let holders = file.map(read).transpose().map_err(|cause| {
+            let message = format!(
+                "cannot read api.token.scoped, so no scoped token works: {cause}. To end them all and issue new ones, delete that file"
+            );
+            tracing::error!("{message}");
+            Error::WrongState(message)
+        })?;
+        Ok(Self { issuer, holders: holders.unwrap_or_default(), invitations: Vec::new() })
+    }
+
+    pub fn save(&mut self, file: &TokenFile) -> Result<(), Error> {
+        self.holders.retain(|holder| !holder.authority.has_ended());
+        let text = serde_json::to_vec_pretty(self).expect("plain data always encodes");
+        file.save_grants(&text).map_err(|cause| Error::Storage(cause.to_string()))
+    }
+
+    /// The token ends even if this fails.
+    pub fn revoke(&mut self, name: &str, file: &TokenFile) -> Result<(), Error> {
+        if self.invitations.extract_if(.., |it| it.grant.name == name).count() > 0 {
+            return Ok(());
+        }
+        let holder = self.holders.iter().find(|it| it.grant.name == name).cloned();
+        let holder = holder.ok_or(Error::WrongState("no scoped token has that name".into()))?;
+        holder.authority.end();
+        file.note_ending();
+        let ended = self.holders.iter().filter(|it| it.authority.has_ended());
+        let ended = Vec::from_iter(ended.map(|it| it.hash.clone()));
+        let without_room = |_| ended.iter().try_for_each(|hash| file.mark_as_revoked(hash));
+        self.save(file).or_else(without_room).map_err(|cause| {
+            Error::WrongState(format!(
+                "the token {name} has ended, but would work again after a restart, since the data folder can't be changed: {cause}. Revoke it again once it can"
+            ))
+        })
+    }
+
+    pub fn end_all(&self) {
+        self.holders.iter().for_each(|holder| holder.authority.end());
     }
 
     pub fn find(&self, token: &str) -> Option<Arc<Holder>> {
         let hash = hash(token);
-        self.holders.iter().find(|holder| holder.hash == hash).cloned()
+        self.holders.iter().find(|it| it.hash == hash && !it.authority.has_ended()).cloned()
     }
 
     fn list(&self) -> ScopedTokens {
@@ -163,7 +202,8 @@ impl Grants {
             return Err(Error::WrongState(why));
         }
         self.invitations.retain(|it| it.grant.name != *name);
-        self.holders.push(Holder { grant, hash: hash(token), turn: Mutex::default() }.into());
+        self.holders
+            .push(Holder { grant, hash: hash(token), authority: Authority::scoped() }.into());
         Ok(())
     }
 }
@@ -177,8 +217,8 @@ pub(in crate::api) fn routes(tokens: &Arc<Tokens>) -> Routes {
 
 /// The scoped tokens, without their secrets.
 #[utoipa::path(get, path = "/v1/tokens", tag = "node", security(("token" = [])), responses((status = OK, body = ScopedTokens), Refusal))]
-async fn list_tokens(State(tokens): State<Arc<Tokens>>) -> Json<ScopedTokens> {
-    Json(tokens.grants().list())
+async fn list_tokens(State(tokens): State<Arc<Tokens>>) -> Reply<ScopedTokens> {
+    Ok(Json(tokens.grants().await?.list()))
 }
 
 /// Issues a token that can only read, receive or trade.
@@ -200,18 +240,13 @@ struct Revocation {
     name: String,
 }
 
-/// Ends a scoped token and its event streams, or an unused pairing link. The orders that it has placed stay.
+/// Ends a scoped token with its requests, waiting orders and connections, or an unused pairing link. The orders that it has placed stay.
 #[utoipa::path(post, path = "/v1/tokens/revoke", tag = "node", request_body = Revocation, security(("token" = [])),
     responses((status = OK, body = ScopedTokens), Refusal))]
 async fn revoke_token(
     State(tokens): State<Arc<Tokens>>,
     Body(Revocation { name }): Body<Revocation>,
 ) -> Reply<ScopedTokens> {
-    let revoke = move |grants: &mut Grants| {
-        let ended = grants.holders.extract_if(.., |it| it.grant.name == name).count()
-            + grants.invitations.extract_if(.., |it| it.grant.name == name).count();
-        (ended > 0).then_some(()).ok_or(Error::WrongState("no scoped token has that name".into()))
-    };
-    tokens.clone().change_grants(revoke).await?;
-    Ok(Json(tokens.grants().list()))
+    tokens.clone().revoke(name).await?;
+    Ok(Json(tokens.grants().await?.list()))
 }

@@ -1,5 +1,5 @@
 //! What a scoped token may do. [`authorise`] decides every call that comes with one, and refuses a route
-//! that it does not know.
+//! that it does not know. A trade's bounds go with it, and are weighed where it would be signed.
 
 mod bounds;
 mod grants;
@@ -13,19 +13,21 @@ use axum::middleware::Next;
 use axum::response::Response;
 use kestrel_market::api::Order;
 use kestrel_wallet::api::{
-    Kind, Ladder, NewCustomers, Options, Quote, Receive, Requote, Sell, Take, Units,
+    Ladder, NewCustomers, Options, Quote, Receive, Requote, Sell, Take, Units,
 };
 use kestrel_wallet::{Offer, Side};
 
 use self::bounds::Ask;
 pub use self::bounds::Bounds;
+pub(super) use self::bounds::Trade;
 pub use self::grants::{Grant, IssuedToken, Scope, ScopedTokens};
 pub(super) use self::grants::{Grants, Holder, routes};
 pub use self::pairing::Pairing;
 pub(super) use self::pairing::{REDEMPTION_PATH, invitations, redemption};
 use super::ApiError;
+use super::authority::Call;
 use crate::limits::API_BODY_BYTES;
-use crate::wallet::{Purse, bad_request, from_json, read_body};
+use crate::wallet::{bad_request, from_json, read_body};
 
 /// What a route does, as far as a scoped token may.
 #[derive(Clone, Copy)]
@@ -64,7 +66,7 @@ fn work_of(method: &Method, path: &str) -> Option<Work> {
             Ok(Ask {
                 fee_rate,
                 dry_run,
-                pays_fee: true,
+                has_preview: true,
                 ..Ask::at(Some(Side::Sell), tokens, price)
             })
         }),
@@ -72,18 +74,17 @@ fn work_of(method: &Method, path: &str) -> Option<Work> {
             let Take { offer, fee_rate, dry_run, .. } = from_json(body)?;
             let Offer { tokens, price, .. } = offer.parse()?;
             let ask = Ask::at(Some(Side::Buy), tokens.0.into(), price.into());
-            Ok(Ask { fee_rate, dry_run, pays_fee: true, ..ask })
+            Ok(Ask { fee_rate, dry_run, ..ask })
         }),
         ("POST", Some("/history/{id}/cancel"), _) => Work::Trading(|body| {
             let Options { fee_rate, dry_run, .. } = from_json(body)?;
-            Ok(Ask { fee_rate, dry_run, ..Ask::default() })
+            Ok(Ask { fee_rate, dry_run, has_preview: true, ..Ask::default() })
         }),
         ("POST", _, Some("/buy")) => Work::Trading(|body| market_order(Side::Buy, body)),
         ("POST", _, Some("/sell")) => Work::Trading(|body| market_order(Side::Sell, body)),
         ("POST", _, Some("/quotes")) => Work::Trading(|body| {
             let Quote { side, tokens, price, fee_budget, dry_run, .. } = from_json(body)?;
-            let pays_fee = fee_budget.is_none();
-            Ok(Ask { fee_budget, dry_run, pays_fee, ..Ask::at(Some(side), tokens, price) })
+            Ok(Ask { fee_budget, dry_run, ..Ask::at(Some(side), tokens, price) })
         }),
         ("POST", _, Some("/quotes/{id}/change")) => Work::Trading(|body| {
             let Requote { price, per, tokens, fee_budget, dry_run, .. } = from_json(body)?;
@@ -106,7 +107,7 @@ fn market_order(side: Side, body: &[u8]) -> Result<Ask, ApiError> {
     let Order { tokens, limit, fee_rate, max_fee, dry_run, .. } = from_json(body)?;
     let limit = limit.or(dry_run.then_some(Units(0)));
     let limit = limit.ok_or_else(|| refusal("this token's orders need a `limit`"))?;
-    Ok(Ask { fee_rate, max_fee, dry_run, pays_fee: true, ..Ask::at(Some(side), tokens, limit) })
+    Ok(Ask { fee_rate, max_fee, dry_run, ..Ask::at(Some(side), tokens, limit) })
 }
 
 fn refusal(why: impl ToString) -> ApiError {
@@ -115,13 +116,12 @@ fn refusal(why: impl ToString) -> ApiError {
 
 pub(super) async fn authorise(
     holder: Arc<Holder>,
-    purse: Option<Purse>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let path = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
     let (Grant { scope, bounds, .. }, work) = (&holder.grant, work_of(request.method(), &path));
-    match (work, scope, bounds.zip(purse)) {
+    match (work, scope, bounds) {
         (Some(Work::Watching), ..) | (Some(Work::Reading), Scope::Read | Scope::Trade, _) => {
             Ok(next.run(request).await)
         }
@@ -131,20 +131,11 @@ pub(super) async fn authorise(
                 (request, false) => Ok(next.run(request).await),
             }
         }
-        (Some(Work::Trading(read)), Scope::Trade, Some((bounds, purse))) => {
+        (Some(Work::Trading(read)), Scope::Trade, &Some(bounds)) => {
             let item = item_in(&path, request.uri().path())?;
             let (request, ask) = inspect(request, read).await?;
-            if ask.dry_run {
-                return Ok(next.run(request).await);
-            }
-            // An order's fee must be in the history before the next is weighed, even if its client hangs up.
-            let order = tokio::spawn(async move {
-                let _turn = if ask.pays_fee { Some(holder.turn.lock().await) } else { None };
-                let (fee_rate, fees, side) = standing(&purse, item).await?;
-                bounds.admit(&ask, side, fee_rate, fees).map_err(refusal)?;
-                Ok(next.run(request).await)
-            });
-            order.await.map_err(|_| ApiError::stopping())?
+            let trade = (!ask.dry_run).then(|| Trade { bounds, ask, item }.into());
+            Ok(Call { authority: holder.authority.clone(), trade }.serve(next.run(request)).await)
         }
         _ => Err(refusal(format!("a token that can {scope} can't make this call"))),
     }
@@ -164,23 +155,4 @@ async fn inspect<T>(
 fn item_in(route: &str, path: &str) -> Result<Option<u64>, ApiError> {
     let id = route.split('/').zip(path.split('/')).find(|(name, _)| *name == "{id}");
     id.map(|(_, id)| id.parse().map_err(bad_request)).transpose()
-}
-
-/// The usual fee rate, the fees of the last day's trades, and the side of an item, which must be a trade.
-async fn standing(
-    purse: &Purse,
-    item: Option<u64>,
-) -> Result<(f64, Units, Option<Side>), ApiError> {
-    let since = purse.time().saturating_sub(bounds::DAY_SECONDS);
-    let read = purse.reply(move |wallet, _| {
-        let kind = item.map(|id| wallet.activity(id)).transpose()?.map(|item| item.kind);
-        Ok((wallet.fee_rate(None)? as f64 / 1000.0, wallet.trading_fees_since(since), kind))
-    });
-    let (fee_rate, fees, kind) = read.await?.0;
-    let side = kind.map(|kind| match kind {
-        Kind::Buy => Ok(Side::Buy),
-        Kind::Sell => Ok(Side::Sell),
-        _ => Err(refusal("that item is no trade")),
-    });
-    Ok((fee_rate, fees, side.transpose()?))
 }

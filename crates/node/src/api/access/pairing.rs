@@ -105,7 +105,8 @@ async fn pair(
     let cause = "this code has been used, is over five minutes old, or is from before a restart; `kestrel pair` shows a new one";
     let refusal = || ApiError::new(StatusCode::UNAUTHORIZED, "bad_link", cause);
     // A wrong code gets no turn at the file.
-    let grant = tokens.grants().invited(&code, now).ok_or_else(refusal)?;
+    let grant =
+        tokens.known_grants().ok().and_then(|it| it.invited(&code, now)).ok_or_else(refusal)?;
     let token = grant.new_token();
     let issued = token.clone();
     let redeem = move |grants: &mut Grants| {

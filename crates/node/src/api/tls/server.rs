@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::gate::Gate;
 use super::table::Table;
+use crate::api::caller::Caller;
 use crate::limits::{API_HEAD_BYTES, TLS_ACCEPT_GAP, TLS_BURST, TLS_PATIENCE, TLS_STRANGER_GAP};
 
 /// Gives turns in order, a gap apart on average. A caller that leaves the line costs the others nothing.
@@ -55,9 +56,9 @@ pub async fn serve(listener: TcpListener, acceptor: TlsAcceptor, gate: Arc<Gate>
             // Its buffers are free only once it has ended.
             let _ = task.await;
         }
-        table.admit(from.ip(), |is_known| {
+        table.admit(from.ip(), |is_known, caller| {
             let (acceptor, gate, strangers) = (acceptor.clone(), gate.clone(), strangers.clone());
-            tokio::spawn(answer(socket, acceptor, gate, strangers, is_known))
+            tokio::spawn(answer(socket, acceptor, gate, strangers, is_known, caller))
         });
     }
 }
@@ -68,6 +69,7 @@ async fn answer(
     gate: Arc<Gate>,
     strangers: Arc<Pace>,
     is_known: Arc<AtomicBool>,
+    caller: Caller,
 ) -> Option<()> {
     let _ = socket.set_nodelay(true);
     let handshake = async {
@@ -82,11 +84,15 @@ async fn answer(
         if !has_token {
             strangers.turn().await;
         }
-        Ok::<_, Infallible>(gate.answer(request.map(Body::new)).await)
+        let mut request = request.map(Body::new);
+        request.extensions_mut().insert(caller.clone());
+        Ok::<_, Infallible>(gate.answer(request).await)
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(TLS_PATIENCE).max_buf_size(API_HEAD_BYTES);
-    http.serve_connection(TokioIo::new(stream), service).await.ok()
+    let connection = http.serve_connection(TokioIo::new(stream), service);
+    caller.attend(connection, |it| it.graceful_shutdown()).await;
+    Some(())
 }
 
 #[cfg(test)]

@@ -11,13 +11,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::time::Instant;
 
-use crate::limits::{TLS_CALLS_COUNTED, TLS_CONNECTIONS, TLS_PATIENCE, TLS_STRANGERS_AT_ONE_IP};
+use crate::api::caller::{Caller, Shares};
+use crate::limits::{
+    TLS_CALLS_COUNTED, TLS_CONNECTIONS, TLS_CONNECTIONS_OF_TOKEN, TLS_PATIENCE,
+    TLS_STRANGERS_AT_ONE_IP,
+};
 
 struct Connection<T> {
     from: IpAddr,
     since: Instant,
     /// Whether its latest request had a token.
     is_known: Arc<AtomicBool>,
+    caller: Caller,
     task: T,
 }
 
@@ -37,7 +42,7 @@ impl<T> Table<T> {
         self.open.retain(|connection| is_open(&connection.task));
     }
 
-    /// Takes out a stranger, if one must go for this caller.
+    /// Takes out a stranger, or a connection of a token past its share, if one must go for this caller.
     pub fn make_room(&mut self, caller: IpAddr) -> Option<T> {
         self.count(caller);
         let strangers =
@@ -46,6 +51,10 @@ impl<T> Table<T> {
         let (place, _) = if own.clone().count() >= TLS_STRANGERS_AT_ONE_IP {
             own.next()?
         } else if self.open.len() >= TLS_CONNECTIONS {
+            let shares = Shares::of(self.open.iter().map(|it| &it.caller));
+            if let Some(shares) = shares.filter(|it| it.largest > TLS_CONNECTIONS_OF_TOKEN) {
+                return Some(self.open.remove(shares.first_of_largest).task);
+            }
             // To hold every place, a crowd must either stay long or call often.
             let oldest = strangers.clone().next();
             let lingering = oldest.filter(|(_, it)| it.since.elapsed() >= TLS_PATIENCE);
@@ -57,10 +66,12 @@ impl<T> Table<T> {
     }
 
     /// Starts a connection's task, unless tokens' holders have every place.
-    pub fn admit(&mut self, from: IpAddr, start: impl FnOnce(Arc<AtomicBool>) -> T) {
+    pub fn admit(&mut self, from: IpAddr, start: impl FnOnce(Arc<AtomicBool>, Caller) -> T) {
         if self.open.len() < TLS_CONNECTIONS {
             let (since, is_known) = (Instant::now(), Arc::<AtomicBool>::default());
-            self.open.push(Connection { from, since, task: start(is_known.clone()), is_known });
+            let caller = Caller::default();
+            let task = start(is_known.clone(), caller.clone());
+            self.open.push(Connection { from, since, task, is_known, caller });
         }
     }
 
@@ -86,7 +97,7 @@ mod tests {
     fn call(table: &mut Table<usize>, host: usize, has_token: bool) -> Option<usize> {
         let from = IpAddr::from((host as u32).to_be_bytes());
         let closed = table.make_room(from);
-        table.admit(from, |is_known| {
+        table.admit(from, |is_known, _| {
             is_known.store(has_token, Ordering::Relaxed);
             host
         });
@@ -105,6 +116,19 @@ mod tests {
             }
             assert!(table.open.len() <= hosts * TLS_STRANGERS_AT_ONE_IP + 6);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_token_that_holds_every_place_makes_room_for_a_phone() {
+        let (mut table, token) = (Table::new(), crate::api::authority::Authority::scoped());
+        for host in 0..TLS_CONNECTIONS {
+            table.admit(IpAddr::from([10, 0, 0, 1]), |is_known, caller| {
+                is_known.store(true, Ordering::Relaxed);
+                caller.hold(Some(token.clone()));
+                host
+            });
+        }
+        assert_eq!([(); 3].map(|()| call(&mut table, PHONE, false)), [0, 1, 2].map(Some));
     }
 
     #[tokio::test(start_paused = true)]

@@ -44,6 +44,7 @@ impl Report<'_> {
         known.activity.or_else(offer)
     }
 
+    /// Change is no payment, and would tell the balance to a token that may not see it.
     fn claims_of(&self, txid: Txid, tx: &Transaction) -> Vec<Deposit> {
         let payload =
             Payload::from_transaction(tx).ok().filter(|_| is_marked(txid, self.network.mark));
@@ -54,9 +55,14 @@ impl Report<'_> {
             }
             _ => Some(Units(0)),
         };
+        let spent = tx.input.iter().filter_map(|input| self.graph.output(&input.previous_output));
+        let is_own = { spent }.any(|output| self.keys.owner(&output.script_pubkey).is_some());
         let claims = (0..).zip(&tx.output).filter_map(|(vout, output)| {
+            let key = self.keys.owner(&output.script_pubkey).filter(|key| {
+                key.branch.is_deposit() || !is_own && key.branch.address_kind().is_some()
+            })?;
             Some(Deposit {
-                address: self.address_of(self.keys.owner(&output.script_pubkey)?),
+                address: self.address_of(key),
                 label: self.labels.of_script(&output.script_pubkey),
                 outpoint: OutPoint::new(txid, vout),
                 tokens: tokens(vout),
