@@ -29,7 +29,7 @@ pub use block_table::BlockTable;
 pub use dispute::{Comparison, compare};
 pub use fingerprint::{Fingerprint, Hit};
 pub use index::{Index, Work};
-pub use lookup::{Lookup, Request};
+pub use lookup::{Lookup, MAX_OPENING_BYTES, Request};
 pub use name::{Missing, Name, Source};
 pub use piece::{Damaged, MergeError, Piece, PieceId};
 pub use range::{OFFERED_BLOCKS, Range, SIZES};

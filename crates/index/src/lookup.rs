@@ -12,7 +12,8 @@ use crate::{Fingerprint, Hit, Table};
 
 /// Prefixes in one request.
 const MAX_PREFIXES: u32 = 4_096;
-/// An opening is full once it has opened so many places and entries, which take at most 1.8 MB.
+pub const MAX_OPENING_BYTES: usize = 1_800_000;
+/// An opening is full once it has opened so many places and entries, which take at most [`MAX_OPENING_BYTES`].
 /// An ordinary request for 2,500 keys in the largest table opens under 70,000.
 const OPENING_ROOM: usize = 100_000;
 /// A prefix has so many bits more than it takes to number the table's blocks. It then matches a
@@ -30,6 +31,13 @@ pub struct Request {
 }
 
 impl Request {
+    /// Whether `opening` is exactly its answer.
+    pub fn is_answered_by(&self, opening: &[u8]) -> bool {
+        let trie = Trie::of(self.table);
+        let verify = |mut cut| trie.verify(trie.top(), self.table.trie, &mut cut, opening);
+        self.cut().and_then(verify).is_some()
+    }
+
     /// None if it is malformed or asks for too much.
     pub(crate) fn cut(&self) -> Option<Wanted> {
         let is_sound = self.prefix_bits <= FINGERPRINT_BITS && !self.table.range.is_block();

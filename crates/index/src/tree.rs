@@ -76,6 +76,11 @@ impl Root {
         Range::tiling(self.first, self.block.height, DEPTHS)
     }
 
+    /// The size of the object [`Name::Peaks`].
+    pub fn peaks_bytes(self) -> usize {
+        self.ranges().len() * LINK_BYTES
+    }
+
     /// Its peaks, oldest first. None unless `bytes` are the object [`Name::Peaks`].
     pub fn decode(self, bytes: &[u8]) -> Option<Vec<Link>> {
         (Self::hash_of(self.first, self.block, bytes) == self.hash).then_some(())?;

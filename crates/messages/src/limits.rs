@@ -49,6 +49,9 @@ pub(crate) const UNSIGNED_CALL_TIME: Duration = Duration::from_secs(2);
 pub(crate) const RELAYED_CALLS: usize = 256;
 /// Of the 16 calls that a node may have open at a relay, those for roots that most providers have not signed.
 pub(crate) const RARE_CALLS: usize = 8;
+/// Of the 16 at a provider, those for such roots of its own, and those for such roots that it has not signed.
+pub(crate) const RARE_CALLS_TO_SIGNER: usize = 12;
+pub(crate) const RARE_CALLS_TO_OTHER: usize = 4;
 /// A node of a large fleet uses at least one turn in this many for a root, however few have signed it.
 pub(crate) const RAREST_TURNS: usize = 6;
 /// The names in one call.
@@ -70,7 +73,7 @@ pub(crate) const SIGNER_FETCHES: Rate = Rate { burst: 16 << 20, per_second: 10_0
 pub(crate) const CALLER_FETCHES: Rate = Rate { burst: 24 << 20, per_second: 4_000 };
 pub(crate) const OLD_FETCHES: Rate = Rate { burst: 96 << 20, per_second: 20_000 };
 /// What a name costs those accounts, even if nothing comes of it.
-pub(crate) const LEAST_FETCH_BYTES: usize = 2_000;
+pub const LEAST_FETCH_BYTES: usize = 2_000;
 
 /// A monitor reports a provider that has owed a root, or its opening, for this long.
 pub const PROOF_TIME: Duration = Duration::from_secs(45);
@@ -80,6 +83,8 @@ pub(crate) const BISECTION_TIME: Duration = Duration::from_secs(120);
 pub(crate) const CASE_TIME: Duration = Duration::from_secs(300);
 /// A root that is not opened counts against its signer for this long, whatever that signs afterwards.
 pub const CHARGE_TIME: Duration = Duration::from_secs(600);
+/// The peaks that are fetched to judge one provider's roots. An honest one's take under 7 KB for each block.
+pub(crate) const JUDGED_PEAKS: Rate = Rate { burst: 100_000, per_second: 10_000 };
 /// One provider's roots that are judged at once.
 pub(crate) const OPEN_CASES: usize = 4;
 /// A convicted provider's roots are ignored for this many blocks.

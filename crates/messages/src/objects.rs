@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use kestrel_index::{Name, Root};
+use kestrel_index::{MAX_OBJECT_BYTES, Name, Root};
 use serde::{Deserialize, Serialize};
 
 use crate::bounded;
@@ -133,6 +133,18 @@ pub(crate) fn usual_bytes(name: &Name) -> usize {
         Name::BlockTable(_) | Name::Step(_) => USUAL_TABLE_BYTES,
         Name::Sketch(table) => 700 * table.range.blocks() as usize,
         Name::Block(_) => 300_000,
+    }
+}
+
+/// About the most that a liar can make it take. None can make a block larger.
+pub(crate) fn most_bytes(name: &Name) -> usize {
+    match name {
+        Name::Peaks(root) => root.peaks_bytes(),
+        Name::Node(_) => 2_000,
+        Name::Step(_) => 4_000,
+        Name::BlockTable(_) => 90_000,
+        Name::Sketch(_) => MAX_OBJECT_BYTES,
+        Name::Block(_) => usual_bytes(name),
     }
 }
 

@@ -11,6 +11,7 @@
 mod alarm;
 pub mod api;
 mod blocking;
+mod calls;
 mod clock;
 mod config;
 mod driver;

@@ -57,12 +57,25 @@ pub(crate) const LONG_GAP_BATCH: u32 = 4;
 /// The longest gap that is read on a metered line.
 pub(crate) const METERED_GAP_BLOCKS: u32 = 1_024;
 
+/// The rounds of one poll, and the pause before the next poll if they were not enough.
+pub(crate) const MAX_ROUNDS: usize = 32;
+pub(crate) const ROUNDS_PAUSE: Duration = Duration::from_millis(100);
+/// The steps of one walk down a root's tree.
+pub(crate) const WALK_STEPS: usize = 256;
+/// Once the open tables under one provider's roots take so much memory, only the next of each root goes on.
+pub(crate) const MAX_READING_BYTES: usize = 8 << 20;
+/// What a hit takes of that, and of its signers' allowance.
+pub(crate) const HIT_BYTES: usize = 32;
+/// A table with more hits than this is opened further only once all of them are proved.
+pub(crate) const MAX_UNPROVED_HITS: usize = 20_000;
 /// Tables of one root that are searched at once.
 pub(crate) const OPEN_TABLES: usize = 64;
 /// Blocks of one table whose proofs are sought at once.
 pub(crate) const OPEN_BLOCKS: usize = 16;
 /// Calls that one provider is to answer at once.
 pub(crate) const OPEN_ERRANDS: usize = 8;
+/// The same for one whose time is running. It takes no more from one peer.
+pub(crate) const OPEN_TIMED_ERRANDS: usize = 16;
 /// A provider that takes longer over an answer is no longer the only one asked.
 pub(crate) const SECOND_ASK: Duration = Duration::from_secs(1);
 /// One that takes this long is overdue, and a further one is asked.
@@ -78,7 +91,7 @@ pub(crate) const ROOT_ALLOWANCE: (u32, u32) = (24_000_000, 8_000);
 pub(crate) const WIDE_WALLET_KEYS: usize = 5_000;
 /// Honest tables cost it about as much more, so its allowance is that many times as large.
 pub(crate) const WIDE_WALLET_ALLOWANCES: usize = 10;
-/// Proofs that are held before the ledger has their blocks, and the outputs in those whose spends are
+/// Proofs that are taken before the ledger has their blocks, and the outputs in those whose spends are
 /// looked up early.
 pub(crate) const MAX_UNVERIFIED_BYTES: usize = 4 << 20;
 pub(crate) const MAX_UNVERIFIED_OUTPUTS: usize = 1_024;

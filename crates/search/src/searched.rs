@@ -21,12 +21,15 @@ pub enum Side {
 
 type Entry = (Side, Range, Hash);
 
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default)]
 pub(crate) struct Searched {
     /// In the order of their last blocks, so that a new block changes only the end.
     entries: Vec<Entry>,
     /// The providers that have passed blocks by a release's pinned root, each with that root's hash.
     pub stand_ins: BTreeMap<ProviderKey, Hash>,
+    /// How far each provider's roots have been searched before the genesis, and under None the monitors'. Each says
+    /// that if those are true, the wallet has everything below this height. They are not saved.
+    pub older_next: BTreeMap<Option<ProviderKey>, u32>,
 }
 
 /// What the wallet's file adds to the entries that it has.
@@ -67,15 +70,22 @@ impl Searched {
 
     pub fn forget_above(&mut self, side: Side, height: u32) {
         self.entries.retain(|entry| entry.0 != side || entry.1.last() <= height);
+        if side == Side::Older {
+            self.older_next
+                .values_mut()
+                .for_each(|next| *next = height.saturating_add(1).min(*next));
+        }
     }
 
     pub fn change_since(&self, earlier: &Self) -> Option<SearchedChange> {
         let kept =
             self.entries.iter().zip(&earlier.entries).take_while(|(own, old)| own == old).count();
-        (self != earlier).then(|| SearchedChange {
-            kept,
-            added: self.entries[kept..].to_vec(),
-            stand_ins: self.stand_ins.clone(),
+        (self.entries != earlier.entries || self.stand_ins != earlier.stand_ins).then(|| {
+            SearchedChange {
+                kept,
+                added: self.entries[kept..].to_vec(),
+                stand_ins: self.stand_ins.clone(),
+            }
         })
     }
 

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ProviderKey;
-use crate::limits::{CALLER_FETCHES, CALLER_UPLOAD, OLD_FETCHES, Rate, SIGNER_FETCHES};
+use crate::limits::{
+    CALLER_FETCHES, CALLER_UPLOAD, JUDGED_PEAKS, OLD_FETCHES, Rate, SIGNER_FETCHES,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Account {
@@ -19,6 +21,8 @@ pub(super) enum Account {
     Callers,
     /// Whole blocks count apart from that, since one provider can make every wallet want them.
     OldBlocks,
+    /// The peaks of one provider's roots that the node judges.
+    Judged(ProviderKey),
 }
 
 impl Account {
@@ -28,6 +32,7 @@ impl Account {
             Self::Signer(_) | Self::Blocks(_) => SIGNER_FETCHES,
             Self::Caller(_) => CALLER_FETCHES,
             Self::Callers | Self::OldBlocks => OLD_FETCHES,
+            Self::Judged(_) => JUDGED_PEAKS,
         }
     }
 }
@@ -39,8 +44,12 @@ pub(super) struct Accounts(BTreeMap<Account, Duration>);
 
 impl Accounts {
     pub fn has_credit(&self, account: Account, now: Duration) -> bool {
-        let rate = account.rate();
-        self.0.get(&account).is_none_or(|paid_at| *paid_at < now + rate.time_for(rate.burst))
+        self.credit_at(account) <= now
+    }
+
+    pub fn credit_at(&self, account: Account) -> Duration {
+        let (rate, paid_at) = (account.rate(), self.0.get(&account).copied().unwrap_or_default());
+        paid_at.saturating_sub(rate.time_for(rate.burst))
     }
 
     pub fn charge(&mut self, account: Account, bytes: usize, now: Duration) {

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use kestrel_index::{Comparison, Name, Root, Source, compare};
 
+use super::accounts::{Account, Accounts};
 use super::{Signer, Situation};
 use crate::ProviderKey;
 use crate::limits::{
-    BISECTION_TIME, CASE_TIME, CHARGE_TIME, CONVICTION_BLOCKS, OPEN_CASES, PROOF_TIME,
+    BISECTION_TIME, CASE_TIME, CHARGE_TIME, CONVICTION_BLOCKS, LEAST_FETCH_BYTES, OPEN_CASES,
+    PROOF_TIME,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -81,6 +83,9 @@ pub(super) struct Disputes {
     is_monitor: bool,
     doubted: Vec<ProviderKey>,
     dockets: BTreeMap<ProviderKey, Docket>,
+    /// Each provider's newest root. One that signs them faster than its account allows has some passed over.
+    newest: BTreeMap<ProviderKey, Root>,
+    accounts: Accounts,
     /// Each conviction's last height.
     convictions: BTreeMap<ProviderKey, u32>,
     /// How each pair of roots stood at the last review. It is compared again only once something has come for it.
@@ -118,6 +123,7 @@ impl Disputes {
     pub fn review(&mut self, situation: &Situation, source: &impl Source) -> Review {
         let (now, mut review) = (situation.now, Review::default());
         self.convictions.retain(|_, last| situation.target <= *last);
+        let mut deadlines = self.take_newest(situation);
         loop {
             self.follow(situation);
             review.needs.clear();
@@ -127,7 +133,7 @@ impl Disputes {
             let last = situation.target.saturating_add(CONVICTION_BLOCKS);
             self.convictions.extend(signers.into_iter().map(|key| (key, last)));
         }
-        let (mut deadlines, mut lacking) = (Vec::new(), Vec::new());
+        let mut lacking = Vec::new();
         let mut unproved = Vec::from_iter(self.convictions.keys().copied());
         for (key, docket) in &mut self.dockets {
             docket.cases.retain(|case| {
@@ -159,6 +165,31 @@ impl Disputes {
         review
     }
 
+    /// Notes the providers' newest roots, and gives the times at which those that must wait may be taken.
+    fn take_newest(&mut self, situation: &Situation) -> Vec<Duration> {
+        let (mut earlier, mut deadlines) = (std::mem::take(&mut self.newest), Vec::new());
+        self.accounts.forget_paid(situation.now);
+        for provider in
+            situation.providers.iter().filter(|_| self.is_monitor || !self.doubted.is_empty())
+        {
+            let Some(mut root) = provider.roots.first().map(|it| it.root) else { continue };
+            let account = Account::Judged(provider.key);
+            match earlier.remove(&provider.key) {
+                Some(before) if before == root => {}
+                Some(before) if !self.accounts.has_credit(account, situation.now) => {
+                    deadlines.push(self.accounts.credit_at(account));
+                    root = before;
+                }
+                _ => {
+                    let bytes = root.peaks_bytes().max(LEAST_FETCH_BYTES);
+                    self.accounts.charge(account, bytes, situation.now);
+                }
+            }
+            self.newest.insert(provider.key, root);
+        }
+        deadlines
+    }
+
     /// Gives each judged provider's newest root a case, which ends at once if nothing is left to compare,
     /// and notes which are short of blocks.
     fn follow(&mut self, situation: &Situation) {
@@ -179,7 +210,7 @@ impl Disputes {
             if docket.lacks.is_none() && reach(provider) < furthest {
                 docket.lacks = furthest.map(|height| (situation.now, height));
             }
-            if let Some(root) = provider.roots.first().map(|it| it.root)
+            if let Some(&root) = self.newest.get(&provider.key)
                 && docket.cases.len() < OPEN_CASES
                 && docket.cases.iter().all(|case| case.root != root)
             {
@@ -204,7 +235,16 @@ impl Disputes {
         let rivals = situation.providers.iter().filter(|_| !self.dockets.is_empty());
         let rivals = rivals.filter(|it| !self.convictions.contains_key(&it.key));
         let rivals = Vec::from_iter(rivals.map(|it| {
-            (it.key, it.roots.first().map(|it| it.root).filter(|&root| is_open(root, needs)))
+            // Other providers would be asked for a root that nobody has signed lately.
+            let is_signed = |root: &Root| it.roots.iter().any(|signed| signed.root == *root);
+            (
+                it.key,
+                self.newest
+                    .get(&it.key)
+                    .copied()
+                    .filter(is_signed)
+                    .filter(|&root| is_open(root, needs)),
+            )
         }));
         let mut outcomes = BTreeMap::new();
         for (signer, docket) in &mut self.dockets {

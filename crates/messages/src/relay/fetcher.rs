@@ -14,11 +14,13 @@ use super::Situation;
 use super::accounts::Account;
 use crate::limits::{
     BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
-    MONITOR_PATIENCE, RARE_CALLS, RAREST_TURNS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND,
-    RELAY_TRIES, SIGNER_PATIENCE, SILENT_AFTER, UNSHOWN_PATIENCE,
+    MONITOR_PATIENCE, RARE_CALLS, RARE_CALLS_TO_OTHER, RARE_CALLS_TO_SIGNER, RAREST_TURNS,
+    RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE, SILENT_AFTER,
+    UNSHOWN_PATIENCE,
 };
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
+use crate::{ProviderKey, Waste};
 
 /// For whom the node wants an object. Each has a fetch of its own, so that no caller can bar another's way, or
 /// pass its failure on. They share the requests that will do for both.
@@ -57,6 +59,30 @@ pub(super) struct Open {
     pub wanted: Wanted,
     pub payers: Vec<Account>,
     pub sent_at: Duration,
+    lane: Lane,
+}
+
+/// Which of the calls that a peer lets the node have open a request takes. Roots that nobody opens must not take
+/// all of them, and one provider's roots must not take those that another needs to open its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Common,
+    /// Few providers have signed the root, and a relay is asked.
+    Rare,
+    /// One of those few is asked, or another provider.
+    RareToSigner,
+    RareToOther,
+}
+
+impl Lane {
+    fn room(self) -> usize {
+        match self {
+            Self::Common => usize::MAX,
+            Self::Rare => RARE_CALLS,
+            Self::RareToSigner => RARE_CALLS_TO_SIGNER,
+            Self::RareToOther => RARE_CALLS_TO_OTHER,
+        }
+    }
 }
 
 struct Asked {
@@ -88,6 +114,8 @@ pub(super) struct Fetcher {
     open: BTreeMap<u64, Open>,
     /// Relays that have sent something false. They come back only on a new connection.
     forgers: BTreeSet<u64>,
+    /// The false bytes that each provider has sent.
+    waste: BTreeMap<ProviderKey, Waste>,
     /// Lasting peers whose last call has timed out, or been overtaken. They are still asked, but nothing waits long for them.
     silent: Vec<Recipient>,
     /// It had no lasting peer at the last poll.
@@ -155,9 +183,21 @@ impl Fetcher {
         self.fetches.values_mut().for_each(|it| it.asked.retain(|it| it.request != request));
     }
 
-    pub fn on_forgery(&mut self, from: Recipient) {
-        if let Recipient::Relay(relay) = from {
-            self.forgers.insert(relay);
+    pub fn on_forgery(&mut self, from: Recipient, bytes: usize, now: Duration) {
+        match from {
+            Recipient::Relay(relay) => _ = self.forgers.insert(relay),
+            Recipient::Provider(key) => self.waste.entry(key).or_default().add(bytes, now),
+            Recipient::Swarm => {}
+        }
+    }
+
+    fn is_forger(&self, peer: Recipient, now: Duration) -> bool {
+        match peer {
+            Recipient::Relay(relay) => self.forgers.contains(&relay),
+            Recipient::Provider(key) => {
+                self.waste.get(&key).is_some_and(|it| now < it.rests_until())
+            }
+            Recipient::Swarm => false,
         }
     }
 
@@ -192,6 +232,7 @@ impl Fetcher {
                 claimant,
                 situation,
                 lacking: lacking[&root],
+                is_common: situation.is_common(root),
                 may_dial: demand.may_dial || situation.sources.is_empty(),
                 is_monitor: self.is_monitor,
             };
@@ -221,6 +262,7 @@ impl Fetcher {
                 wanted: Wanted { route, ..Wanted::new(root, Vec::new()) },
                 payers: demand.payers.clone(),
                 sent_at: now,
+                lane: turn.lane(to),
             });
             wanted.names.push(name);
             wanted.tables_from = wanted.tables_from.or(demand.tables_from);
@@ -277,7 +319,9 @@ impl Fetcher {
         let mut peers = peers.filter(|&(to, route)| {
             is_unasked(&to) && !self.has_asked(to, route, turn) && self.may_ask(to, turn, first_new)
         });
-        let signer = self.signers(turn).into_iter().find(|to| turn.may_dial && is_unasked(to));
+        let mut signers = self.signers(turn);
+        signers.retain(|to| turn.may_dial && is_unasked(to) && !self.is_forger(*to, now));
+        let signer = signers.iter().copied().find(|&to| self.may_ask(to, turn, first_new));
         let peer = peers.next();
         let has_tried_enough = turn.is_monitor || fetch.asked.len() >= RELAY_TRIES;
         let signers_at = match signer {
@@ -312,7 +356,8 @@ impl Fetcher {
         let due = repeat.map(|it| it.0).into_iter().chain(signer.map(|_| signers_at)).min();
         match due {
             Some(due) => self.wake_at(due),
-            None if fetch.asked.iter().any(is_open) => {}
+            // A signer that has no room gets some when one of its calls ends.
+            None if fetch.asked.iter().any(is_open) || !signers.is_empty() => {}
             None => {
                 let fetch = self.fetches.get_mut(&key)?;
                 fetch.pause = (2 * fetch.pause).clamp(FAILED_FETCH_PAUSES.0, FAILED_FETCH_PAUSES.1);
@@ -380,15 +425,13 @@ impl Fetcher {
         matches!(to, Recipient::Relay(_)) && asked.any(|it| it.to == to && it.route >= route)
     }
 
-    /// Roots that nobody opens must not take all the calls that a relay lets this node have open.
     fn may_ask(&self, to: Recipient, turn: &Turn, first_new: u64) -> bool {
-        let Recipient::Relay(relay) = to else { return true };
-        let is_rare = |root| !turn.situation.is_common(root);
-        let rare = self.open.iter().filter(|(id, open)| {
+        let lane = turn.lane(to);
+        let taken = self.open.iter().filter(|(id, open)| {
             let may_be_joined = **id >= first_new && open.wanted.root == turn.root;
-            open.to == to && !may_be_joined && is_rare(open.wanted.root)
+            (open.to, open.lane) == (to, lane) && !may_be_joined
         });
-        !self.forgers.contains(&relay) && (!is_rare(turn.root) || rare.count() < RARE_CALLS)
+        !self.is_forger(to, turn.situation.now) && taken.count() < lane.room()
     }
 }
 
@@ -400,11 +443,23 @@ struct Turn<'a> {
     situation: &'a Situation,
     /// About the bytes that the node lacks under this root, which share its line.
     lacking: usize,
+    is_common: bool,
     may_dial: bool,
     is_monitor: bool,
 }
 
 impl Turn<'_> {
+    fn lane(&self, to: Recipient) -> Lane {
+        match to {
+            _ if self.is_common => Lane::Common,
+            Recipient::Provider(key) if self.situation.signers(self.root).any(|it| it == key) => {
+                Lane::RareToSigner
+            }
+            Recipient::Provider(_) => Lane::RareToOther,
+            _ => Lane::Rare,
+        }
+    }
+
     fn patience(&self, to: Recipient) -> Duration {
         if self.is_monitor && !matches!(self.name, Name::Block(_)) {
             return MONITOR_PATIENCE;
@@ -424,7 +479,7 @@ impl Turn<'_> {
         let Situation { sources, target, expects_relay, .. } = self.situation;
         let has_only_relays = sources.iter().all(|it| matches!(it, Recipient::Relay(_)));
         let (least, most) = BULK_WAIT;
-        match is_new(&self.name, *target) || !self.situation.is_common(self.root) {
+        match is_new(&self.name, *target) || !self.is_common {
             _ if self.is_monitor => Duration::ZERO,
             _ if sources.is_empty() && *expects_relay => RELAY_DIAL_TIME,
             _ if sources.is_empty() || !has_only_relays => Duration::ZERO,
@@ -453,7 +508,7 @@ impl Turn<'_> {
             // Nobody waits for a leaf, so it spreads its requests over all its relays.
             let turn = stripe % sources.len().max(1);
             sources.rotate_left(turn);
-            let via = via.filter(|_| !situation.is_common(root));
+            let via = via.filter(|_| !self.is_common);
             peers.extend(via.into_iter().chain(sources).map(|it| (it, Route::Signer)));
         }
         peers

@@ -27,7 +27,9 @@ use crate::limits::{
     LEAF_CACHE_BYTES, LEAST_FETCH_BYTES, NEW_BLOCKS, OWN_CALL_TIME, RELAY_CACHE_BYTES,
     RELAYED_CALL_TIME, RELAYED_CALLS, REPLY_BYTES, UNSIGNED_CALL_TIME,
 };
-use crate::objects::{Checked, Gathered, Route, Wanted, is_new, is_old_block, table_height};
+use crate::objects::{
+    Checked, Gathered, Route, Wanted, is_new, is_old_block, most_bytes, table_height,
+};
 use crate::query::{Answer, Query, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,7 +100,9 @@ impl Relaying {
 
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, id: u64, answer: Option<Answer>, now: Duration) {
-        let Some(Open { to, wanted, payers, sent_at }) = self.fetcher.end(id, now) else { return };
+        let Some(Open { to, wanted, payers, sent_at, .. }) = self.fetcher.end(id, now) else {
+            return;
+        };
         self.deadline = Some(Duration::ZERO);
         let given = match answer {
             Some(Answer::Objects(given)) => given,
@@ -114,7 +118,8 @@ impl Relaying {
             checked.inspect(|it| self.cache.keep(*name, it.clone()))
         });
         if is_forged || unread.next().is_some() {
-            self.fetcher.on_forgery(to);
+            let sent: usize = given.iter().map(|(_, object)| object.len()).sum();
+            self.fetcher.on_forgery(to, sent - bytes, now);
         } else if bytes >= REPLY_BYTES {
             self.fetcher.ask_again(id);
         }
@@ -202,10 +207,19 @@ impl Relaying {
             Caller::Own => None,
             Caller::Peer(origin) => Some(Account::Upload(origin)),
         };
-        let Gathered { found, missing } = match upload {
+        let Gathered { found, mut missing } = match upload {
             Some(account) if !self.accounts.has_credit(account, now) => Gathered::default(),
             _ => wanted.gather(|name| self.cache.get(name)),
         };
+        if !situation.is_common(root) {
+            // Its signers may have made each object as large as can be, and only what a reply holds is paid for.
+            let mut bytes: usize = found.iter().map(|(_, object)| object.len()).sum();
+            missing.retain(|name| {
+                let fits = bytes < REPLY_BYTES;
+                bytes += most_bytes(name);
+                fits
+            });
+        }
         let is_signed = situation.signers(root).next().is_some();
         let until = came_at
             + match caller {

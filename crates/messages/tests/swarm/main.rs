@@ -3,4 +3,5 @@
 mod budgets;
 mod disputes;
 mod fetching;
+mod floods;
 mod net;

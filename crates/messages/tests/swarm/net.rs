@@ -57,6 +57,8 @@ pub struct Provider {
     pub withholds: Option<fn(&Name) -> bool>,
     /// It gives no step that would end a bisection.
     pub keeps_last_steps: bool,
+    /// It gives so many zeros in place of an object that it lacks.
+    pub junk_bytes: usize,
     pub delay: Duration,
     pub calls: usize,
     pub bytes: usize,
@@ -298,6 +300,10 @@ impl Net {
                     }
                     _ => provider.index.object(name).unwrap(),
                 });
+                let junk = || {
+                    Answer::Objects(vec![(wanted.names[0], vec![0; provider.junk_bytes].into())])
+                };
+                let answer = answer.or_else(|| (provider.junk_bytes > 0).then(junk));
                 provider.calls += 1;
                 provider.bytes += answer.as_ref().map_or(0, |it| query::encode(it).len());
                 let delay = provider.delay + HOP;

@@ -9,11 +9,11 @@ use kestrel_market::message::encode;
 use kestrel_market::{Draw, Id, Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
 use kestrel_wallet::Offer;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Market;
 use super::trading::Input;
+use crate::calls::Calls;
 use crate::limits::{CANDLE_CALLS, OFFER_CHECK_WAIT, SHORTLIST_CALLS};
 use crate::{Call, Mail, Mailbox, fair};
 
@@ -24,7 +24,7 @@ pub(super) async fn run(
 ) {
     let (handle, mut switchboard) = (&market.0.handle, Switchboard::default());
     let (mut callers, mut last_caller) = (BTreeMap::<u64, Call>::new(), 0);
-    let (peers, mut calls) = (handle.peers(), JoinSet::new());
+    let (peers, mut calls) = (handle.peers(), Calls::default());
     let shortlists = fair::Tasks::new(SHORTLIST_CALLS);
     // They have places of their own, so that no chart displaces a purchase.
     let charts = fair::Tasks::new(CANDLE_CALLS);
@@ -39,9 +39,10 @@ pub(super) async fn run(
             match output {
                 Switched::Ask { call, maker, body } => {
                     let (handle, to) = (handle.clone(), Callee::Peer(maker));
-                    calls.spawn(async move {
-                        (call, handle.ask(to, Service::Market, body.into()).await)
-                    });
+                    calls.spawn(
+                        call,
+                        async move { handle.ask(to, Service::Market, body.into()).await },
+                    );
                 }
                 Switched::Reply { caller, body } => {
                     if let Some((call, body)) = callers.remove(&caller).zip(body) {
@@ -109,8 +110,10 @@ pub(super) async fn run(
                 Some(Mail::Note { .. }) => {}
                 None => return,
             },
-            Some(Ok((call, body))) = calls.join_next() => {
-                switchboard.answered(call, body.map(Into::into));
+            ended = calls.ended() => {
+                for (call, body) in ended {
+                    switchboard.answered(call, body.map(Into::into));
+                }
             }
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
         }

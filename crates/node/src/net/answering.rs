@@ -79,15 +79,19 @@ impl Answering {
         let (opened, opening) = std::sync::mpsc::channel();
         let (share, sharing) = std::sync::mpsc::channel();
         let (tally, tallies) = mpsc::channel(WAITING_TALLIES);
+        let vital = || Vital(handle.clone());
+        let own = vital();
         // The socket must belong to this thread's runtime, or the other thread would have to wake this one.
         let thread = std::thread::Builder::new().name("responder".into()).spawn(move || {
+            let vital = own;
             let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => runtime,
                 Err(error) => return drop(opened.send(Err(error))),
             };
             let _ = opened.send(runtime.block_on(async { Udp::new(socket) }));
             if let Ok((shared, signers)) = sharing.recv() {
-                let mut turns = Turns { shared, responder, handle, tally, signers };
+                let mut turns =
+                    Turns { shared, responder, handle: vital.0.clone(), tally, signers };
                 runtime.block_on(turns.run());
             }
         })?;
@@ -104,7 +108,11 @@ impl Answering {
         for _ in 0..SIGNERS {
             let (shared, (signer, batches)) = (shared.clone(), mpsc::channel(BATCHES_PER_SIGNER));
             let builder = std::thread::Builder::new().name("signer".into());
-            threads.push(builder.spawn(move || sign_and_send(&shared, batches))?);
+            let vital = vital();
+            threads.push(builder.spawn(move || {
+                let _vital = vital;
+                sign_and_send(&shared, batches)
+            })?);
             signers.push(signer);
         }
         share
@@ -146,11 +154,14 @@ struct Turns {
     signers: Vec<mpsc::Sender<Vec<Reply>>>,
 }
 
-impl Drop for Turns {
-    /// Without this thread nothing reads the socket, so the node must not go on.
+/// Stops the node if its thread panics. Without the responder nothing reads the socket, and a dead signer would look
+/// the idlest and be given every reply.
+struct Vital(Handle);
+
+impl Drop for Vital {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.handle.stop();
+            self.0.stop();
         }
     }
 }

@@ -7,10 +7,10 @@ use kestrel_messages::query::{self, Answer, Query};
 use kestrel_messages::relay::{self, Action, Relaying};
 use kestrel_worker::wallet::findings;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{Purse, keys_of};
+use crate::calls::Calls;
 use crate::{Call, Mail, Mailbox};
 
 /// What the node's own wallet wants.
@@ -68,7 +68,7 @@ pub(super) async fn serve(
     let relaying =
         Relaying::new(getrandom::u64().unwrap_or_default(), handle.config().monitor_key.is_some());
     let mut desk = Desk { relaying, callers: BTreeMap::new(), last_call: 0 };
-    let (mut requests, mut peers) = (JoinSet::new(), handle.peers());
+    let (mut requests, mut peers) = (Calls::default(), handle.peers());
     let floor = handle.network().index_floor();
     loop {
         let shown = handle.view().block();
@@ -85,7 +85,7 @@ pub(super) async fn serve(
                     }
                     Action::Ask(request) => {
                         let purse = purse.clone();
-                        requests.spawn(async move { (request.id, purse.send(request).await) });
+                        requests.spawn(request.id, async move { purse.send(request).await });
                     }
                 }
             }
@@ -114,8 +114,10 @@ pub(super) async fn serve(
                     }
                 }
             }
-            Some(Ok((id, answer))) = requests.join_next() => {
-                desk.relaying.answer(id, answer, handle.clock().elapsed())
+            ended = requests.ended() => {
+                for (id, answer) in ended {
+                    desk.relaying.answer(id, answer, handle.clock().elapsed());
+                }
             }
             _ = annexes.changed(), if is_busy => {}
             _ = peers.changed(), if is_busy => {}

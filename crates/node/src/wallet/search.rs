@@ -2,15 +2,15 @@
 
 use kestrel_wallet::searcher::{Provider, Searcher, Situation};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Purse;
+use crate::calls::Calls;
 use crate::limits::REPEATED_ANNEX_WAIT;
 
 pub(super) async fn run(purse: Purse) {
     purse.created().await;
-    let (mut searcher, mut calls) = (Searcher::default(), JoinSet::new());
+    let (mut searcher, mut calls) = (Searcher::default(), Calls::default());
     let (handle, mut providers) = (&purse.0.handle, purse.0.handle.provider_changes());
     let mut doubted = Vec::new();
     loop {
@@ -26,7 +26,7 @@ pub(super) async fn run(purse: Purse) {
         let requests;
         (searcher, requests) = poll.await.unwrap_or_else(|_| {
             // The wallet has gone back to what it had saved, so its search starts again from there.
-            calls = JoinSet::new();
+            calls = Calls::default();
             Default::default()
         });
         if searcher.doubted() != doubted {
@@ -35,7 +35,7 @@ pub(super) async fn run(purse: Purse) {
         }
         for request in requests {
             let purse = purse.clone();
-            calls.spawn(async move { (request.id, purse.send(request).await) });
+            calls.spawn(request.id, async move { purse.send(request).await });
         }
         let pause = searcher.deadline().map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
@@ -43,9 +43,8 @@ pub(super) async fn run(purse: Purse) {
             () = await_providers(&purse, &mut providers, &seen) => {}
             _ = handle.wait_for(|view| view.target.height != target) => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
-            Some(ended) = calls.join_next() => {
-                let more = std::iter::from_fn(|| calls.try_join_next());
-                for (id, answer) in [ended].into_iter().chain(more).flatten() {
+            ended = calls.ended() => {
+                for (id, answer) in ended {
                     searcher.answer(id, answer);
                 }
             }

@@ -8,6 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Purse;
+use crate::calls::Calls;
 
 impl Purse {
     /// Waits for every current provider's answer. Those that gave a verdict first may all be lying.
@@ -17,7 +18,7 @@ impl Purse {
 }
 
 pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parcel>) {
-    let (mut submitter, mut calls) = (Submitter::default(), JoinSet::new());
+    let (mut submitter, mut calls) = (Submitter::default(), Calls::default());
     // One task at a time keeps the verdicts in order, and a busy wallet holds up no call.
     let mut telling = JoinSet::new();
     let now = || purse.0.handle.clock().elapsed();
@@ -29,9 +30,9 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
     loop {
         for call in submitter.poll(now(), attendance()) {
             let purse = purse.clone();
-            calls.spawn(async move {
+            calls.spawn(call.id, async move {
                 let to = Callee::Provider(call.provider);
-                (call.id, purse.0.handle.ask(to, Service::Wallet, call.body).await)
+                purse.0.handle.ask(to, Service::Wallet, call.body).await
             });
         }
         if telling.is_empty() && submitter.has_verdicts() {
@@ -54,8 +55,10 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
                 let (query, providers) = (parcel.query(), purse.providers().len());
                 submitter.add((parcel.txid, &query), parcel.pace, providers, now());
             }
-            Some(Ok((call, body))) = calls.join_next() => {
-                submitter.answered(call, body.as_deref(), attendance(), now());
+            ended = calls.ended() => {
+                for (call, body) in ended {
+                    submitter.answered(call, body.as_deref(), attendance(), now());
+                }
             }
             Some(_) = telling.join_next() => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}

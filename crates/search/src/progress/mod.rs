@@ -132,7 +132,9 @@ impl Search {
 
     pub fn load_searched(&mut self, change: SearchedChange) {
         self.saved_links.apply(change);
+        let older_next = std::mem::take(&mut self.links.older_next);
         self.links = self.saved_links.clone();
+        self.links.older_next = older_next;
     }
 
     pub fn load_enrolled(&mut self, providers: Vec<ProviderKey>) {

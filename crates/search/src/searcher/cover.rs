@@ -8,7 +8,7 @@ use kestrel_index::{Link, Name, Node, OFFERED_BLOCKS, Range, Root, SIZES};
 
 use super::Wait;
 use super::objects::Objects;
-use crate::limits::SHORT_GAP_BLOCKS;
+use crate::limits::{SHORT_GAP_BLOCKS, WALK_STEPS};
 use crate::searched::{Searched, Side};
 
 /// What is to be done about the next blocks.
@@ -21,6 +21,8 @@ pub(super) enum Step {
     Wait(Wait),
     /// The root has another block at this height than the ledger.
     Parted(u32),
+    /// The walk has ended here, and goes on once the steps before have been passed.
+    More,
 }
 
 /// A walk down one root's tree.
@@ -28,6 +30,8 @@ pub(super) struct Cover<'a> {
     pub root: Root,
     pub side: Side,
     pub heights: RangeInclusive<u32>,
+    /// The first of those that is left.
+    pub next: u32,
     pub searched: &'a Searched,
     pub objects: &'a mut Objects,
     pub now: Duration,
@@ -61,8 +65,12 @@ impl Cover<'_> {
     }
 
     fn visit(&mut self, link: Link, steps: &mut Vec<Step>) {
-        if !link.range.meets(&self.heights) || matches!(steps.last(), Some(Step::Parted(_))) {
+        let is_left = link.range.meets(&(self.next..=*self.heights.end()));
+        if !is_left || matches!(steps.last(), Some(Step::Parted(_) | Step::More)) {
             return;
+        }
+        if steps.len() >= WALK_STEPS {
+            return steps.push(Step::More);
         }
         // Part of its blocks may still be the ledger's.
         let is_parted = (self.is_on_chain)(link) == Some(false);

@@ -9,7 +9,8 @@ use std::time::Duration;
 use super::{Wait, doubled};
 use crate::ProviderKey;
 use crate::limits::{
-    OPEN_ERRANDS, SEARCH_BACKOFF, SECOND_ASK, SLOW_ANSWER, SWAMPED_PROVIDERS, UNTRIED_DELAY,
+    OPEN_ERRANDS, OPEN_TIMED_ERRANDS, SEARCH_BACKOFF, SECOND_ASK, SLOW_ANSWER, SWAMPED_PROVIDERS,
+    UNTRIED_DELAY,
 };
 
 /// `T` names what an errand is for.
@@ -58,6 +59,18 @@ impl Try {
 }
 
 impl<T: Ord> Errands<T> {
+    fn kept(errands: &mut BTreeMap<T, Errand>, task: T, now: Duration) -> &mut Errand {
+        let new = Errand { since: now, tries: BTreeMap::new(), is_wanted: true };
+        let errand = errands.entry(task).or_insert(new);
+        errand.is_wanted = true;
+        errand
+    }
+
+    /// Keeps an errand for this poll, for which nobody may be asked now.
+    pub fn keep(&mut self, task: T, now: Duration) {
+        Self::kept(&mut self.errands, task, now);
+    }
+
     /// Keeps an errand for this poll. `open` counts the calls that a provider has yet to answer, and says whether one is overdue.
     /// The figures wait only so long for those of the `able` that are `timed`.
     pub fn want(
@@ -67,11 +80,10 @@ impl<T: Ord> Errands<T> {
         open: impl Fn(&ProviderKey) -> (usize, bool),
         now: Duration,
     ) -> Next {
-        let new = Errand { since: now, tries: BTreeMap::new(), is_wanted: true };
-        let Errand { since, tries, is_wanted } = self.errands.entry(task).or_insert(new);
-        *is_wanted = true;
+        let Errand { since, tries, .. } = Self::kept(&mut self.errands, task, now);
         // Liars that are asked before it must not use up a provider's time.
-        let untried = timed.iter().find(|key| !tries.contains_key(*key));
+        let untried =
+            timed.iter().find(|key| !tries.contains_key(*key) && open(key).0 < OPEN_TIMED_ERRANDS);
         if let Some(key) = untried.filter(|_| now >= *since + SECOND_ASK) {
             let due = now + SLOW_ANSWER;
             tries.insert(
@@ -137,10 +149,11 @@ impl<T: Ord> Errands<T> {
         providers.iter().all(has_tried)
     }
 
-    /// Whether so many providers have failed at one such errand, or are overdue with it, that all may be overloaded.
-    pub fn are_swamped(&self, is_such: impl Fn(&T) -> bool, now: Duration) -> bool {
-        self.errands.iter().filter(|(task, _)| is_such(task)).any(|(_, errand)| {
-            let failed = errand.tries.values().filter(|it| it.failures > 0 || !it.is_awaited(now));
+    /// Whether so many providers that `owe` one errand have failed at it, or are overdue, that all may be overloaded.
+    pub fn are_swamped(&self, owe: impl Fn(&T, &ProviderKey) -> bool, now: Duration) -> bool {
+        self.errands.iter().any(|(task, errand)| {
+            let tries = errand.tries.iter().filter(|(key, _)| owe(task, key));
+            let failed = tries.filter(|(_, it)| it.failures > 0 || !it.is_awaited(now));
             failed.count() >= SWAMPED_PROVIDERS
         })
     }

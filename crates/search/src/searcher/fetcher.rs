@@ -4,20 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Header};
-use kestrel_index::{Fingerprint, Name, Root, Table};
+use kestrel_index::{Fingerprint, MAX_OPENING_BYTES, Name, Root, Table};
 use kestrel_messages::Wanted;
 
 use super::Wait;
+use super::allowances::{Allowances, Reserve};
 use super::calls::Calls;
 use super::errands::{Errands, Next};
 use super::headers::OlderHeaders;
-use super::objects::Objects;
+use super::objects::{Objects, most_bytes};
 use super::pool::Pool;
 use super::reading::Reading;
 use super::turn::Turn;
-use crate::limits::{MAX_PROOF_PAGES, SHORT_GAP_BLOCKS, SLOW_ANSWER};
+use crate::limits::{HIT_BYTES, MAX_PROOF_PAGES, MAX_READING_BYTES, SHORT_GAP_BLOCKS, SLOW_ANSWER};
 use crate::proofs::Proofs;
-use crate::query::{Answer, Query, Recipient, Request};
+use crate::query::{self, Answer, Query, Recipient, Request};
 use crate::{Provider, ProviderKey};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,8 +30,8 @@ pub(super) enum Task {
 }
 
 pub(super) enum Purpose {
-    Objects(Root, Vec<Name>),
-    Errand(Call),
+    Objects(Vec<Name>, Reserve),
+    Errand(Box<Call>),
 }
 
 pub(super) struct Call {
@@ -39,11 +40,26 @@ pub(super) struct Call {
     asked_at: Duration,
     /// The pages of proofs that have come before.
     pages: usize,
+    /// Those who pay for an opening that is used.
+    payers: Vec<ProviderKey>,
+    reserve: Reserve,
+}
+
+/// What has come of a call to a provider.
+enum Yield {
+    /// It has brought the errand on.
+    News,
+    Nothing,
+    /// No honest provider gives such an answer.
+    False,
+    /// The errand has gone on without it, or goes on with the next page.
+    Passed,
 }
 
 #[derive(Default)]
 pub(super) struct Fetcher {
     pub calls: Calls<Purpose>,
+    pub allowances: Allowances,
     pub objects: Objects,
     pub errands: Errands<Task>,
     pub readings: BTreeMap<Table, Reading>,
@@ -62,28 +78,32 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    /// Takes all answers, and gives the bytes that they have brought for each root.
-    pub fn take_answers(&mut self, turn: &Turn) -> Vec<(Root, usize)> {
+    pub fn take_answers(&mut self, turn: &Turn) {
         self.calls.begin_poll();
         let shown = turn.is_ready.then(|| turn.ledger.block());
         if std::mem::replace(&mut self.verified_at, shown) != shown && turn.is_ready {
-            self.pool.verify(|it| self.headers.hash_at(it.height, turn.ledger) == Some(it.hash));
+            let is_on_chain =
+                |it: BlockId| self.headers.hash_at(it.height, turn.ledger) == Some(it.hash);
+            for (sender, bytes) in self.pool.verify(is_on_chain) {
+                self.allowances.wasted(sender, bytes, turn.now);
+            }
         }
-        let mut costs = Vec::new();
         while let Some((to, purpose, answer)) = self.calls.take_answer() {
             match (purpose, to) {
-                (Purpose::Objects(root, names), _) => {
+                (Purpose::Objects(names, reserve), _) => {
                     let reply =
                         if let Some(Answer::Objects(it)) = answer { it } else { Vec::new() };
-                    costs.push((root, self.objects.take(&names, reply, turn.now)));
+                    let bytes: usize = reply.iter().map(|(_, object)| object.len()).sum();
+                    let false_bytes = self.objects.take(&names, reply, turn.now);
+                    if let Recipient::Provider(sender) = to {
+                        self.allowances.wasted(sender, false_bytes, turn.now);
+                    }
+                    self.allowances.release(&reserve);
+                    self.allowances.charge(&reserve.payers, bytes - false_bytes, turn);
                 }
                 (Purpose::Errand(call), Recipient::Provider(provider)) => {
-                    if let (Task::Opening(table), Some(Answer::Opening(bytes))) =
-                        (call.task, &answer)
-                    {
-                        costs.extend(self.readings.get(&table).map(|it| (it.root, bytes.len())));
-                    }
-                    self.take(provider, call, answer, turn);
+                    self.allowances.release(&call.reserve);
+                    self.take(provider, *call, answer, turn);
                 }
                 (Purpose::Errand(_), _) => unreachable!("errands go to providers"),
             }
@@ -94,66 +114,98 @@ impl Fetcher {
             self.objects.forget_failures();
             self.errands.forget_failures();
         }
-        costs
     }
 
     fn take(&mut self, provider: ProviderKey, call: Call, answer: Option<Answer>, turn: &Turn) {
-        let mut is_false = answer.is_some();
-        let has_advanced = match (&call.query, answer) {
-            (Query::Opening(request), answer) => {
-                let reading = self.readings.get_mut(&request.table);
-                // Another provider has been quicker.
-                let Some(reading) = reading.filter(|it| it.request().as_ref() == Some(request))
-                else {
-                    return;
-                };
-                matches!(answer, Some(Answer::Opening(opening)) if reading.accept(&opening))
+        let Call { task, asked_at, .. } = call;
+        // Another provider may have been quicker.
+        let is_wanted = match &call.query {
+            Query::Opening(request) => {
+                self.readings.get(&request.table).and_then(Reading::request).as_ref()
+                    == Some(request)
+            }
+            _ => true,
+        };
+        let outcome = match (&call.query, &answer) {
+            (_, None) if is_wanted => Yield::Nothing,
+            (_, None) => Yield::Passed,
+            (Query::Opening(request), Some(Answer::Opening(opening))) if is_wanted => {
+                match self.readings.get_mut(&request.table).and_then(|it| it.accept(opening)) {
+                    Some(hits) => {
+                        let cost = opening.len().max(hits * HIT_BYTES);
+                        self.allowances.charge(&call.payers, cost, turn);
+                        Yield::News
+                    }
+                    None => Yield::False,
+                }
+            }
+            (Query::Opening(request), Some(Answer::Opening(opening)))
+                if request.is_answered_by(opening) =>
+            {
+                self.allowances.charge(&[provider], opening.len(), turn);
+                Yield::Passed
             }
             (&Query::Headers { last }, Some(Answer::Headers(page))) => {
-                self.headers.take(last, &page, turn.ledger)
+                if self.headers.take(last, page, turn.ledger) { Yield::News } else { Yield::False }
             }
-            (
-                &Query::Proofs { height, hash, ref fingerprints, from },
-                Some(Answer::Proofs { header, proofs, next }),
-            ) => {
-                let is_page = proofs.is_page(fingerprints, from, next);
-                let has_news =
-                    is_page.then(|| self.keep((height, &header), &proofs, turn)).flatten();
-                if let Some(from) =
-                    next.filter(|_| has_news.is_some() && call.pages < MAX_PROOF_PAGES)
-                {
-                    let query =
-                        Query::Proofs { height, hash, fingerprints: fingerprints.clone(), from };
-                    let purpose = Purpose::Errand(Call {
-                        query: query.clone(),
-                        pages: call.pages + 1,
-                        ..call
-                    });
-                    return self.calls.ask(Recipient::Provider(provider), query, purpose);
-                }
-                self.pruned_below.remove(&provider);
-                is_false = has_news.is_none();
-                has_news == Some(true)
+            (Query::Proofs { .. }, Some(Answer::Proofs { header, proofs, next })) => {
+                self.take_page(provider, call, (header, proofs, *next), turn)
             }
-            (&Query::Proofs { height, .. }, Some(Answer::Pruned { first })) => {
+            (&Query::Proofs { height, .. }, &Some(Answer::Pruned { first })) => {
                 if (height + 1..=turn.goal()).contains(&first) {
                     self.pruned_below.insert(provider, first);
                 }
-                false
+                Yield::False
             }
-            _ => false,
+            _ => Yield::False,
         };
-        match has_advanced {
-            true => self.errands.advanced(&call.task, provider, turn.now - call.asked_at),
-            false => self.errands.failed(&call.task, provider, is_false, turn.now),
+        if let Yield::False = outcome {
+            self.allowances.wasted(provider, query::encode(&answer).len(), turn.now);
+        }
+        match outcome {
+            Yield::News => self.errands.advanced(&task, provider, turn.now - asked_at),
+            Yield::Nothing => self.errands.failed(&task, provider, false, turn.now),
+            Yield::False if is_wanted => self.errands.failed(&task, provider, true, turn.now),
+            Yield::False | Yield::Passed => {}
         }
     }
 
-    /// Puts proofs into the pool, and says whether any is new. None if they are not of the chain's block.
-    pub fn keep(&mut self, block: (u32, &Header), proofs: &Proofs, turn: &Turn) -> Option<bool> {
-        let known = self.block_at(block.0, turn);
-        let is_true = known.map_or(!turn.is_ready, |it| it.hash == block.1.block_hash());
-        is_true.then(|| self.pool.add(block, known.is_some(), proofs, turn.wallet))?
+    /// Puts a page of proofs into the pool, and asks for the next.
+    fn take_page(
+        &mut self,
+        provider: ProviderKey,
+        call: Call,
+        (header, proofs, next): (&Header, &Proofs, Option<u32>),
+        turn: &Turn,
+    ) -> Yield {
+        let Query::Proofs { height, hash, ref fingerprints, from } = call.query else {
+            return Yield::False;
+        };
+        self.pruned_below.remove(&provider);
+        let (block, known) =
+            (BlockId { height, hash: header.block_hash() }, self.block_at(height, turn));
+        if !proofs.is_page(fingerprints, from, next) {
+            return Yield::False;
+        }
+        if !known.map_or(!turn.is_ready, |it| it == block) {
+            // A fork may have replaced the block that was asked about.
+            return if hash == Some(block.hash) { Yield::Nothing } else { Yield::False };
+        }
+        if known.is_none() && !self.pool.admits(provider, block, proofs) {
+            return Yield::Nothing;
+        }
+        let Some(has_news) = self.pool.add((height, header), known.is_some(), proofs, turn.wallet)
+        else {
+            return Yield::False;
+        };
+        let Some(from) = next.filter(|_| call.pages < MAX_PROOF_PAGES) else {
+            return if has_news { Yield::News } else { Yield::Nothing };
+        };
+        let query = Query::Proofs { height, hash, fingerprints: fingerprints.clone(), from };
+        let (pages, reserve) = (call.pages + 1, Reserve::default());
+        let call = Call { query: query.clone(), pages, reserve, ..call };
+        self.calls.ask(Recipient::Provider(provider), query, Purpose::Errand(call.into()));
+        Yield::Passed
     }
 
     /// The chain's block, if it is known.
@@ -163,10 +215,22 @@ impl Fetcher {
         Some(BlockId { height, hash })
     }
 
-    /// Keeps an errand going, with the providers that are `able` to do it.
-    pub fn run(
+    /// Asks for an opening of a table under `root`.
+    pub fn open(
         &mut self,
-        task: Task,
+        request: kestrel_index::Request,
+        root: Root,
+        able: &[ProviderKey],
+        turn: &Turn,
+    ) -> Wait {
+        let query = || Query::Opening(request.clone());
+        self.run((Task::Opening(request.table), Some(root)), able, query, turn)
+    }
+
+    /// Keeps an errand going, with the providers that are `able` to do it. The signers of any root pay for it.
+    fn run(
+        &mut self,
+        (task, root): (Task, Option<Root>),
         able: &[ProviderKey],
         query: impl Fn() -> Query,
         turn: &Turn,
@@ -176,6 +240,11 @@ impl Fetcher {
         }
         let timed = Vec::from_iter(timed(turn).map(|it| it.key).filter(|key| able.contains(key)));
         let until = loop {
+            let Some(payers) = root.map_or(Some(Vec::new()), |it| self.allowances.payers(it, turn))
+            else {
+                self.errands.keep(task, turn.now);
+                break None;
+            };
             let is_overdue = |call: &Purpose| matches!(call, Purpose::Errand(it) if it.asked_at + SLOW_ANSWER <= turn.now);
             let open = |key: &_| {
                 let calls = self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key));
@@ -184,10 +253,17 @@ impl Fetcher {
                 })
             };
             match self.errands.want(task, (able, &timed), open, turn.now) {
+                Next::Ask(provider) if self.allowances.is_shunned(&provider, turn.now) => {
+                    self.errands.failed(&task, provider, true, turn.now)
+                }
                 Next::Ask(provider) => {
-                    let call = Call { task, query: query(), asked_at: turn.now, pages: 0 };
+                    // A provider that leaves the call open ties up nobody else's allowance.
+                    let own = Vec::from_iter(payers.iter().copied().filter(|it| *it == provider));
+                    let reserve = self.allowances.reserve(own, MAX_OPENING_BYTES);
+                    let (query, asked_at) = (query(), turn.now);
+                    let call = Call { task, query, asked_at, pages: 0, payers, reserve };
                     let to = Recipient::Provider(provider);
-                    self.calls.ask(to, call.query.clone(), Purpose::Errand(call));
+                    self.calls.ask(to, call.query.clone(), Purpose::Errand(call.into()));
                 }
                 Next::Wait(until) => break until,
             }
@@ -211,15 +287,40 @@ impl Fetcher {
         let is_later = height >= turn.ledger.genesis_height();
         let hash = self.block_at(height, turn).filter(|_| is_later).map(|block| block.hash);
         let query = || Query::Proofs { height, hash, fingerprints: fingerprints.to_vec(), from: 0 };
-        match self.errands.has_tried(&Task::Proofs(height), signers, turn.now) {
-            false => self.run(Task::Proofs(height), signers, query, turn),
-            true => self.run(Task::Proofs(height), &callable(turn.providers()), query, turn),
+        let task = Task::Proofs(height);
+        match self.errands.has_tried(&task, signers, turn.now) {
+            false => self.run((task, None), signers, query, turn),
+            true => self.run((task, None), &callable(turn.providers()), query, turn),
         }
     }
 
     pub fn fetch_headers(&mut self, turn: &Turn) -> Wait {
         let last = self.headers.lowest(turn.ledger);
-        self.run(Task::Headers, &callable(turn.providers()), || Query::Headers { last }, turn)
+        self.run(
+            (Task::Headers, None),
+            &callable(turn.providers()),
+            || Query::Headers { last },
+            turn,
+        )
+    }
+
+    /// Whether several signers have failed to open one table. Others may not have it.
+    pub fn are_signers_swamped(&self, now: Duration) -> bool {
+        let owes = |task: &Task, key: &ProviderKey| match task {
+            Task::Opening(table) => {
+                self.readings.get(table).is_some_and(|it| it.signers.contains(key))
+            }
+            _ => false,
+        };
+        self.errands.are_swamped(owes, now)
+    }
+
+    /// Whether the open tables of one of these `signers` leave room for more.
+    pub fn has_room_for(&self, signers: &[ProviderKey]) -> bool {
+        signers.iter().any(|key| {
+            let own = self.readings.values().filter(|it| it.signers.contains(key));
+            own.map(Reading::bytes).sum::<usize>() < MAX_READING_BYTES
+        })
     }
 
     pub fn is_busy(&self) -> bool {
@@ -236,9 +337,8 @@ impl Fetcher {
         self.errands.sweep();
         let signed = turn.providers().flat_map(|provider| provider.roots.iter().copied());
         self.objects.sweep(&BTreeSet::from_iter(signed), turn.is_wanted);
-        let (requests, next) = self.objects.requests(turn.now);
-        self.calls.waits_until(next.unwrap_or_default(), turn.now);
-        for mut wanted in requests {
+        self.calls.waits_until(self.objects.next_due(turn.now).unwrap_or_default(), turn.now);
+        for (mut wanted, reserve) in self.objects.requests(&mut self.allowances, turn) {
             // A short gap takes one round trip.
             let (front, last) = (turn.progress().front(), wanted.root.block.height);
             if wanted.names.contains(&Name::Peaks(wanted.root))
@@ -247,7 +347,7 @@ impl Fetcher {
                 wanted = wanted.with_tables_from(self.tables_to.max(front) + 1);
                 self.tables_to = last.min(turn.goal());
             }
-            let purpose = Purpose::Objects(wanted.root, wanted.names.clone());
+            let purpose = Purpose::Objects(wanted.names.clone(), reserve);
             self.calls.ask(Recipient::Swarm, Query::Objects(wanted), purpose);
         }
         self.ask_stuck_providers(turn);
@@ -268,14 +368,17 @@ impl Fetcher {
                 .map(|&root| (root, self.objects.missing_since(root, overdue)));
             if !self.stuck_asked_at.contains_key(&provider.key)
                 && !self.calls.iter().any(is_asked)
+                && self.allowances.has_credit(&provider.key, turn.now)
+                && !self.allowances.is_shunned(&provider.key, turn.now)
                 && let Some((root, names)) = missing.find(|(_, names)| !names.is_empty())
             {
                 self.stuck_asked_at.insert(provider.key, turn.now);
+                let reserve = self.allowances.reserve(vec![provider.key], most_bytes(&names));
                 // The call to the relays is still the one that may fail.
                 self.calls.ask(
                     to,
                     Query::Objects(Wanted::new(root, names)),
-                    Purpose::Objects(root, Vec::new()),
+                    Purpose::Objects(Vec::new(), reserve),
                 );
             }
         }

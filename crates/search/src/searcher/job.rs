@@ -1,12 +1,13 @@
 //! The search of one root for some blocks, which serves all of its signers that stand at the same height.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use kestrel_index::{Link, Root};
 
 use super::cover::{Cover, Step, is_recent};
-use super::fetcher::{Fetcher, Task};
+use super::fetcher::Fetcher;
 use super::reading::{Hindrance, Reader};
 use super::turn::Turn;
 use crate::ProviderKey;
@@ -27,14 +28,26 @@ pub(super) struct Job {
 /// How a wallet would rather search.
 #[derive(Default)]
 pub(super) struct Preferences {
-    /// Links whose tables no signer has opened in time. Relays have the smaller ones below them.
-    pub unopened: BTreeSet<Link>,
+    /// Links whose tables no signer has opened in time, each with whether this poll has come across it. Relays have
+    /// the smaller ones below them.
+    unopened: BTreeMap<Link, Cell<bool>>,
     /// Several providers have failed to open one table, as when a crowd has woken. Until this search ends it takes
     /// the blocks' own tables from relays, which are ten times the bytes, and asks providers for no more.
     pub are_providers_swamped: bool,
     /// The wallet has followed the chain since it came online. What it lacks then, as after a deep fork, the
     /// whole fleet lacks at once, and must not ask of providers.
     pub is_following: bool,
+}
+
+impl Preferences {
+    fn is_unopened(&self, link: Link) -> bool {
+        self.unopened.get(&link).inspect(|is_met| is_met.set(true)).is_some()
+    }
+
+    /// No link is forgotten within a poll, which would then find it unopened again and again.
+    pub fn end_poll(&mut self) {
+        self.unopened.retain(|_, is_met| is_met.take());
+    }
 }
 
 /// How far a job has come.
@@ -62,6 +75,24 @@ impl Job {
         verdict.filter(|_| turn.is_ready)
     }
 
+    /// Those for whom it vouches before the genesis. None stands for the monitors.
+    fn vouchers(&self) -> Vec<Option<ProviderKey>> {
+        match self.is_for_monitors {
+            true => vec![None],
+            false => self.signers.iter().copied().map(Some).collect(),
+        }
+    }
+
+    /// The first of its heights that is left to search.
+    fn next(&self, turn: &Turn) -> u32 {
+        let first = *self.heights.start();
+        if self.side == Side::Later {
+            return first;
+        }
+        let reached = |it| turn.progress().links.older_next.get(&it).copied().unwrap_or(0);
+        self.vouchers().into_iter().map(reached).min().unwrap_or(0).max(first)
+    }
+
     fn steps(&self, fetcher: &mut Fetcher, preferences: &Preferences, turn: &Turn) -> Vec<Step> {
         let (progress, first, none) = (turn.progress(), *self.heights.start(), Searched::default());
         let takes_blocks = preferences.is_following
@@ -74,12 +105,13 @@ impl Job {
             root: self.root,
             side: self.side,
             heights: self.heights.clone(),
+            next: self.next(turn),
             // Its entries say nothing of lower blocks.
             searched: if first >= self.lowest { &progress.links } else { &none },
             objects: &mut fetcher.objects,
             now: turn.now,
             is_on_chain: &|link| self.is_on_chain(link, turn),
-            shuns: &|link| takes_blocks || preferences.unopened.contains(&link),
+            shuns: &|link| takes_blocks || preferences.is_unopened(link),
         };
         cover.steps()
     }
@@ -91,9 +123,9 @@ impl Job {
         preferences: &mut Preferences,
         turn: &mut Turn,
     ) -> Outcome {
-        let mut outcome = Outcome { next: *self.heights.start(), ..Outcome::default() };
-        preferences.are_providers_swamped |=
-            fetcher.errands.are_swamped(|it| matches!(it, Task::Opening(_)), turn.now);
+        let mut outcome = Outcome { next: self.next(turn), ..Outcome::default() };
+        preferences.are_providers_swamped |= fetcher.are_signers_swamped(turn.now);
+        let has_room = fetcher.has_room_for(&self.signers);
         let may_pass = turn.is_ready || self.side == Side::Older && turn.wallet.is_at(turn.ledger);
         let (mut is_head, mut is_next, mut room) =
             (may_pass && self.root.first <= outcome.next, true, OPEN_TABLES);
@@ -102,7 +134,7 @@ impl Job {
                 match step {
                     Step::Wait(wait) => _ = outcome.hindrance.get_or_insert(wait.into()),
                     Step::Parted(height) => outcome.parts_at = Some(height),
-                    _ => {}
+                    _ => outcome.is_outdated |= is_head,
                 }
                 (is_head, is_next) = (false, false);
                 continue;
@@ -110,19 +142,18 @@ impl Job {
             is_head &= self.is_on_chain(link, turn) == Some(true);
             let result = match step {
                 Step::Search(_) if room == 0 => continue,
-                Step::Search(_) => self.search(link, (is_head, is_next), fetcher, turn),
+                Step::Search(_) => {
+                    let reader = Reader::new(fetcher, self, link, is_next || has_room, turn);
+                    let search = |reader| self.search(reader, link, (is_head, is_next), turn);
+                    reader.map_err(Hindrance::from).and_then(search)
+                }
                 _ => Ok(()),
             };
             if is_head && result.is_ok() {
                 // What the wallet has taken in may have undone a search of these blocks, or of earlier ones.
-                let is_known = matches!(step, Step::Known(_));
-                let is_sound = match self.side {
-                    _ if is_known && !turn.progress().links.contains(self.side, link) => false,
-                    // That side has no cursors, so only a walk that finds every link searched gets through.
-                    Side::Older => is_known,
-                    Side::Later => self.pass(link, outcome.next, turn),
-                };
-                if !is_sound {
+                let is_forgotten = matches!(step, Step::Known(_))
+                    && !turn.progress().links.contains(self.side, link);
+                if is_forgotten || !self.pass(link, outcome.next, turn) {
                     return Outcome { is_outdated: true, ..outcome };
                 }
                 outcome.next = link.range.last() + 1;
@@ -134,7 +165,8 @@ impl Job {
                 Err(Hindrance::False) => return Outcome { hindrance: result.err(), ..outcome },
                 Err(hindrance) => {
                     if matches!(hindrance, Hindrance::Unopened(..)) {
-                        outcome.is_outdated |= preferences.unopened.insert(link);
+                        outcome.is_outdated |=
+                            preferences.unopened.insert(link, true.into()).is_none();
                     }
                     is_next = false;
                     outcome.hindrance.get_or_insert(hindrance);
@@ -150,12 +182,11 @@ impl Job {
 
     fn search(
         &self,
+        mut reader: Reader,
         link: Link,
         (is_head, is_next): (bool, bool),
-        fetcher: &mut Fetcher,
         turn: &mut Turn,
     ) -> Result<(), Hindrance> {
-        let mut reader = Reader::new(fetcher, self, link, turn)?;
         if !is_head {
             return reader.advance(is_next, turn);
         }
@@ -168,6 +199,17 @@ impl Job {
     /// Moves the signers from before height `next` past a link. False if one of them has gone back.
     fn pass(&self, link: Link, next: u32, turn: &mut Turn) -> bool {
         let last = link.range.last();
+        if self.side == Side::Older {
+            if self.next(turn) < next {
+                return false;
+            }
+            for voucher in self.vouchers() {
+                let reached = turn.wallet.progress_mut().links.older_next.entry(voucher);
+                let reached = reached.or_default();
+                *reached = (last + 1).max(*reached);
+            }
+            return true;
+        }
         if self.is_for_monitors {
             return turn.wallet.progress_mut().verified.extend(next, last);
         }

@@ -10,7 +10,7 @@ use super::Searcher;
 use super::cover::{Fold, peaks};
 use super::job::Job;
 use super::turn::Turn;
-use crate::limits::{GRACE_BLOCKS_PER_SECOND, PROOF_TIME, SEARCH_GRACE};
+use crate::limits::{GRACE_BLOCKS_PER_SECOND, PROOF_TIME, SEARCH_GRACE, SHORT_GAP_BLOCKS};
 use crate::searched::Side;
 use crate::{Muster, Provider, ProviderKey, Witnesses};
 
@@ -27,7 +27,7 @@ impl Searcher {
             && !turn.progress().is_looking_back()
             && !turn.situation.is_metered;
         // Until the ledger is there, headers may still be coming. A root may also come just before its header.
-        let last = if turn.is_ready { turn.goal() + 1 } else { u32::MAX - 1 };
+        let last = turn.goal() + if turn.is_ready { 1 } else { SHORT_GAP_BLOCKS };
         let floor = turn.progress().floor(turn.ledger.genesis_height());
         let jobs = self.jobs(turn.providers(), turn, |provider, root| {
             let (next, is_pruned) =
@@ -83,8 +83,7 @@ impl Searcher {
 
     /// Fetches the tables of the blocks that will replace the ledger's, while the ledger is on its way there.
     fn anticipate_fork(&mut self, turn: &Turn) {
-        let allowed = turn.providers().filter(|it| self.signers[&it.key].rests_until() <= turn.now);
-        let newest = allowed.filter_map(|provider| provider.roots.first().copied());
+        let newest = turn.providers().filter_map(|provider| provider.roots.first().copied());
         let is_ahead = |root: &Root| root.block.height == turn.goal() && turn.goal() > turn.tip();
         for root in BTreeSet::from_iter(newest.filter(is_ahead)) {
             let objects = &mut self.fetcher.objects;
@@ -100,7 +99,7 @@ impl Searcher {
     /// Moves a provider by what needs no table: the blocks that it lacks or has regained, and those read whole.
     fn place(&mut self, provider: &Provider, turn: &mut Turn) {
         let key = provider.key;
-        let first = self.signers[&key].first_block(provider, turn.now, &mut self.alarms);
+        let first = self.signers[&key].first_block(turn.now, &mut self.alarms);
         let (tip, progress) = (turn.tip(), turn.wallet.progress_mut());
         // A rescan would only leave the same gap, unless the provider has come as far as its end.
         let has_lacked = |lacked| {
@@ -115,9 +114,9 @@ impl Searcher {
         // One that is building its index goes on with what it has, once the monitors' root has covered the rest.
         let verified =
             progress.verified.beyond(cursor).filter(|_| self.signers[&key].later.has_defaulted);
-        let own = provider.roots.first().map(|root| root.first);
-        let own = own.filter(|&own| verified.is_some_and(|last| own <= last + 1));
-        progress.pruned(key, first.max(own.unwrap_or(0)).min(tip));
+        let own = self.signers[&key].indexed_from.get(turn.now);
+        let own = if verified.is_some_and(|last| own <= last + 1) { own } else { 0 };
+        progress.pruned(key, first.max(own).min(tip));
         if let Some(read) = (cursor + 1..).take_while(|it| progress.read_whole.contains(it)).last()
         {
             turn.wallet.passed(key, read);
@@ -184,7 +183,6 @@ impl Searcher {
             self.last_round = if front > before { turn.now } else { self.last_round };
         }
         if self.signers.values().all(|it| it.older.wait.is_none() && it.later.wait.is_none()) {
-            self.preferences.unopened.clear();
             self.preferences.are_providers_swamped = false;
         }
     }

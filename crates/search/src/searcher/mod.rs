@@ -4,10 +4,12 @@
 //! left with tables under each distinct root, and [reads](reading) each distinct table once. A table can only add
 //! hits, and every hit is proved, so roots that differ need no judging: the wallet searches them all.
 
+mod allowances;
 mod calls;
 mod cover;
 mod errands;
 mod fetcher;
+mod first_block;
 mod headers;
 mod job;
 mod later;
@@ -23,7 +25,7 @@ mod turn;
 mod whole_blocks;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_index::Root;
@@ -35,7 +37,7 @@ use self::reading::Hindrance;
 use self::signer::{Signer, Since};
 use self::turn::Turn;
 use self::whole_blocks::QuickBlocks;
-use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, SEARCH_BACKOFF, WIDE_WALLET_ALLOWANCES};
+use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, MAX_ROUNDS, ROUNDS_PAUSE, SEARCH_BACKOFF};
 use crate::query::{Answer, Request};
 use crate::searched::Side;
 use crate::{Ledger, Provider, ProviderKey, Situation, Subject};
@@ -115,20 +117,14 @@ impl Searcher {
         self.signers.retain(|key, _| roster.contains(key));
         wallet.enrol(roster);
         let turn = Turn::new(wallet, ledger, situation);
-        for (root, bytes) in self.fetcher.take_answers(&turn) {
-            let signers = turn.providers().filter(|provider| provider.roots.contains(&root));
-            let allowances = if turn.wallet.is_wide() { WIDE_WALLET_ALLOWANCES } else { 1 };
-            let share = bytes / signers.clone().count().max(1) / allowances;
-            signers.for_each(|it| self.signers.entry(it.key).or_default().charge(share, turn.now));
-        }
-        let is_wanted = self.is_wanted(&turn);
+        self.fetcher.take_answers(&turn);
+        let (is_wanted, mut rounds) = (self.is_wanted(&turn), 0);
         loop {
             let mut situation = situation.clone();
             for provider in &mut situation.providers {
-                self.signers
-                    .entry(provider.key)
-                    .or_default()
-                    .amend(provider, ledger.block().height);
+                let signer = self.signers.entry(provider.key).or_default();
+                signer.amend(provider, ledger.block().height);
+                signer.note_first_blocks(provider, situation.now);
             }
             situation.pin.take_if(|pin| self.false_pin == Some(*pin));
             let mut turn = Turn::new(wallet, ledger, &situation);
@@ -139,7 +135,12 @@ impl Searcher {
             pinned::end_stand_ins(&mut turn);
             turn.is_ready &= !self.search_older(&mut turn);
             self.search_later(&mut turn);
-            if !self.has_moved && standing(&turn) == before {
+            rounds += 1;
+            let is_done = !self.has_moved && standing(&turn) == before;
+            // The wallet's other callers wait meanwhile.
+            if is_done || rounds == MAX_ROUNDS {
+                self.alarms.extend((!is_done).then_some(turn.now + ROUNDS_PAUSE));
+                self.preferences.end_poll();
                 for &alarm in &self.alarms {
                     self.fetcher.calls.waits_until(alarm, turn.now);
                 }
@@ -163,19 +164,17 @@ impl Searcher {
         turn: &Turn,
         first: impl Fn(&Provider, Root) -> Option<u32>,
     ) -> Vec<((Root, u32), Vec<ProviderKey>)> {
-        let (mut jobs, mut allowed) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let mut jobs = BTreeMap::<_, Vec<_>>::new();
         for provider in providers {
-            let rests_until = self.signers[&provider.key].rests_until();
-            self.alarms.push(rests_until);
+            self.alarms.push(self.fetcher.allowances.rests_until(&provider.key));
             let job = |root| Some((root, first(provider, root)?));
             let own = provider.roots.iter().copied().filter_map(job);
             let pin = pinned::stand_in(provider, turn).filter(|_| own.clone().next().is_none());
             for job in own.chain(pin.and_then(job)) {
                 jobs.entry(job).or_default().push(provider.key);
-                allowed.extend((rests_until <= turn.now).then_some(job));
             }
         }
-        let mut jobs = Vec::from_iter(jobs.into_iter().filter(|(job, _)| allowed.contains(job)));
+        let mut jobs = Vec::from_iter(jobs);
         jobs.sort_by_key(|(_, signers)| Reverse(signers.len()));
         jobs
     }
@@ -195,17 +194,18 @@ impl Searcher {
             if job.is_done(&outcome) {
                 on_done(&job, turn);
             }
+            // Signers that have used up their allowance are not asked, so they are not silent.
+            let rests = |key| self.fetcher.allowances.rests_until(key) > turn.now;
+            let rest = Wait { since: turn.now, height: 0, has_failed: true };
+            let rest = job.signers.iter().all(rests).then_some(rest);
             for key in &job.signers {
                 if let Some(wait) = self.judge(key, &job, &outcome, turn) {
+                    let wait = rest.unwrap_or(wait);
                     let hope = |wait: &Wait| (!wait.has_failed, wait.since);
                     let best = waits.entry(*key).or_insert(wait);
                     *best = std::cmp::max_by_key(*best, wait, hope);
                 }
             }
-        }
-        // One that has used up its allowance is not asked, so it is neither silent nor without a root.
-        for (key, _) in self.signers.iter().filter(|(_, it)| it.rests_until() > turn.now) {
-            waits.entry(*key).or_insert(Wait { since: turn.now, height: 0, has_failed: true });
         }
         waits
     }

@@ -46,7 +46,7 @@ impl Searcher {
         let signers = turn.providers().filter(|it| it.roots.contains(&root));
         let signers = Vec::from_iter(signers.map(|it| it.key));
         // Monitors open no tables, and their word adds nothing to a signer's allowance.
-        if signers.iter().all(|key| self.signers[key].rests_until() > turn.now) {
+        if signers.is_empty() {
             return false;
         }
         let job = Job { root, side, heights, lowest, signers, is_for_monitors: true };

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_index::{Name, Root};
+use kestrel_index::{MAX_OBJECT_BYTES, Name, Root};
 use kestrel_messages::{Route, Wanted};
 
+use super::allowances::{Allowances, Reserve};
+use super::turn::Turn;
 use super::{Wait, doubled};
-use crate::limits::{MAX_WANTED_NAMES, SEARCH_BACKOFF};
+use crate::limits::{MAX_WANTED_NAMES, REPLY_BYTES, SEARCH_BACKOFF};
 
 #[derive(Default)]
 pub(super) struct Objects {
@@ -24,6 +26,12 @@ struct Missing {
     failures: u32,
     /// None while a call is open.
     due: Option<Duration>,
+}
+
+/// The most that the reply to a call for these takes.
+pub(super) fn most_bytes(names: &[Name]) -> usize {
+    let has_sketch = names.iter().any(|name| matches!(name, Name::Sketch(_)));
+    REPLY_BYTES + if has_sketch { MAX_OBJECT_BYTES } else { 0 }
 }
 
 impl Objects {
@@ -57,13 +65,14 @@ impl Objects {
         self.held.contains_key(name)
     }
 
-    /// Takes the reply to a call for `names`, and gives the bytes that were new.
+    /// Takes the reply to a call for `names`, and gives the bytes that were false.
     pub fn take(&mut self, names: &[Name], reply: Vec<(Name, Bytes)>, now: Duration) -> usize {
-        let mut bytes = 0;
+        let mut false_bytes = 0;
         for (name, object) in reply {
-            if !self.has(&name) && name.links(&object).is_some() {
-                bytes += object.len();
+            if self.held.get(&name) == Some(&object) || name.links(&object).is_some() {
                 self.held.insert(name, object);
+            } else {
+                false_bytes += object.len();
             }
         }
         // A reply holds only so much, so one that has any of them is no failure.
@@ -74,7 +83,7 @@ impl Objects {
             missing.due = Some(if has_failed { now + pause } else { now });
             missing.failures += u32::from(has_failed);
         }
-        bytes
+        false_bytes
     }
 
     /// Forgets all that the last round did not need, apart from the peaks of roots that are still `signed`.
@@ -88,24 +97,45 @@ impl Objects {
         });
     }
 
-    /// The calls that are due, and when the next one is.
-    pub fn requests(&mut self, now: Duration) -> (Vec<Wanted>, Option<Duration>) {
-        let mut by_root = BTreeMap::<_, Vec<_>>::new();
-        for (name, missing) in &mut self.missing {
-            if missing.due.take_if(|due| *due <= now).is_some() {
-                // The way to one root's signer may be barred, so each gets its turn.
-                let roots = &self.needed[name];
-                let root = roots[missing.failures as usize % roots.len()];
-                by_root.entry((root, missing.route)).or_default().push(*name);
+    /// The calls that are due and that somebody can pay for.
+    pub fn requests(&mut self, allowances: &mut Allowances, turn: &Turn) -> Vec<(Wanted, Reserve)> {
+        let (mut by_root, mut can_pay) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let is_due = |it: &Missing| it.due.is_some_and(|due| due <= turn.now);
+        for (name, missing) in self.missing.iter().filter(|(_, it)| is_due(it)) {
+            // A whole block is the chain's own. It brings the wallet's transactions, convicts or closes a gap.
+            let is_free = matches!(name, Name::Block(_));
+            // The way to one root's signer may be barred, so each gets its turn.
+            let roots = &self.needed[name];
+            let turns = roots.iter().cycle().skip(missing.failures as usize % roots.len());
+            let root = turns.take(roots.len()).find(|&&root| {
+                is_free
+                    || *can_pay
+                        .entry(root)
+                        .or_insert_with(|| allowances.payers(root, turn).is_some())
+            });
+            if let Some(&root) = root {
+                by_root.entry((root, missing.route, is_free)).or_default().push(*name);
             }
         }
         let mut requests = Vec::new();
-        for ((root, route), mut names) in by_root {
+        for ((root, route, is_free), mut names) in by_root {
             names.sort_by_key(|name| *name.heights().start());
-            let wanted = |names: &[Name]| Wanted { route, ..Wanted::new(root, names.to_vec()) };
-            requests.extend(names.chunks(MAX_WANTED_NAMES).map(wanted));
+            for names in names.chunks(MAX_WANTED_NAMES) {
+                let payers = if is_free { Some(Vec::new()) } else { allowances.payers(root, turn) };
+                let Some(payers) = payers else { break };
+                for name in names {
+                    self.missing.entry(*name).and_modify(|missing| missing.due = None);
+                }
+                let wanted = Wanted { route, ..Wanted::new(root, names.to_vec()) };
+                requests.push((wanted, allowances.reserve(payers, most_bytes(names))));
+            }
         }
-        (requests, self.missing.values().filter_map(|missing| missing.due).min())
+        requests
+    }
+
+    /// When the next pause after a failure ends.
+    pub fn next_due(&self, now: Duration) -> Option<Duration> {
+        self.missing.values().filter_map(|missing| missing.due).filter(|&due| due > now).min()
     }
 
     /// What has been missing under `root` since `time`, the oldest blocks' first.

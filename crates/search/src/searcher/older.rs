@@ -83,7 +83,7 @@ impl Searcher {
         let has_more = !is_searched
             && provider.may_answer()
             && !provider.is_blamed
-            && signer.first_block(provider, turn.now, alarms) <= blocks.start;
+            && signer.first_block(turn.now, alarms) <= blocks.start;
         alarms.extend(signer.older.note(!has_more, wait, provider, turn));
         if found.is_whole || is_searched {
             signer.older.patience = Default::default();

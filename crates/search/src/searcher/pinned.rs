@@ -41,6 +41,7 @@ pub(super) fn end_stand_ins(turn: &mut Turn) {
         }
         let progress = turn.wallet.progress_mut();
         progress.links.stand_ins.remove(&key);
+        progress.links.older_next.remove(&Some(key));
         progress.start_again(key, turn.ledger.genesis_height());
         if let Some(mut findings) = turn.wallet.older().map(|(_, findings)| findings.clone())
             && findings.searched.remove(&key)

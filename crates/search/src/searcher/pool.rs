@@ -11,10 +11,15 @@ use kestrel_index::Fingerprint;
 
 use crate::limits::{MAX_UNVERIFIED_BYTES, MAX_UNVERIFIED_OUTPUTS};
 use crate::proofs::{Inclusion, Proofs};
-use crate::{Claim, Subject};
+use crate::{Claim, ProviderKey, Subject};
 
 #[derive(Default)]
-pub(super) struct Pool(BTreeMap<u32, Block>);
+pub(super) struct Pool {
+    blocks: BTreeMap<u32, Block>,
+    /// The bytes that each provider has sent for each block since the pool was last verified, kept or not.
+    unverified: BTreeMap<(ProviderKey, BlockId), usize>,
+    unverified_bytes: usize,
+}
 
 struct Block {
     id: BlockId,
@@ -42,13 +47,13 @@ impl Pool {
         wallet: &dyn Subject,
     ) -> Option<bool> {
         let proven = proofs.verify(header).filter(|proven| !proven.is_empty())?;
-        if self.0.get(&height).is_none_or(|block| block.header != *header) {
+        if self.blocks.get(&height).is_none_or(|block| block.header != *header) {
             let (coinbase, transactions) = (proofs.coinbase.clone(), BTreeMap::new());
             let id = BlockId { height, hash: header.block_hash() };
-            self.0
+            self.blocks
                 .insert(height, Block { id, header: *header, is_verified, coinbase, transactions });
         }
-        let transactions = &mut self.0.get_mut(&height)?.transactions;
+        let transactions = &mut self.blocks.get_mut(&height)?.transactions;
         let before = transactions.len();
         for (tx, inclusion) in proven {
             let txid = tx.txid();
@@ -67,30 +72,37 @@ impl Pool {
         Some(transactions.len() > before)
     }
 
-    pub fn has_room_for_unverified(&self) -> bool {
-        let unverified = self.0.values().filter(|block| !block.is_verified);
-        let inclusions = unverified.flat_map(|block| {
-            block.transactions.values().map(|it| &it.inclusion).chain(&block.coinbase)
-        });
-        inclusions.map(Inclusion::bytes).sum::<usize>() < MAX_UNVERIFIED_BYTES
+    /// Counts unverified proofs that have come, and says whether they may be added.
+    pub fn admits(&mut self, sender: ProviderKey, block: BlockId, proofs: &Proofs) -> bool {
+        *self.unverified.entry((sender, block)).or_default() += proofs.bytes();
+        self.unverified_bytes += proofs.bytes();
+        self.has_room_for_unverified()
     }
 
-    /// Drops all that is not on the chain.
-    pub fn verify(&mut self, is_on_chain: impl Fn(BlockId) -> bool) {
-        self.0.retain(|_, block| {
+    pub fn has_room_for_unverified(&self) -> bool {
+        self.unverified_bytes < MAX_UNVERIFIED_BYTES
+    }
+
+    /// Drops all that is not on the chain. Gives the bytes of that, each with its sender.
+    pub fn verify(&mut self, is_on_chain: impl Fn(BlockId) -> bool) -> Vec<(ProviderKey, usize)> {
+        self.blocks.retain(|_, block| {
             block.is_verified = is_on_chain(block.id);
             block.is_verified
         });
+        self.unverified_bytes = 0;
+        let sent = std::mem::take(&mut self.unverified).into_iter();
+        let invented = sent.filter(|((_, block), _)| !is_on_chain(*block));
+        invented.map(|((sender, _), bytes)| (sender, bytes)).collect()
     }
 
     pub fn retain(&mut self, keep: impl Fn(u32) -> bool) {
-        self.0.retain(|&height, _| keep(height));
+        self.blocks.retain(|&height, _| keep(height));
     }
 
     /// How many transactions with each fingerprint the pool and the wallet have of one block.
     pub fn counts(&self, height: u32, wallet: &dyn Subject) -> BTreeMap<Fingerprint, usize> {
         let mut known = wallet.fingerprints_at(height);
-        let pooled = self.0.get(&height).into_iter().flat_map(|block| &block.transactions);
+        let pooled = self.blocks.get(&height).into_iter().flat_map(|block| &block.transactions);
         known.extend(pooled.map(|(txid, it)| (*txid, it.fingerprints.clone())));
         let mut counts = BTreeMap::new();
         known.into_values().flatten().for_each(|it| *counts.entry(it).or_default() += 1);
@@ -99,7 +111,7 @@ impl Pool {
 
     /// The verified proofs at this height that the wallet has not taken in.
     pub fn news(&self, height: u32, wallet: &dyn Subject) -> Option<(Header, Proofs)> {
-        let block = self.0.get(&height).filter(|block| block.is_verified)?;
+        let block = self.blocks.get(&height).filter(|block| block.is_verified)?;
         let known = wallet.fingerprints_at(height);
         let news = block.transactions.iter().filter(|(txid, _)| !known.contains_key(*txid));
         let transactions = Vec::from_iter(news.map(|(_, it)| it.inclusion.clone()));
@@ -111,7 +123,8 @@ impl Pool {
     /// unverified outputs, so only a few of those are worth looking up.
     pub fn spends(&self, last: u32) -> impl Iterator<Item = Fingerprint> {
         let spends = move |is_verified| {
-            let blocks = self.0.range(..=last).filter(move |(_, it)| it.is_verified == is_verified);
+            let blocks =
+                self.blocks.range(..=last).filter(move |(_, it)| it.is_verified == is_verified);
             blocks.flat_map(|(_, it)| it.transactions.values()).flat_map(|it| &it.spends).copied()
         };
         spends(true).chain(spends(false).take(MAX_UNVERIFIED_OUTPUTS))
@@ -124,6 +137,6 @@ impl Pool {
                 |(txid, it): (&Txid, &Proven)| it.pays_ring && !wallet.holds(block.id, *txid);
             block.is_verified && block.transactions.iter().any(is_new)
         };
-        self.0.range(first..).find(has_news).map(|(&height, _)| height)
+        self.blocks.range(first..).find(has_news).map(|(&height, _)| height)
     }
 }

@@ -3,11 +3,12 @@
 //! It is complete once the table has been asked about all that the wallet watches, and each hit is explained by
 //! as many distinct transactions as it counts. Most of that needs no ledger, so it is done during the catch-up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_index::{
-    BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Request, Root, Sketch, Table,
+    BlockTable, Fingerprint, Hit, Link, Lookup, Name, Node, Request, Sketch, Table,
 };
 use kestrel_messages::Indexed;
 
@@ -16,23 +17,24 @@ use super::cover::is_recent;
 use super::fetcher::{Fetcher, Task, callable};
 use super::job::Job;
 use super::turn::Turn;
-use crate::limits::{OPEN_BLOCKS, SHORT_GAP_BLOCKS};
-use crate::query::Query;
+use crate::limits::{HIT_BYTES, MAX_UNPROVED_HITS, OPEN_BLOCKS, SHORT_GAP_BLOCKS};
 use crate::searched::Side;
 use crate::{Provider, ProviderKey};
 
+#[derive(Default)]
 pub(super) struct Reading {
-    /// The root for which it was begun.
-    pub root: Root,
     /// In this poll.
     pub is_needed: bool,
-    signers: BTreeSet<ProviderKey>,
+    pub signers: BTreeSet<ProviderKey>,
+    /// Those of the block's table or the sketch that is held for it.
+    whole_bytes: usize,
     /// Sorted. They are all answered unless a lookup is under way.
     asked: Vec<Fingerprint>,
     /// How many deposit keys the wallet had when those were last asked about.
     asked_deposits: usize,
     lookup: Option<Lookup>,
-    hits: BTreeMap<u32, BTreeMap<Fingerprint, u16>>,
+    /// Sorted, and so by height.
+    hits: Vec<Hit>,
     /// The heights whose hits were not explained when they were last looked at.
     open: BTreeSet<u32>,
 }
@@ -56,30 +58,34 @@ impl From<Wait> for Hindrance {
 }
 
 impl Reading {
-    fn new(root: Root) -> Self {
-        let (signers, asked, asked_deposits, lookup, hits, open) = Default::default();
-        Self { root, is_needed: true, signers, asked, asked_deposits, lookup, hits, open }
+    /// About the memory that its signers can make it take.
+    pub fn bytes(&self) -> usize {
+        self.whole_bytes + self.hits.len() * HIT_BYTES
     }
 
     pub fn request(&self) -> Option<Request> {
         self.lookup.as_ref()?.request()
     }
 
-    /// Says whether `opening` answers the request.
-    pub fn accept(&mut self, opening: &[u8]) -> bool {
-        let Some(hits) = self.lookup.as_mut().and_then(|it| it.accept(opening)) else {
-            return false;
-        };
+    /// Gives the number of hits. None unless `opening` answers the request.
+    pub fn accept(&mut self, opening: &[u8]) -> Option<usize> {
+        let hits = self.lookup.as_mut()?.accept(opening)?;
         self.lookup.take_if(|lookup| lookup.is_done());
+        let count = hits.len();
         self.add(hits);
-        true
+        Some(count)
     }
 
     fn add(&mut self, hits: Vec<Hit>) {
-        for hit in hits {
-            self.hits.entry(hit.height).or_default().insert(hit.fingerprint, hit.count);
-            self.open.insert(hit.height);
-        }
+        self.open.extend(hits.iter().map(|hit| hit.height));
+        self.hits.extend(hits);
+        self.hits.sort();
+        self.hits.dedup();
+    }
+
+    fn hits_in(&self, heights: RangeInclusive<u32>) -> &[Hit] {
+        let rest = &self.hits[self.hits.partition_point(|it| it.height < *heights.start())..];
+        &rest[..rest.partition_point(|it| it.height <= *heights.end())]
     }
 
     fn unasked(&self, mut watched: Vec<Fingerprint>) -> Vec<Fingerprint> {
@@ -97,7 +103,7 @@ impl Reading {
     }
 
     pub fn has_hit_at(&self, height: u32) -> bool {
-        self.hits.contains_key(&height)
+        !self.hits_in(height..=height).is_empty()
     }
 }
 
@@ -107,6 +113,8 @@ pub(super) struct Reader<'a> {
     job: &'a Job,
     link: Link,
     table: Table,
+    /// If not, it asks for no more of the table.
+    may_grow: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -114,6 +122,7 @@ impl<'a> Reader<'a> {
         fetcher: &'a mut Fetcher,
         job: &'a Job,
         link: Link,
+        may_grow: bool,
         turn: &Turn,
     ) -> Result<Self, Wait> {
         let table = match link.table(&|_: &Name| None) {
@@ -123,14 +132,14 @@ impl<'a> Reader<'a> {
                 Node::decode(link, &node).expect("objects are checked").table
             }
         };
-        let reading = fetcher.readings.entry(table).or_insert_with(|| Reading::new(job.root));
+        let reading = fetcher.readings.entry(table).or_default();
         reading.is_needed = true;
         match turn.situation.pin == Some(job.root) {
             // Every provider that has indexed those blocks keeps the pinned tables.
             true => reading.signers.extend(turn.providers().map(|it| it.key)),
             false => reading.signers.extend(&job.signers),
         }
-        Ok(Self { fetcher, job, link, table })
+        Ok(Self { fetcher, job, link, table, may_grow })
     }
 
     fn reading(&mut self) -> &mut Reading {
@@ -160,8 +169,17 @@ impl<'a> Reader<'a> {
         // A restore's larger tables show a provider every key, so a sketch would hide nothing.
         let has_sketch = is_recent(*self.job.heights.start(), self.job.root);
         let whole = self.table.whole().filter(|_| has_sketch || self.link.range.is_block());
-        let whole = whole.map(|name| self.fetcher.objects.get(name, self.job.root, turn.now));
-        self.prove(is_next, turn)?;
+        let whole = whole.map(|name| match self.may_grow || self.fetcher.objects.has(&name) {
+            true => self.fetcher.objects.get(name, self.job.root, turn.now),
+            false => Err(Wait::on_ledger()),
+        });
+        if let Some(Ok(bytes)) = &whole {
+            self.reading().whole_bytes = bytes.len();
+        }
+        self.prove(self.job.heights.clone(), is_next, turn)?;
+        if !self.may_grow {
+            return Err(Wait::on_ledger().into());
+        }
         if self.reading().lookup.is_none() {
             if !is_next && !self.reading().asked.is_empty() {
                 return Err(Wait::on_ledger().into());
@@ -190,7 +208,13 @@ impl<'a> Reader<'a> {
             reading.note_asked(unasked);
             reading.asked_deposits = reading.asked_deposits.max(deposits.len());
         }
-        let Some(request) = self.reading().request() else { return self.prove(is_next, turn) };
+        let Some(request) = self.reading().request() else {
+            return self.prove(self.job.heights.clone(), is_next, turn);
+        };
+        // Nothing else would look at false hits in blocks that the job does not need.
+        if self.reading().hits.len() > MAX_UNPROVED_HITS {
+            self.prove(self.link.range.heights(), false, turn)?;
+        }
         let (task, signers) = (Task::Opening(self.table), self.signers(turn));
         let (range, is_unopened) =
             (self.link.range, self.fetcher.errands.has_tried(&task, &signers, turn.now));
@@ -202,7 +226,7 @@ impl<'a> Reader<'a> {
             true => callable(turn.providers().filter(offers)),
             false => signers.clone(),
         };
-        let wait = self.fetcher.run(task, &able, || Query::Opening(request.clone()), turn);
+        let wait = self.fetcher.open(request, self.job.root, &able, turn);
         match is_unopened {
             true => Err(Hindrance::Unopened(wait)),
             false => Err(wait.into()),
@@ -212,15 +236,19 @@ impl<'a> Reader<'a> {
     /// The fingerprints for which the table counts more transactions in a block than are known.
     fn unexplained(&mut self, height: u32, turn: &Turn) -> Vec<Fingerprint> {
         let known = self.fetcher.pool.counts(height, turn.wallet);
-        let hits = self.reading().hits[&height].iter();
-        let unexplained =
-            hits.filter(|(it, count)| known.get(it).copied().unwrap_or(0) < usize::from(**count));
-        unexplained.map(|(fingerprint, _)| *fingerprint).collect()
+        let hits = self.reading().hits_in(height..=height).iter();
+        let known = |hit: &Hit| known.get(&hit.fingerprint).copied().unwrap_or(0);
+        hits.filter(|hit| known(hit) < usize::from(hit.count)).map(|it| it.fingerprint).collect()
     }
 
-    /// Seeks proofs of the job's open hits, the oldest first.
-    fn prove(&mut self, is_next: bool, turn: &Turn) -> Result<(), Hindrance> {
-        let (mut outcome, mut heights, mut sought) = (Ok(()), self.job.heights.clone(), 0);
+    /// Seeks proofs of the open hits at these heights, the oldest first.
+    fn prove(
+        &mut self,
+        mut heights: RangeInclusive<u32>,
+        is_next: bool,
+        turn: &Turn,
+    ) -> Result<(), Hindrance> {
+        let (mut outcome, mut sought) = (Ok(()), 0);
         while sought < OPEN_BLOCKS
             && !heights.is_empty()
             && let Some(&height) = self.reading().open.range(heights.clone()).next()
@@ -269,7 +297,8 @@ impl<'a> Reader<'a> {
             Err(_) => return Err(Wait { has_failed: false, ..wait }.into()),
         };
         let whole = Indexed::fetched(&raw, block.hash).expect("objects are checked");
-        self.fetcher.keep((height, whole.header()), &whole.all_proofs(&fingerprints), turn);
+        let proofs = whole.all_proofs(&fingerprints);
+        self.fetcher.pool.add((height, whole.header()), true, &proofs, turn.wallet);
         if self.unexplained(height, turn).is_empty() { Ok(()) } else { Err(Hindrance::False) }
     }
 
@@ -280,10 +309,11 @@ impl<'a> Reader<'a> {
         loop {
             // What explained a hit may since have proved to be invented, or have left the chain.
             let reading = self.reading();
-            reading.open.extend(reading.hits.keys());
+            reading.open.extend(reading.hits.iter().map(|hit| hit.height));
             self.advance(true, turn)?;
             let heights = self.job.heights.clone();
-            for height in Vec::from_iter(self.reading().hits.range(heights).map(|hit| *hit.0)) {
+            let hits = self.reading().hits_in(heights).iter();
+            for height in BTreeSet::from_iter(hits.map(|hit| hit.height)) {
                 if let Some((header, proofs)) = self.fetcher.pool.news(height, turn.wallet) {
                     turn.take_in((height, &header), proofs).ok_or(Wait::on_ledger())?;
                 }

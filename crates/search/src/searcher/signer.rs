@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use kestrel_poll::Presence;
 
+use super::Wait;
+use super::first_block::{FirstBlock, term};
 use super::patience::Patience;
 use super::turn::Turn;
 use super::whole_blocks::LongGap;
-use super::{Wait, doubled};
 use crate::limits::{
-    CONVICTION_BLOCKS, DEAD_PROVIDER_GRACE, IDLE_SEARCH, LAGGARD_PATIENCE, ROOT_ALLOWANCE,
-    SEARCH_GRACE, SHORT_GAP_BLOCKS, SILENT_PATIENCE,
+    CONVICTION_BLOCKS, DEAD_PROVIDER_GRACE, LAGGARD_PATIENCE, SEARCH_GRACE, SHORT_GAP_BLOCKS,
+    SILENT_PATIENCE,
 };
 use crate::{Provider, Say};
 
@@ -67,8 +68,9 @@ pub(super) struct Signer {
     /// It has pruned a block with a hit that nobody proves. It counts as lacking those below the height until
     /// the time, and has been asked again so often.
     lacks_below: (u32, Duration, u32),
-    /// When all that was fetched for its roots will be within their allowance.
-    paid_at: Duration,
+    /// Where its newest root begins, and the same if it says that it has pruned the blocks below.
+    pub indexed_from: FirstBlock,
+    kept_from: FirstBlock,
 }
 
 impl Track {
@@ -123,34 +125,25 @@ impl Signer {
         self.convicted_until = Some(height + CONVICTION_BLOCKS);
     }
 
-    pub fn charge(&mut self, bytes: usize, now: Duration) {
-        self.paid_at = self.paid_at.max(now) + Duration::from_secs(bytes as u64) / ROOT_ALLOWANCE.1;
-    }
-
-    /// Nothing is fetched for its roots until then.
-    pub fn rests_until(&self) -> Duration {
-        self.paid_at
-            .saturating_sub(Duration::from_secs((ROOT_ALLOWANCE.0 / ROOT_ALLOWANCE.1).into()))
-    }
-
     pub fn note_pruned(&mut self, first: u32, now: Duration) {
         let (_, until, times) = self.lacks_below;
         if until <= now {
-            self.lacks_below = (first, now + (doubled(times) * 8).min(IDLE_SEARCH), times + 1);
+            self.lacks_below = (first, now + term(times), times + 1);
         }
     }
 
+    pub fn note_first_blocks(&mut self, provider: &Provider, now: Duration) {
+        let first = provider.roots.first().map_or(0, |root| root.first);
+        self.indexed_from.note(first, now);
+        self.kept_from
+            .note(if provider.is_pruned || provider.is_unproved { first } else { 0 }, now);
+    }
+
     /// The first block for which it is awaited, if it lacks earlier ones.
-    pub fn first_block(
-        &self,
-        provider: &Provider,
-        now: Duration,
-        alarms: &mut Vec<Duration>,
-    ) -> u32 {
-        let root = provider.roots.first().filter(|_| provider.is_pruned || provider.is_unproved);
+    pub fn first_block(&self, now: Duration, alarms: &mut Vec<Duration>) -> u32 {
         let (first, until, _) = self.lacks_below;
-        alarms.push(until);
-        root.map_or(0, |root| root.first).max(if now < until { first } else { 0 })
+        alarms.extend(self.kept_from.deadline().into_iter().chain([until]));
+        self.kept_from.get(now).max(if now < until { first } else { 0 })
     }
 
     /// Since when it has been short of the ledger's block, while the wallet has wanted that.

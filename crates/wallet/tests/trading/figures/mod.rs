@@ -1,5 +1,7 @@
 //! Figures claim no more than was searched, whichever providers are slow, failing or away.
 
+mod costs;
+mod forgeries;
 mod forks;
 mod going_back;
 mod hidden;
@@ -13,6 +15,7 @@ mod pin;
 mod pruned;
 mod random;
 mod rebuilding;
+mod relentless;
 mod short_gaps;
 mod shorter_forks;
 mod totals;
