@@ -85,6 +85,7 @@ fn keep_settings(
         api: context.api,
         ..Settings::from_environment()?
     };
+    given.anchor_paths(&std::env::current_dir()?);
     given.config = given.config.or(named_file);
     let at_login = given.clone().complete(context).context(
         "the node could not start at login; mend its settings, or forget a named file with `kestrel autostart off`",

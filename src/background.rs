@@ -205,6 +205,7 @@ fn launch(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
             command.args([flag, &address.to_string()]);
         }
     }
+    kestrel_os::secrets::withhold(&mut command);
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(output);
     let mut node = kestrel_os::spawn_detached(&mut command).context("cannot start the node")?;
     wait_until("started", || match node.try_wait()? {

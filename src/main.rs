@@ -159,6 +159,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { command, context } = Cli::parse();
+    if matches!(command, Command::Open(_) | Command::Node(_))
+        && let Err(error) = kestrel_os::secrets::shed()
+    {
+        return context
+            .report(&anyhow::Error::new(error).context("cannot drop KESTREL_PASSPHRASE"));
+    }
     let result = match command {
         Command::Open(args) => page::open(&args, &context),
         Command::Start(args) => background::start(&args, &context),

@@ -71,7 +71,9 @@ impl Context {
         if let Some(refusal) = error.downcast_ref::<ApiError>().filter(|_| self.json) {
             let _ = print(&format!("{:#}", refusal.body));
         }
-        eprintln!("error: {error:#}");
+        // The message may name a file that someone else has named.
+        let text = format!("{error:#}").replace(|c: char| c.is_control() && c != '\n', "\u{fffd}");
+        eprintln!("error: {text}");
         ExitCode::FAILURE
     }
 }

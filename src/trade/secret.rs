@@ -5,12 +5,10 @@ use std::io::{IsTerminal, Read, stdin};
 use std::path::Path;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
+use kestrel_os::secrets::EXTENSION_VARIABLE;
+pub use kestrel_os::secrets::{NEW_PASSPHRASE_VARIABLE, PASSPHRASE_VARIABLE};
 use kestrel_os::text;
 use zeroize::Zeroizing;
-
-pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
-pub const NEW_PASSPHRASE_VARIABLE: &str = "KESTREL_NEW_PASSPHRASE";
-const EXTENSION_VARIABLE: &str = "KESTREL_EXTENSION";
 
 /// The wallet's passphrase, from the environment or the keyboard.
 pub fn passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
@@ -94,6 +92,7 @@ impl Protection {
             !first.is_empty(),
             "the passphrase is empty; to go without, choose --no-passphrase"
         );
+        kestrel_wallet::Vault::check_new_passphrase(&first)?;
         ensure!(
             first == passphrase_in(variable, "The same again: ")?,
             "the two passphrases differ"

@@ -188,7 +188,7 @@ fn sign(
         } else {
             let signed = file.with_extension("signed.psbt");
             psbt::write(&signed, psbts)?;
-            lines.push(format!("Wrote {}.", signed.display()));
+            lines.push(format!("Wrote {signed:?}."));
         }
     }
     let psbts = Vec::from_iter(batches.iter().flatten().map(ToString::to_string));

@@ -164,7 +164,10 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let new_passphrase = protection.passphrase_in(secret::NEW_PASSPHRASE_VARIABLE)?;
             let change = ChangePassphrase { passphrase, new_passphrase, kdf_memory_mib: None };
             let info = client.post("/v1/wallet/passphrase", &change)?;
-            eprintln!("Earlier backups and copies of the data folder still open as they did.");
+            let done = if protection.no_passphrase { "removed" } else { "changed" };
+            eprintln!(
+                "The passphrase is {done}. Earlier backups and copies of the data folder still open as they did."
+            );
             info
         }
         Command::OnlyCopy => client.post("/v1/wallet/only-copy", &())?,

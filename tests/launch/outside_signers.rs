@@ -1,7 +1,7 @@
 //! A watch-only node on a real full node, with `kestrel signer` and with BDK as its signer.
 
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use serde_json::{Value, json};
 
@@ -84,6 +84,17 @@ fn trade(ending: &str, signer: impl Fn(&str) -> Command) -> String {
         let signed = signer(files("--keys FILE")).current_dir(folder).output().unwrap();
         shown += &String::from_utf8_lossy(&signed.stderr);
         text(signed).unwrap();
+        if ending == "signed.psbt" {
+            let first = files("--keys FILE").split_whitespace().next().unwrap();
+            let name = format!("\x1b[2J{first}");
+            std::fs::copy(folder.join(first), folder.join(&name)).unwrap();
+            for name in [name, "\x1b[2Jmissing".into()] {
+                let Output { stdout, stderr, .. } =
+                    signer(&name).current_dir(folder).output().unwrap();
+                let said = String::from_utf8([stdout, stderr].concat()).unwrap();
+                assert!(said.contains("[2J") && !said.contains('\x1b'), "{said:?}");
+            }
+        }
         let submit = format!("psbt submit {}", files("psbt submit").replace("signed.psbt", ending));
         let item = cold.run(&submit).unwrap();
         assert_eq!(cold.run(&submit).unwrap()["id"], item["id"]);

@@ -25,6 +25,12 @@ fn a_passphrase_is_set_changed_and_removed() {
     let change = |old, new| run(&owner, "wallet passphrase", old, new);
     assert_eq!(change("", "first").unwrap()["locked"], true);
     assert!(change("wrong", "second").is_err() && change("first", "").is_err());
+    assert!(change("first", "  ").unwrap_err().contains("only spaces"));
+    let blank = serde_json::json!({"passphrase": "first", "new_passphrase": " "});
+    assert_eq!(
+        owner.post::<serde_json::Value>("/v1/wallet/passphrase", blank)["code"],
+        "bad_request"
+    );
     assert_eq!(change("first", "second").unwrap()["locked"], true);
     owner.stop();
     owner.start();
@@ -151,8 +157,16 @@ fn a_restore_that_found_nothing_can_be_tried_again_and_its_keys_are_kept() {
     copy.run::<Info>("wallet restore wrong --no-passphrase");
     copy.run::<Info>("wallet restore right --no-passphrase");
     assert_eq!(copy.holdings(), (TOKENS, COIN));
-    assert!(copy.disk.list().unwrap().iter().any(|file| file.name.starts_with("replaced-")));
     refuses(&mut copy.command("wallet restore wrong --no-passphrase"), "already has a wallet");
+
+    let told = copy.command("wallet passphrase").env("KESTREL_NEW_PASSPHRASE", "new").output();
+    assert!(String::from_utf8_lossy(&told.unwrap().stderr).contains("The passphrase is changed"));
+    let kept = copy.disk.list().unwrap().into_iter().find(|it| it.name.starts_with("replaced-"));
+    let kept = copy.disk.map(&kept.unwrap().name).unwrap();
+    let writes = kestrel_wallet::backup::decode(str::from_utf8(&kept).unwrap()).unwrap();
+    let vault = kestrel_wallet::backup::vault_in(&writes[0]).unwrap();
+    assert!(vault.open("").is_err());
+    assert_eq!(*vault.open("new").unwrap().words(), OTHER_WORDS);
 }
 
 #[test]

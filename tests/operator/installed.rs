@@ -231,6 +231,44 @@ fn the_node_that_starts_at_login_keeps_the_proxy_that_the_environment_gave() {
 }
 
 #[test]
+fn the_node_that_starts_at_login_finds_a_program_that_was_named_by_a_relative_path() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::write(laptop.path("notify.sh"), "#!/bin/sh\n").unwrap();
+    fs::set_permissions(laptop.path("notify.sh"), fs::Permissions::from_mode(0o700)).unwrap();
+    let mut enable = laptop.command("autostart on");
+    enable.env("KESTREL_ON_EVENT", "./notify.sh").current_dir(laptop.path(""));
+    json(enable.output().unwrap()).unwrap();
+    laptop.log_in();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_node_keeps_a_passphrase_in_its_environment() {
+    for line in ["start", "node"] {
+        let laptop = Laptop::new(&Site::new().network);
+        let mut command = laptop.command(line);
+        command.envs(
+            ["PASSPHRASE", "NEW_PASSPHRASE", "EXTENSION"]
+                .map(|it| (format!("KESTREL_{it}"), "a secret")),
+        );
+        let mut started = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+        eventually(|| json(laptop.command("status").output().unwrap()));
+        let is_node = |process: &PathBuf| {
+            fs::read(process.join("cmdline")).is_ok_and(|words| {
+                let mut words = words.split(|byte| *byte == 0).map(String::from_utf8_lossy);
+                words.next().is_some_and(|it| laptop.path("kestrel").ends_with(&*it))
+                    && words.next().is_some_and(|it| it == "node")
+            })
+        };
+        let node = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path()).find(is_node);
+        let environment = fs::read(node.unwrap().join("environ")).unwrap();
+        laptop.json("stop");
+        started.wait().unwrap();
+        assert!(!String::from_utf8_lossy(&environment).contains("a secret"), "{line}");
+    }
+}
+
+#[test]
 fn a_settings_file_that_is_a_dangling_link_stops_the_start() {
     let laptop = Laptop::new(&Site::new().network);
     fs::create_dir_all(laptop.data("")).unwrap();

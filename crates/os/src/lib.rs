@@ -11,6 +11,7 @@ pub mod login;
 pub mod marker;
 #[cfg(windows)]
 pub mod restart;
+pub mod secrets;
 #[cfg(windows)]
 mod session;
 pub mod text;

@@ -11,7 +11,7 @@ mod marker;
 mod newest;
 mod segment;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -30,6 +30,8 @@ const MAX_SEGMENTS: usize = 16;
 const ORPHAN: &str = "orphan";
 /// Added to the name of any other file that may hold something which the journal lacks.
 const UNUSED: &str = "unused";
+/// Added to the journal's name for an empty file that lasts until a rewrite has removed the older files.
+const REWRITING: &str = "-rewriting";
 
 /// An append-only list of records. Whatever a call has acknowledged survives any crash, and a call
 /// that failed has no effect, unless it leaves the journal [in doubt](Journal::is_in_doubt).
@@ -79,7 +81,8 @@ impl Journal {
     /// is opened. If the markers don't show which that is, neither opens, unless the one with the
     /// earlier segments `is_superseded`. Two journals are one if the later records `continue` the earlier
     /// ones, as they may after a [compaction](Journal::compact). Where the first record `restates` that of older
-    /// files, which a crash in a [rewrite](Journal::rewrite) leaves, those are removed and not set aside.
+    /// files, those are removed if a crash in a [rewrite](Journal::rewrite) has left them. Otherwise someone
+    /// has put them there, perhaps as the only copy, so they are opened or set aside.
     pub fn open_choosing(
         disk: Arc<dyn Disk>,
         name: &str,
@@ -92,8 +95,17 @@ impl Journal {
         let litter: BTreeSet<_> =
             segments.iter().filter(|it| it.is_litter()).map(|it| it.number).collect();
         let is_superseded = |records: &[Bytes]| is_superseded(records).during("identify", name);
-        let Choice { chain, orphans, markers: mut outdated, lost } =
-            choice::choose(&*disk, name, &mut segments, &markers, continues, is_superseded)?;
+        let is_restated = |later: &[Bytes], old: &Bytes| {
+            later.first().is_some_and(|first| first != old && restates(first, old))
+        };
+        let Choice { chain, orphans, markers: mut outdated, lost } = choice::choose(
+            &*disk,
+            name,
+            &mut segments,
+            &markers,
+            (continues, is_restated),
+            is_superseded,
+        )?;
         let marked = outdated.pop();
         outdated.into_iter().for_each(|it| discard(&*disk, &it.file_name(name)));
         let is_copy = marked.is_some_and(|it| it.is_copy(&*disk, name));
@@ -110,14 +122,23 @@ impl Journal {
         litter.iter().flat_map(|it| &it.files).for_each(|file| discard(&*disk, &file.name));
         // A number that is left out would later look like a lost segment.
         let has_hole = kept.windows(2).any(|pair| pair[0].number + 1 != pair[1].number);
-        let is_restated = |old: &&Bytes| {
-            chain.records.first().is_some_and(|first| first != *old && restates(first, old))
-        };
-        let restated = Vec::from_iter(first_records(&segments).filter(is_restated).cloned());
+        let restated = first_records(&segments).filter(|old| is_restated(&chain.records, old));
+        let (mut restated, mut unmoved) = (Vec::from_iter(restated.cloned()), BTreeSet::new());
+        let (files, rewriting) =
+            (disk.list().during("list the folder of", name)?, format!("{name}{REWRITING}"));
+        if files.iter().all(|file| file.name != rewriting) {
+            if !std::mem::take(&mut restated).is_empty() {
+                let numbers = kept.iter().map(|it| it.number);
+                unmoved.extend(numbers.filter(|number| Some(number) < chain.segments.first()));
+            }
+        } else if restated.is_empty() {
+            discard(&*disk, &rewriting);
+        }
         let wants_fold = chain.is_fragile
             || kept.len() > MAX_SEGMENTS
             || (has_hole && !litter.is_empty())
-            || !restated.is_empty();
+            || !restated.is_empty()
+            || !unmoved.is_empty();
         drop(segments);
 
         let mut journal = Journal {
@@ -127,7 +148,7 @@ impl Journal {
             open: None,
             is_fragile: chain.is_fragile,
             orphans,
-            unmoved: BTreeSet::new(),
+            unmoved,
             marked,
             lost,
             is_copy,
@@ -164,13 +185,20 @@ impl Journal {
             Some(_) => None,
             None => file.split_once("-last-"),
         };
-        parts.map(|(journal, _)| journal).or(file.strip_suffix(newest::SUFFIX))
+        parts
+            .map(|(journal, _)| journal)
+            .or(file.strip_suffix(newest::SUFFIX))
+            .or(file.strip_suffix(REWRITING))
     }
 
     /// The names of the files that were set aside because they did not fit the records.
     pub fn orphans(disk: &dyn Disk, name: &str) -> io::Result<Vec<String>> {
-        let names = disk.list()?.into_iter().map(|file| file.name);
-        Ok(names.filter(|file| file.starts_with(name) && file.ends_with(ORPHAN)).collect())
+        files_aside(disk, name, ORPHAN)
+    }
+
+    /// The names of the other files that were set aside.
+    pub fn unused_files(disk: &dyn Disk, name: &str) -> io::Result<Vec<String>> {
+        files_aside(disk, name, UNUSED)
     }
 
     /// Whether later records than these may have been acknowledged, as when the folder is a copy or
@@ -238,7 +266,13 @@ impl Journal {
     /// Replaces every record in one atomic step, and removes the files that held the old ones.
     pub fn rewrite(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         let old = self.map()?;
-        self.restart(records, &old)
+        let flag = format!("{}{REWRITING}", self.name);
+        self.disk.create(&flag).and_then(|_| self.disk.sync_names()).during("write", &self.name)?;
+        let rewritten = self.restart(records, &old);
+        if rewritten.is_err() && !self.is_in_doubt {
+            discard(&*self.disk, &flag);
+        }
+        rewritten
     }
 
     /// Puts `records` in place of the present ones, which are `old`. They must mean the same, so that it
@@ -327,6 +361,18 @@ impl Journal {
                 }
             }
         }
+        self.end_rewrite().during("list the folder of", &self.name)
+    }
+
+    fn end_rewrite(&self) -> io::Result<()> {
+        let flag = format!("{}{REWRITING}", self.name);
+        let is_alone = |all: BTreeMap<u32, _>| all.into_keys().all(|it| it >= self.current());
+        if self.disk.list()?.iter().any(|file| file.name == flag)
+            && segment::list(&*self.disk, &self.name).is_ok_and(is_alone)
+        {
+            self.disk.sync_names()?;
+            discard(&*self.disk, &flag);
+        }
         Ok(())
     }
 
@@ -394,6 +440,11 @@ impl Journal {
         let remove = |_: &io::Error| names.iter().for_each(|name| discard(&*self.disk, name));
         create().inspect_err(remove).during("create", &self.name)
     }
+}
+
+fn files_aside(disk: &dyn Disk, name: &str, suffix: &str) -> io::Result<Vec<String>> {
+    let names = disk.list()?.into_iter().map(|file| file.name);
+    Ok(names.filter(|file| file.starts_with(name) && file.ends_with(suffix)).collect())
 }
 
 fn first_records(segments: &[Segment]) -> impl Iterator<Item = &Bytes> {

@@ -30,7 +30,7 @@ pub use self::intents::{
 };
 pub use self::keys::{DepositKeys, DerivedKeys, Paid, Review, Seed, Signer, Vault, read_psbts};
 pub use self::plans::Share;
-pub use self::storage::{backup, compaction, is_same_birth};
+pub use self::storage::{backup, compaction, is_same_birth, resealed};
 pub use self::wallet::{
     Cost, Desk, Fate, FeeLimit, Intent, Issuer, Origin, Parcel, Proposal, Reserved, RestCost,
     Returned, Selection, TakersInputs, Ties, Wallet, searcher,

@@ -216,6 +216,7 @@ async fn info(State(purse): State<Purse>) -> Reply<Info> {
 #[utoipa::path(post, path = "/v1/wallet", tag = "wallet", request_body = Create, security(("token" = [])),
     responses((status = OK, body = Created), Refusal))]
 async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<Created> {
+    Vault::check_new_passphrase(&body.passphrase)?;
     let seed = Seed::from_entropy(random()?);
     let words = seed.words();
     let made = purse.stretch(move |purse| {
@@ -274,6 +275,7 @@ async fn watch(State(purse): State<Purse>, Body(body): Body<Watch>) -> Reply<Inf
 fn restored(network: Network, body: Restore) -> Result<(Wallet, Vec<Vec<u8>>), Error> {
     let extension = body.extension.unwrap_or_default();
     if let Some(words) = &body.words {
+        Vault::check_new_passphrase(&body.passphrase)?;
         let seed = Seed::from_words(words, &extension)?;
         let mut wallet =
             from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, Origin::Restored)?;
@@ -348,6 +350,7 @@ async fn change_passphrase(
     State(purse): State<Purse>,
     Body(body): Body<ChangePassphrase>,
 ) -> Reply<Info> {
+    Vault::check_new_passphrase(&body.new_passphrase)?;
     let changed = purse.stretch(move |purse| {
         let old = purse.use_file(|file| file.wallet()?.vault().cloned())?;
         let seed = old.open(&body.passphrase)?;
@@ -355,7 +358,13 @@ async fn change_passphrase(
         let vault = Vault::seal(&seed, &body.new_passphrase, memory_mib, random()?)?;
         purse.use_file(|file| {
             let is_encrypted = vault.is_encrypted();
-            file.reseal(vault, Signer::new(&seed, purse.0.network.coin_type))?;
+            let reseal_other = |other: &Vault| match other.open(&body.passphrase) {
+                Ok(seed) => {
+                    Vault::seal(&seed, &body.new_passphrase, memory_mib, random()?).map(Some)
+                }
+                Err(_) => Ok(None),
+            };
+            file.reseal((vault, Signer::new(&seed, purse.0.network.coin_type)), reseal_other)?;
             if is_encrypted != old.is_encrypted() {
                 purse.0.unlocking.send_replace(Default::default());
             }

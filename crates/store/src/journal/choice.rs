@@ -42,7 +42,7 @@ pub(super) fn choose(
     name: &str,
     segments: &mut [Segment],
     markers: &[Marker],
-    continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
+    kinship: (impl Fn(&[Bytes], &[Bytes]) -> bool, impl Fn(&[Bytes], &Bytes) -> bool),
     is_superseded: impl Fn(&[Bytes]) -> Result<bool>,
 ) -> Result<Choice> {
     let (chains, mut orphans) = chain::all(name, segments)?;
@@ -50,7 +50,7 @@ pub(super) fn choose(
     let was_used_here = markers.iter().any(|it| it.is_original(disk, name));
     let came_in = |marker: &Marker| was_used_here && marker.is_copy(disk, name);
     let note = newest::read(disk, name);
-    let mut candidates = candidates(chains, markers, note, came_in, continues);
+    let mut candidates = candidates(chains, markers, note, came_in, kinship);
     // A marker that both folders had stays an original, so only the note shows that its journal came too.
     let note_came_in = markers.iter().any(|it| it.has_note && came_in(it));
     let was_put_back = |candidate: &Candidate| {
@@ -103,7 +103,7 @@ fn candidates(
     markers: &[Marker],
     note: Option<BatchId>,
     came_in: impl Fn(&Marker) -> bool,
-    continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
+    (continues, restates): (impl Fn(&[Bytes], &[Bytes]) -> bool, impl Fn(&[Bytes], &Bytes) -> bool),
 ) -> Vec<Candidate> {
     let mut found = Vec::<Candidate>::new();
     for chain in chains {
@@ -112,11 +112,16 @@ fn candidates(
             chain.is_left_over_by(later) && markers.iter().all(|it| later.starts_after(it.last))
         };
         let is_noted = note.is_some_and(|it| chain.has(it));
-        let holds = |later: &Chain| {
-            later.records.starts_with(&chain.records) || continues(&later.records, &chain.records)
-        };
         // A copy from just before a replacement ends in the same batch as what a crash leaves over.
         let was_put_back = markers.iter().any(|it| came_in(it) && (is_noted || !it.has_note));
+        // Whoever puts back a copy with another first record may be unable to use the later one.
+        let is_wanted_back = |later: &Chain| {
+            was_put_back && chain.records.first().is_some_and(|it| restates(&later.records, it))
+        };
+        let holds = |later: &Chain| {
+            later.records.starts_with(&chain.records)
+                || continues(&later.records, &chain.records) && !is_wanted_back(later)
+        };
         let stands_for = |later: &Chain| replaces(later) && (!was_put_back || holds(later));
         if let Some(later) = found.iter_mut().find(|it| stands_for(&it.chain)) {
             later.markers.extend(markers);

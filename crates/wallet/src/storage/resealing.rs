@@ -5,7 +5,7 @@ use crate::keys::Vault;
 use crate::storage::{Record, decode_write, encode_write};
 
 /// The writes with another vault of the same seed.
-pub(crate) fn resealed(writes: &[impl AsRef<[u8]>], vault: Vault) -> Result<Vec<Vec<u8>>> {
+pub fn resealed(writes: &[impl AsRef<[u8]>], vault: Vault) -> Result<Vec<Vec<u8>>> {
     let (first, rest) = writes.split_first().ok_or(Error::NoWallet)?;
     let mut records = decode_write(first.as_ref())?;
     let Some(Record::Born(birth)) = records.first_mut() else { return Err(Error::WatchOnly) };

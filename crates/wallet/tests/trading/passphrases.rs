@@ -19,7 +19,8 @@ fn reseal(
     salt: [u8; 24],
 ) -> Result<(), Error> {
     let seed = owner.seed();
-    file.reseal(Vault::seal(&seed, passphrase, 8, salt).unwrap(), Signer::new(&seed, 1))
+    let sealed = (Vault::seal(&seed, passphrase, 8, salt).unwrap(), Signer::new(&seed, 1));
+    file.reseal(sealed, |_| Ok(None))
 }
 
 /// Whether some file has the seed under each salt.
@@ -79,4 +80,50 @@ fn a_mirror_of_the_folder_and_a_new_backup_take_the_new_passphrase() {
     let text = String::from_iter(backup::export(copy.read().unwrap(), [1; 32]).unwrap());
     let opens = |passphrase| backup::open(&text, &world.network, passphrase).is_ok();
     assert_eq!([opens("old"), opens("new")], [false, true]);
+}
+
+fn copy_files(from: &MemoryDisk, to: &MemoryDisk, is_copied: fn(&str) -> bool) {
+    for name in from.list().unwrap().into_iter().map(|it| it.name).filter(|it| is_copied(it)) {
+        to.create(&name).unwrap().append(&from.map(&name).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_copy_with_the_old_passphrase_that_is_put_back_is_opened_or_kept_but_never_deleted() {
+    let ((world, owner, _), clock) = (market(), Arc::<AtomicU64>::default());
+    let only_segments = |name: &str| name.ends_with(".journal") || name.ends_with(".mirror");
+    for (is_put_back, opens) in [((|_| true) as fn(&str) -> bool, "old"), (only_segments, "lost")] {
+        let [disk, saved] = [(); 2].map(|()| MemoryDisk::with_births(&clock));
+        let mut file = file_of(&world, &owner, &disk);
+        reseal(&mut file, &owner, "old", SALTS[0]).unwrap();
+        copy_files(&disk, &saved, |_| true);
+        reseal(&mut file, &owner, "lost", SALTS[1]).unwrap();
+        copy_files(&saved, &disk, is_put_back);
+        for _ in 0..3 {
+            let mut file = WalletFile::new(Arc::new(disk.clone()), world.network);
+            file.saved().unwrap().vault().unwrap().open(opens).unwrap();
+            assert_eq!((seals_on(&disk), file.orphans().is_empty()), ([true; 2], false), "{opens}");
+        }
+    }
+}
+
+#[test]
+fn a_change_leaves_no_file_aside_with_the_old_passphrase_and_removes_no_other_seed() {
+    let ((world, owner, other), [disk, others]) = (market(), [(); 2].map(|()| MemoryDisk::new()));
+    let mut file = file_of(&world, &owner, &disk);
+    reseal(&mut file, &owner, "old", SALTS[0]).unwrap();
+    reseal(&mut file_of(&world, &other, &others), &other, "old", SALTS[1]).unwrap();
+    let put_aside = |from: &MemoryDisk, name: &str| {
+        let segment = from.list().unwrap().into_iter().find(|it| it.name.ends_with(".journal"));
+        disk.create(name).unwrap().append(&from.map(&segment.unwrap().name).unwrap()).unwrap();
+    };
+    let orphan = "wallet-00000001.journal.1.orphan";
+    put_aside(&disk, orphan);
+    put_aside(&disk, "wallet-00000001.journal.1.unused");
+    put_aside(&others, "wallet-00000001.journal.2.unused");
+    let refusal = reseal(&mut file, &owner, "new", [0xc3; 24]).unwrap_err();
+    assert!(refusal.to_string().contains(orphan), "{refusal}");
+    disk.remove(orphan).unwrap();
+    reseal(&mut file, &owner, "new", [0xc3; 24]).unwrap();
+    assert_eq!(seals_on(&disk), [false, true]);
 }

@@ -12,12 +12,12 @@ use kestrel_wallet::{
     compaction, is_same_birth,
 };
 
-use super::Shown;
+use super::{Shown, leftovers};
 use crate::Observer;
 
-const NAME: &str = "wallet";
+pub(super) const NAME: &str = "wallet";
 /// Starts the name of the backup of a wallet that another has replaced.
-const REPLACED: &str = "replaced-";
+pub(super) const REPLACED: &str = "replaced-";
 
 type Writes = Vec<Vec<u8>>;
 
@@ -211,8 +211,16 @@ impl WalletFile {
     }
 
     /// Puts the seed under another passphrase. After a crash exactly one of the two opens it.
-    pub fn reseal(&mut self, vault: Vault, signer: Signer) -> Result<(), Error> {
-        self.saved()?;
+    /// `reseal_other` does the same for a replaced wallet's seed, if it can open that.
+    pub fn reseal(
+        &mut self,
+        (vault, signer): (Vault, Signer),
+        reseal_other: impl Fn(&Vault) -> Result<Option<Vault>, Error>,
+    ) -> Result<(), Error> {
+        let (seal, disk) = (self.saved()?.vault()?.clone(), self.disk.clone());
+        leftovers::require_no_orphan_with(&*disk, &seal)?;
+        leftovers::remove_unused_with(&*disk, &seal)?;
+        leftovers::reseal_replaced(&*disk, reseal_other)?;
         let (old, mut failure) = (self.map()?, None);
         let Self { journal: Some(journal), wallet: Some(wallet), .. } = self else {
             return Err(Error::NoWallet);
@@ -222,7 +230,12 @@ impl WalletFile {
             if failure.is_none() { Ok(()) } else { Err(Error::Storage(String::new())) }
         };
         let resealed = wallet.reseal(&old, (vault, signer), rewrite);
-        failure.map_or(resealed, |error| Err(self.refusal(error)))
+        failure.map_or(resealed, |error| Err(self.refusal(error)))?;
+        // The rewrite sets aside a file that it has failed to read.
+        if let Err(error) = leftovers::remove_unused_with(&*disk, &seal) {
+            tracing::warn!(%error, "a file with the old passphrase is left in the data folder");
+        }
+        Ok(())
     }
 
     /// Saves how far the wallet has searched. If that fails, the next start searches some blocks again.

@@ -1,6 +1,7 @@
 //! Joins a wallet to the node: its file, the ledger as it reads it, and the machine's view of the providers.
 
 mod file;
+mod leftovers;
 mod outlook;
 mod shown;
 

@@ -44,8 +44,8 @@ fn sign(hosts: &[ServerName]) -> Result<[(&'static str, String); 2], rcgen::Erro
 
 pub fn read(chain_file: &Path, key_file: &Path, hosts: &[ServerName]) -> Loaded {
     let (chain_name, key_name) = (chain_file.display(), key_file.display());
-    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
-        .and_then(Iterator::collect)
+    let chain: Vec<_> = pem_in(chain_file)
+        .and_then(|text| CertificateDer::pem_slice_iter(&text).collect())
         .map_err(|cause| unreadable(chain_file, "certificate", cause))?;
     let first = chain.first();
     let first =
@@ -57,7 +57,8 @@ pub fn read(chain_file: &Path, key_file: &Path, hosts: &[ServerName]) -> Loaded 
     }
     let bytes = sha256::Hash::hash(first).to_byte_array();
     let fingerprint = bytes.map(|byte| format!("{byte:02X}")).join(" ");
-    let key = PrivateKeyDer::from_pem_file(key_file)
+    let key = pem_in(key_file)
+        .and_then(|text| PrivateKeyDer::from_pem_slice(&text))
         .map_err(|cause| unreadable(key_file, "unencrypted private key", cause))?;
     // The node has no other provider; see `net::tls`.
     #[allow(deprecated)]
@@ -74,9 +75,34 @@ pub fn read(chain_file: &Path, key_file: &Path, hosts: &[ServerName]) -> Loaded 
     }
 }
 
+/// Bytes that are no text may stand outside the sections.
+fn pem_in(file: &Path) -> Result<Vec<u8>, pem::Error> {
+    let bytes = std::fs::read(file).map_err(pem::Error::Io)?;
+    Ok(kestrel_os::text::decode_lossy(&bytes).as_bytes().into())
+}
+
 fn unreadable(file: &Path, what: &str, cause: pem::Error) -> String {
     match cause {
         pem::Error::Io(cause) => format!("cannot read {}: {cause}", file.display()),
         _ => format!("{} holds no {what} in PEM form", file.display()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_are_read_as_windows_tools_save_them() {
+        let (folder, hosts) = (tempfile::tempdir().unwrap(), ["localhost".try_into().unwrap()]);
+        let utf16 = |text: String| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for encode in [String::into_bytes, utf16] {
+            let [key, chain] = sign(&hosts).unwrap().map(|(name, text)| {
+                let path = folder.path().join(name);
+                std::fs::write(&path, encode(format!("\u{feff}{text}"))).unwrap();
+                path
+            });
+            read(&chain, &key, &hosts).unwrap();
+        }
     }
 }

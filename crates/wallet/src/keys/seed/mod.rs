@@ -92,6 +92,14 @@ impl Vault {
         Ok(vault)
     }
 
+    /// A blank one is a slip, and would only seem to protect the seed. The empty one stands for none.
+    pub fn check_new_passphrase(passphrase: &str) -> Result<()> {
+        match !passphrase.is_empty() && passphrase.trim().is_empty() {
+            true => Err(Error::BadRequest("the new passphrase has only spaces".into())),
+            false => Ok(()),
+        }
+    }
+
     /// Slow on purpose, and as hungry for memory as `seal` was told to be.
     pub fn open(&self, passphrase: &str) -> Result<Seed> {
         let plain = self.cipher(passphrase)?.decrypt(&self.salt.into(), self.sealed.as_slice());
@@ -104,6 +112,11 @@ impl Vault {
 
     pub fn is_encrypted(&self) -> bool {
         self.memory_mib > 0
+    }
+
+    /// Whether a wallet's file has this very seal, however damaged the rest of it is.
+    pub fn is_in(&self, file: &[u8]) -> bool {
+        file.windows(self.salt.len()).any(|bytes| bytes == self.salt)
     }
 
     /// What [`Vault::seal`] was given, if it stretched a passphrase.
