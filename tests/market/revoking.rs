@@ -156,6 +156,26 @@ fn orders_that_wait_for_a_maker_or_for_their_turn_end_with_their_token() {
 }
 
 #[test]
+fn a_tokens_orders_that_wait_for_their_turn_go_with_their_callers() {
+    let floor = Floor::new();
+    let [maker, taker] = floor.traders(["maker", "taker"]);
+    maker.run::<Activity>("sell 400 --for 0.0036 --live --fee-budget 0 --yes");
+    taker.expect_book(&[(400, 360_000)], &[]);
+    let (before, token) = (items(&taker), taker.token(&format!("{TRADE} 1")));
+    let order = json!({"tokens": "10", "limit": "9000"});
+    with_wallet_held(&taker, || {
+        for _ in 0..10 {
+            let client = post(&taker, &token, "/v1/market/buy", &order);
+            assert!(refusal(&taker, &token, "/v1/session", None).is_none());
+            client.shutdown(Shutdown::Write).unwrap();
+            assert_eq!(rest(client), "");
+        }
+    });
+    assert_eq!(refusal(&taker, &token, "/v1/market/buy", Some(order)), None);
+    assert!(items(&taker) <= before + 2, "{}", items(&taker));
+}
+
+#[test]
 fn a_revocation_counts_and_lasts_although_the_file_of_tokens_takes_no_write() {
     let floor = Floor::new();
     let [mut owner] = floor.traders(["owner"]);

@@ -253,12 +253,11 @@ fn no_node_keeps_a_passphrase_in_its_environment() {
         );
         let mut started = command.stdout(std::process::Stdio::null()).spawn().unwrap();
         eventually(|| json(laptop.command("status").output().unwrap()));
+        let program = laptop.path("kestrel").canonicalize().unwrap();
         let is_node = |process: &PathBuf| {
-            fs::read(process.join("cmdline")).is_ok_and(|words| {
-                let mut words = words.split(|byte| *byte == 0).map(String::from_utf8_lossy);
-                words.next().is_some_and(|it| laptop.path("kestrel").ends_with(&*it))
-                    && words.next().is_some_and(|it| it == "node")
-            })
+            let words = fs::read_to_string(process.join("cmdline")).unwrap_or_default();
+            process.join("exe").read_link().is_ok_and(|it| it == program)
+                && words.split('\0').nth(1) == Some("node")
         };
         let node = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path()).find(is_node);
         let environment = fs::read(node.unwrap().join("environ")).unwrap();

@@ -8,7 +8,6 @@ use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use bitcoin::Txid;
 use futures_util::future::join_all;
 use kestrel_wallet::ProviderKey;
 use kestrel_wallet::api::{
@@ -100,7 +99,12 @@ async fn unmined(
     let txid = txid.map_err(|_| bad_request("a transaction id has 64 hexadecimal digits"))?;
     let _place = Place::take(Lane::Lookups).await;
     let calls = keys_of(&purse.0.handle.roster()).into_iter();
-    let calls = calls.map(|key| timeout(UNMINED_WAIT, lookups.ask(purse.clone(), key, txid)));
+    let calls = calls.map(|key| {
+        let (to, query) = (Recipient::Provider(key), query::Query::Unmined(txid));
+        let purse = purse.clone();
+        let call = async move { purse.send(Request { id: 0, to, query }).await };
+        timeout(UNMINED_WAIT, lookups.ask(key, call))
+    });
     let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
     purse.reply(move |wallet, _| Ok(wallet.unmined(txid, &answers))).await
 }
@@ -111,12 +115,37 @@ struct Lookups(Arc<Mutex<BTreeMap<ProviderKey, Arc<Semaphore>>>>);
 
 impl Lookups {
     /// A call can't be taken back, so it keeps its place until it is over, even if nobody waits for it.
-    async fn ask(&self, purse: Purse, key: ProviderKey, txid: Txid) -> Option<Answer> {
+    async fn ask(
+        &self,
+        key: ProviderKey,
+        call: impl Future<Output = Option<Answer>> + Send + 'static,
+    ) -> Option<Answer> {
         let new = || Semaphore::new(PROVIDER_LOOKUPS).into();
         let places = self.0.lock().ok()?.entry(key).or_insert_with(new).clone();
         let place = places.acquire_owned().await.ok()?;
-        let (to, query) = (Recipient::Provider(key), query::Query::Unmined(txid));
-        let call = async move { (purse.send(Request { id: 0, to, query }).await, place).0 };
-        tokio::spawn(call).await.ok()?
+        tokio::spawn(async move { (call.await, place).0 }).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn abandoned_look_ups_take_only_a_few_of_a_providers_calls() {
+        static MADE: AtomicUsize = AtomicUsize::new(0);
+        let lookups = Lookups::default();
+        for _ in 0..100 {
+            let unanswered = async {
+                MADE.fetch_add(1, Ordering::SeqCst);
+                std::future::pending().await
+            };
+            assert!(timeout(UNMINED_WAIT, lookups.ask([1; 32], unanswered)).await.is_err());
+        }
+        assert_eq!(MADE.load(Ordering::SeqCst), PROVIDER_LOOKUPS);
+        let answered = async { Some(Answer::Unmined(None)) };
+        assert!(timeout(UNMINED_WAIT, lookups.ask([2; 32], answered)).await.is_ok());
     }
 }
