@@ -135,8 +135,6 @@ fn everyone_follows_though_one_provider_started_from_the_release_and_is_stuck() 
     let running = ["p0", "p1", "old", "new"].map(|name| market.start(name));
     market.expect_current(&["p0", "p1", "old", "new"]);
     running[1].pause();
-    // A word counts for 19 s. One of p1's that came after the fork's headers would be a no, which p0 alone can't outvote.
-    std::thread::sleep(Duration::from_secs(20));
     market.reorganise();
     market.expect_current(&["p0", "old", "new"]);
     running[1].signal("CONT");

@@ -75,9 +75,11 @@ impl Dossier<'_> {
         self.read(roster, |facts| Facts { poll, ..facts }.verdict())
     }
 
-    /// Notes what the providers lack that have just spoken, or have spoken in a poll that is open.
+    /// Notes what the providers that have just spoken lacked when they signed, and what those lack now that have
+    /// spoken in a poll that is open.
     pub fn note_lacks(&self, roster: &mut Roster, polled: ProviderSet) {
         let heaviest = self.tree.heaviest();
+        roster.known_tips.follow(self.now.elapsed, self.tree);
         for provider in roster.ids() {
             let has_spoken = roster[provider].take_speech(self.now.elapsed);
             self.note_unproven(roster, provider);
@@ -88,7 +90,9 @@ impl Dossier<'_> {
             if watch.waives() {
                 watch.objections.iter_mut().for_each(|it| it.notes.erase_lacks(|_| true));
             } else if watch.tip.as_ref().is_some_and(|tip| tip.work() < heaviest.work()) {
-                let lacks = self.read(roster, |facts| facts.lacks(provider));
+                let signed_by = watch.signed_by().filter(|_| !polled.contains(provider));
+                let known = roster.known_tips.at(signed_by.unwrap_or(Duration::MAX), self.tree);
+                let lacks = self.read(roster, |facts| facts.lacks_among(provider, &known));
                 roster[provider].add_lacks(lacks, heaviest);
             }
         }

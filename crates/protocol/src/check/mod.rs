@@ -23,6 +23,7 @@ mod false_dissents;
 mod first_record;
 mod growth;
 mod hold;
+mod known_tips;
 mod last_test;
 mod minority;
 mod mismatch;
@@ -363,7 +364,7 @@ impl CrossCheck {
         {
             self.roster[provider].on_leap(now);
         }
-        if self.roster[provider].anchor(now, asked_at, &answer.claim) {
+        if self.roster[provider].anchor(now, (dialled_at, asked_at), &answer.claim) {
             self.on_statement(now, Arc::new(answer));
         }
         // The word in a datagram may bear a time from before the question, and was signed after it all the same.

@@ -8,6 +8,7 @@ use kestrel_poll::ProviderSet;
 
 use super::choice::Choice;
 use super::growth::Growth;
+use super::known_tips::KnownTips;
 use super::record::SignedTip;
 use super::side::narrow;
 use super::watch::Watch;
@@ -23,6 +24,7 @@ pub(crate) struct Roster {
     pub(super) growth: Growth,
     /// The same for the heaviest header, which no dissent cuts.
     pub(super) headers: Growth,
+    pub(super) known_tips: KnownTips,
     /// The work that most of the roster were last known to have reached. Only most of them can lower it.
     pub(super) majority_work: u128,
     /// A block's poll awaits their headers. Each may be a no, which a split would lose if the node waited for relays.
@@ -78,6 +80,7 @@ impl Roster {
             watches,
             growth: Growth::new(now.elapsed, tip.clone()),
             headers: Growth::new(now.elapsed, tip),
+            known_tips: KnownTips::default(),
             majority_work: kept.votes.majority_work,
             owe_poll: ProviderSet::default(),
             owe_tip_round: ProviderSet::default(),

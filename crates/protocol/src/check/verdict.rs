@@ -347,8 +347,13 @@ impl<'a> Facts<'a> {
 
     /// The blocks to note against a provider that is heard at its tip, or that was heard in a poll which closes.
     pub fn lacks(&self, provider: ProviderId) -> Vec<BlockId> {
+        self.lacks_among(provider, self.branches)
+    }
+
+    /// The same, on these branches alone.
+    pub(super) fn lacks_among(&self, provider: ProviderId, branches: &[Chain]) -> Vec<BlockId> {
         let row = &self.rows[usize::from(provider)];
-        let heavier = self.branches.iter().filter(|it| Some(narrow(it.work())) > row.work);
+        let heavier = branches.iter().filter(|it| Some(narrow(it.work())) > row.work);
         heavier.flat_map(|it| self.uncertified(it, row.backed_height(it))).collect()
     }
 

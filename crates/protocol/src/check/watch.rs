@@ -28,6 +28,8 @@ struct Anchor {
     boot: u32,
     time_ms: u64,
     asked_at: Duration,
+    /// How much later than that it may have been.
+    slack: Duration,
     /// Since when its clock has kept pace with the node's.
     steady_since: Duration,
 }
@@ -168,6 +170,11 @@ impl Watch {
     fn word_made_at(&self) -> Option<Duration> {
         let made_at = self.latest.as_ref().and_then(|it| self.signed_at(&it.claim));
         self.heard.min(made_at.or(self.heard))
+    }
+
+    /// The latest that it can have signed the word in which it was last heard.
+    pub(super) fn signed_by(&self) -> Option<Duration> {
+        Some(self.heard? + self.anchor?.slack)
     }
 
     /// Whether only the answer to a nonce can show this claim to be later than the notes on it.
@@ -492,7 +499,12 @@ impl Watch {
     }
 
     /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
-    pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, answer: &Claim) -> bool {
+    pub(super) fn anchor(
+        &mut self,
+        now: Duration,
+        (dialled_at, asked_at): (Duration, Duration),
+        answer: &Claim,
+    ) -> bool {
         if let Some(withheld) = &mut self.withheld {
             withheld.is_wilful |= asked_at >= withheld.at && answer.block == withheld.block;
         }
@@ -503,7 +515,8 @@ impl Watch {
         let steady_since = self.steady_since().filter(|_| self.can_date(answer) && !has_leapt);
         let (boot, time_ms) = (answer.boot, answer.time_ms);
         let steady_since = steady_since.unwrap_or(now);
-        self.anchor = Some(Anchor { boot, time_ms, asked_at, steady_since });
+        let slack = now.saturating_sub(asked_at.max(dialled_at));
+        self.anchor = Some(Anchor { boot, time_ms, asked_at, slack, steady_since });
         // A statement of another boot that came after the nonce went may be the later one.
         let is_overtaken = self.latest.as_ref().is_some_and(|held| !self.can_date(&held.claim))
             && self.news_at > asked_at;

@@ -65,6 +65,39 @@ fn a_rejection_that_the_full_node_has_taken_back_hides_no_later_one() {
 }
 
 #[test]
+fn a_dissent_that_flips_counts_against_its_signer_each_time() {
+    for (ground, brakes) in [(Rejected, 2), (Lacking, 3)] {
+        for restarts in [0, 1] {
+            let mut bench = Bench::synced(4);
+            bench.reach(0..4, "a2");
+            let mut steps_back = 0;
+            for _ in 0..50 {
+                bench.providers[0].restarts += restarts;
+                dissent_from(&mut bench, 1, "a2", ground);
+                steps_back += usize::from(bench.shows() != Ok("a2"));
+                bench.change(0..1, |it| (it.tip, it.dissent, it.lacks) = ("a2".into(), None, None));
+                bench.wait(1);
+            }
+            assert_eq!(steps_back, brakes, "{ground:?}, with {restarts} restarts each time");
+        }
+    }
+}
+
+#[test]
+fn a_relay_cannot_make_one_retracted_dissent_count_twice() {
+    let mut bench = Bench::synced(4);
+    dissent_from(&mut bench, 1, "a2", Rejected);
+    let dissents = [(); 4].map(|()| Arc::new(bench.sign(0, None)));
+    bench.change(0..1, |it| (it.tip, it.dissent) = ("a2".into(), None));
+    for dissent in dissents {
+        bench.relay(1, Message::Statements(vec![dissent.clone()]));
+        bench.relay(1, Message::FalseDissents(vec![dissent]));
+        bench.wait(11);
+    }
+    assert_eq!(shown_despite(&mut bench, 3..4, Rejected), [false]);
+}
+
+#[test]
 fn two_false_rejections_or_three_false_lacks_discount_the_next() {
     assert_eq!(shown_despite(&mut Bench::synced(5), 2..6, Rejected), [false, false, true, true]);
     assert_eq!(shown_despite(&mut Bench::synced(5), 2..6, Lacking), [false, false, false, true]);

@@ -10,7 +10,7 @@ use kestrel_protocol::*;
 use proptest::prelude::*;
 
 use crate::bench::Bench;
-use crate::outages::assert_never_shows;
+use crate::outages::{assert_never_shows, assert_never_stays_at};
 
 const ROSTER: u8 = 14;
 /// These two never serve a dial.
@@ -157,7 +157,7 @@ fn thirteen_idle_liars_do_not_win_against_a_busy_provider_whose_budget_is_spent(
         bench.providers[0].mute = false;
         bench.providers[0].dial_takes = Duration::from_secs(dial_s);
         bench.give(Input::Woke);
-        assert_never_shows(&mut bench, "a1", 60);
+        assert_never_stays_at(&mut bench, "a1", 60);
         assert_eq!(bench.shows(), Ok("a9"), "{wakes} wakes, and a dial of {dial_s} s");
     }
 }

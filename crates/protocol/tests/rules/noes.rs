@@ -1,10 +1,12 @@
 //! A provider's no stands through silence, splits, sleeps and restarts.
 
+use std::time::Duration;
+
 use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Message, Reason};
 
 use crate::bench::{Bench, Script};
-use crate::outages::assert_never_shows;
+use crate::outages::{assert_never_shows, assert_never_stays_at};
 
 const BREAKS: [fn(&mut Bench); 4] = [|_| {}, |bench| bench.sleep(4), Bench::resume, Bench::restart];
 
@@ -297,7 +299,7 @@ fn a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed
         bench.wait(50);
         bench.change(0..1, |script| script.dissent = Some("a2".into()));
         interrupt(&mut bench);
-        assert_never_shows(&mut bench, "a1", 70);
+        assert_never_stays_at(&mut bench, "a1", 70);
         assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
         // Most of the roster can take it there, and their word then holds when they are gone.
         bench.change(1..5, |it| {
@@ -446,22 +448,66 @@ fn a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102()
 }
 
 #[test]
-fn a_provider_that_hangs_just_before_a_deep_fork_is_a_no_only_if_it_is_heard_after_the_headers() {
-    for (is_heard_after, shown) in [(false, Some("c112")), (true, None)] {
+fn a_provider_that_hangs_just_before_a_deep_fork_is_a_no_only_if_it_signed_after_the_headers() {
+    for (has_signed_after, shown) in [(false, Some("c112")), (true, None)] {
         let mut bench = Bench::synced(3);
         bench.fork("b", "a1", 110);
         bench.fork("c", "a1", 111);
         bench.change(2..3, |script| script.mute = true);
         bench.reach(0..2, "b111");
         bench.wait(30);
-        bench.change(1..2, |_| {});
         assert_eq!(bench.shows(), Ok("b111"));
-        bench.providers[1].mute = !is_heard_after;
-        bench.reach(0..1, "c112");
-        bench.change(1..2, |_| {});
         bench.providers[1].mute = true;
+        let earlier = bench.sign(1, None);
+        bench.wait(1);
+        bench.reach(0..1, "c112");
+        let last = if has_signed_after { bench.sign(1, None) } else { earlier };
+        bench.relay(0, Message::Statements(vec![last.into()]));
         bench.wait(15);
-        assert_eq!(bench.shows().ok(), shown, "heard after the headers: {is_heard_after}");
+        assert_eq!(bench.shows().ok(), shown, "signed after the headers: {has_signed_after}");
+    }
+}
+
+/// A synced node, whose providers 2 and 3 will sign once more and die. Answers to its nonces take this long.
+fn before_two_deaths(answer_takes: Duration) -> Bench {
+    let mut bench = Bench::new(4);
+    bench.providers.iter_mut().for_each(|script| script.answer_takes = answer_takes);
+    bench.wait(13);
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.providers.iter_mut().for_each(|script| script.answer_takes = Duration::ZERO);
+    bench.providers[2..].iter_mut().for_each(|script| script.mute = true);
+    bench
+}
+
+fn last_words(bench: &mut Bench) -> Message {
+    Message::Statements([2, 3].map(|provider| bench.sign(provider, None).into()).into())
+}
+
+#[test]
+fn providers_that_died_before_a_block_are_no_noes_to_it_however_late_their_last_word_comes() {
+    for tenths in [2, 10, 80, 150] {
+        let mut bench = before_two_deaths(Duration::ZERO);
+        let words = last_words(&mut bench);
+        bench.wait_tenths(tenths);
+        bench.reach(0..2, "a2");
+        bench.relay(0, words);
+        bench.wait(30);
+        bench.reach(0..2, "a5");
+        bench.wait(30);
+        assert_eq!(bench.shows(), Ok("a5"), "signed {tenths} tenths before the block");
+    }
+}
+
+#[test]
+fn a_word_that_was_signed_after_the_header_came_is_a_no_however_loose_its_anchor() {
+    for seconds in [0, 2] {
+        let mut bench = before_two_deaths(Duration::from_secs(seconds));
+        bench.announce(0, "a2");
+        bench.wait_tenths(1);
+        let words = last_words(&mut bench);
+        bench.relay(0, words);
+        bench.reach(0..2, "a5");
+        assert_never_shows(&mut bench, "a5", 70);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_chain::Chain;
 use kestrel_protocol::CloseReason::{self, Local, Refused, Reset};
 use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Input, Reason, Standing};
@@ -12,11 +13,36 @@ use crate::bench::Bench;
 const OUTAGES: [CloseReason; 3] = [Local, Refused, Reset];
 
 #[track_caller]
-pub fn assert_never_shows(bench: &mut Bench, block: &str, seconds: u64) {
+fn assert_shows_none(bench: &mut Bench, seconds: u64, is_wrong: impl Fn(&Chain) -> bool) {
     for second in 0..seconds {
-        assert_ne!(bench.shows(), Ok(block), "after {second} s");
+        if let Ok(shown) = bench.shows() {
+            assert!(!is_wrong(&bench.block(shown)), "it shows {shown} after {second} s");
+        }
         bench.wait(1);
     }
+}
+
+/// No block of this branch above `a1`, where every bench starts, is shown, nor any that builds on one.
+#[track_caller]
+pub fn assert_never_shows(bench: &mut Bench, tip: &str, seconds: u64) {
+    let tip = bench.block(tip);
+    let shared = tip.fork_point(&bench.block("a1")).unwrap().height();
+    let first = tip.ancestor(shared + 1).unwrap().id();
+    assert_shows_none(bench, seconds, |shown| shown.contains(first));
+}
+
+/// The same, for a branch whose blocks under this one may be shown.
+#[track_caller]
+pub fn assert_never_reaches(bench: &mut Bench, block: &str, seconds: u64) {
+    let block = bench.block(block).id();
+    assert_shows_none(bench, seconds, |shown| shown.contains(block));
+}
+
+/// Neither this stale block nor any ancestor is shown.
+#[track_caller]
+pub fn assert_never_stays_at(bench: &mut Bench, block: &str, seconds: u64) {
+    let block = bench.block(block);
+    assert_shows_none(bench, seconds, |shown| block.contains(shown.id()));
 }
 
 #[test]
@@ -49,7 +75,7 @@ fn a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round(
             bench.outage = Some(outage);
             bench.wait(seconds);
             bench.outage = None;
-            assert_never_shows(&mut bench, "a1", 60);
+            assert_never_stays_at(&mut bench, "a1", 60);
             assert_eq!(bench.shows(), Ok("a9"), "{outage:?} for {seconds} s");
         }
     }
@@ -83,7 +109,7 @@ fn a_provider_that_refused_once_is_awaited_if_it_takes_the_next_call() {
     (honest.tip, honest.refuses, honest.dial_takes) = ("a9".into(), true, Duration::from_secs(4));
     bench.wait(0);
     bench.providers[0].refuses = false;
-    assert_never_shows(&mut bench, "a1", 30);
+    assert_never_stays_at(&mut bench, "a1", 30);
     assert_eq!(bench.shows(), Ok("a9"));
 }
 
@@ -358,10 +384,10 @@ fn no_number_of_drops_that_the_system_reports_costs_a_provider_its_say() {
         let honest = &mut bench.providers[2];
         (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(7));
         for _ in 0..drops {
-            assert_never_shows(&mut bench, "a1", 5);
+            assert_never_stays_at(&mut bench, "a1", 5);
             bench.give(Input::Moved);
         }
-        assert_never_shows(&mut bench, "a1", 30);
+        assert_never_stays_at(&mut bench, "a1", 30);
         assert_eq!(bench.shows(), Ok("a9"), "{drops} drops");
     }
 }

@@ -7,7 +7,7 @@ use kestrel_protocol::{FirstVoteRecord, Message, Reason};
 use serde_json::json;
 
 use crate::bench::Bench;
-use crate::outages::assert_never_shows;
+use crate::outages::{assert_never_reaches, assert_never_shows};
 
 /// Only the first `up` providers are left, and the node has known that for a while.
 fn in_an_outage(mut bench: Bench, up: u8) -> Bench {
@@ -76,7 +76,7 @@ fn an_answer_is_a_yes_only_for_the_blocks_that_it_backs() {
     bench.wait(5);
     bench.providers[0].loses_answers = true;
     bench.reach(0..1, "a3");
-    assert_never_shows(&mut bench, "a3", 30);
+    assert_never_reaches(&mut bench, "a3", 30);
     assert_eq!(bench.shows(), Ok("a2"));
 }
 

@@ -8,7 +8,7 @@ use kestrel_protocol::limits::{DIAL_AFTER, FIRST_DIALS, REGISTRARS};
 use kestrel_protocol::*;
 
 use crate::bench::Bench;
-use crate::outages::assert_never_shows;
+use crate::outages::{assert_never_shows, assert_never_stays_at};
 use crate::splits::far_from_backers;
 use crate::udp::Asked;
 use crate::world::{NETWORK, START};
@@ -70,7 +70,7 @@ fn a_provider_whose_udp_is_closed_keeps_its_say_and_is_dialled_at_once_the_next_
         let honest = &mut bench.providers[2];
         (honest.tip, honest.lacks_udp) = ("a9".into(), true);
         honest.dial_takes = Duration::from_secs(slow_s);
-        assert_never_shows(&mut bench, "a1", 20);
+        assert_never_stays_at(&mut bench, "a1", 20);
         bench.dialled.clear();
         bench.sleep(90);
         assert!(bench.dialled.contains(&(bench.now, 2, true)), "{:?}", bench.dialled);
@@ -152,7 +152,7 @@ fn cookies_draw_one_retry_and_put_the_dial_off_but_never_end_a_round() {
     }
     let cookies = asked_of(&bench, 2).into_iter().map(|it| it.question.cookie);
     assert_eq!(Vec::from_iter(cookies), [None, Some([9; 8])]);
-    assert_never_shows(&mut bench, "a0", 10);
+    assert_never_stays_at(&mut bench, "a0", 10);
     assert_eq!(dials_of(&bench, 2)[0], 8_000);
 }
 

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::bench::{Bench, Script};
-use crate::outages::assert_never_shows;
+use crate::outages::{assert_never_reaches, assert_never_shows};
 
 pub const BACKERS: [u8; 3] = [0, 2, 3];
 pub const HONEST: [u8; 4] = [1, 4, 5, 6];
@@ -284,7 +284,7 @@ fn a_block_that_slips_through_a_long_split_is_not_carried() {
         assert_eq!((bench.shows(), bench.standing(4)), (Ok("a4"), Standing::Silent));
         back(&mut bench, "a5");
         split(&mut bench, &HONEST[..1], is_refused);
-        assert_never_shows(&mut bench, "a5", 60);
+        assert_never_reaches(&mut bench, "a5", 60);
     }
 }
 
