@@ -41,6 +41,11 @@ impl View {
     pub fn block(&self) -> BlockId {
         self.ledger.block()
     }
+
+    /// It confirms nothing. A node that is unsynced already keeps its reason, so that all routes give one cursor.
+    pub(crate) fn found_damaged(self) -> Self {
+        if self.is_synced() { Self { reason: Reason::LocalFault, ..self } } else { self }
+    }
 }
 
 /// A view confirms nothing once the driver has not run for [`LEASE`], by either clock.
@@ -327,6 +332,15 @@ mod tests {
             board.publish(status, &clock, |_| None);
             assert_eq!(shown.has_changed().unwrap(), wakes, "{status:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_meets_damage_during_a_repair_gives_the_reason_of_the_status() {
+        let (board, clock) = synced();
+        assert_eq!(board.read(&clock).found_damaged().reason, Reason::LocalFault);
+        let repairing = Status { reason: Reason::CatchingUp, ..board.latest.borrow().0 };
+        board.publish(repairing, &clock, |_| None);
+        assert_eq!(board.read(&clock).found_damaged().reason, Reason::CatchingUp);
     }
 
     #[tokio::test(start_paused = true)]

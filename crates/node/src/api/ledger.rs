@@ -178,7 +178,7 @@ async fn balances(
 fn damaged(handle: &Handle, view: View, damage: &kestrel_store::Error) -> Response {
     tracing::error!(%damage, "cannot read a balance");
     handle.repair();
-    let condition = Condition::from(&View { reason: kestrel_protocol::Reason::LocalFault, ..view });
+    let condition = Condition::from(&view.found_damaged());
     (StatusCode::SERVICE_UNAVAILABLE, Json(UnconfirmedBalances { condition, last_verified: None }))
         .into_response()
 }
