@@ -259,12 +259,11 @@ fn a_full_fleet_is_synced_within_a_minute_of_a_jams_end() {
             { at_s = 640, do = 'mine', event = 'main' },
         ]";
     let report = report(scenario, 300);
-    assert_eq!(report.wrong_balances, 0, "{report}");
-    let is_quick = report.passed() && report.waits["back"].max_s < 60.0;
+    assert!(report.passed() && report.waits["back"].max_s < 60.0, "{report}");
     // The cross-check dials about 100 times for each node. That keeps a jam going on shared links.
     let calls = &report.waits["during"].load.as_ref().unwrap().calls;
     let is_sparing = calls["question"] + calls["unheard"] < 50 * 200_000;
-    assert!(is_quick && is_sparing, "open bug late-heartbeats-jam-the-fleet\n{report}");
+    assert!(is_sparing, "open bug late-heartbeats-jam-the-fleet\n{report}");
 }
 
 /// One provider signs false ledger hashes, and a block comes while a crowd catches up by proofs.
