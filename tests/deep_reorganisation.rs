@@ -5,7 +5,7 @@ mod programs;
 
 use std::fs;
 use std::process::Stdio;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bitcoin::hashes::Hash;
 use kestrel_basechain::{Config, Order, Process};
