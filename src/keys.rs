@@ -113,16 +113,16 @@ fn pass_roster_key(network: &mut Network) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The roster keeps its number, since nodes with the earlier file could get no signed roster of another.
 fn init(file: &Path, holders: &Holders, context: &Context) -> anyhow::Result<()> {
     let mut network = Network::read(file)?;
-    pass_roster_key(&mut network)?;
     let mut advice = holders.advice().to_owned();
     let keys = match network.keys.take() {
         Some(old) => {
             let roots = holders.roots.clone().try_into().ok().context(
                 "the network has root keys already; to change any, give all three with --root",
             )?;
-            Keys { roots, delegation: old.delegation.renewed(&network.roster) }
+            Keys { roots, ..old }
         }
         None => {
             // The one key keeps both of its jobs, since nodes know no other until they have this file.
@@ -141,11 +141,13 @@ fn init(file: &Path, holders: &Holders, context: &Context) -> anyhow::Result<()>
     network.validate()?;
     network.write(file)?;
     context.show(&json!({ "roots": roots, "roster": number }), |_| {
-        let file = file.display();
-        format!(
-            "{file} has the root keys, and roster {number}. Ship it in the next release.{advice}"
-        )
+        format!("{} has the root keys. Ship it in the next release.{advice}", file.display())
     })
+}
+
+/// Where the key that is to replace this one waits.
+fn successor(file: &Path) -> PathBuf {
+    file.with_added_extension("new")
 }
 
 /// A key that an earlier try has left may have been stolen with the others.
@@ -154,6 +156,32 @@ fn make_fresh_key(file: &Path) -> anyhow::Result<PublicKey> {
         fs::remove_file(file).with_context(|| format!("cannot remove {}", file.display()))?;
     }
     Ok((&make_key(file)?).into())
+}
+
+/// Gives each waiting key that the network file names its place. The old one is kept, and overwrites no other.
+fn install_successors(file: &Path, network: &Network) -> anyhow::Result<()> {
+    let mut folder = std::path::absolute(file)?;
+    folder.pop();
+    let named =
+        [(ROSTER_KEY_FILE, network.roster_key()), (RELEASE_KEY_FILE, network.release_key())];
+    for (name, key) in named {
+        let place = file.with_file_name(name);
+        let waiting = successor(&place);
+        if read_key(&waiting).ok().map(|it| PublicKey::from(&it)) != key {
+            continue;
+        }
+        let mut old = place.with_added_extension(format!("before-{}", network.roster.number));
+        while old.try_exists()? {
+            old.add_extension("again");
+        }
+        let kept = if place.exists() { fs::rename(&place, old) } else { Ok(()) };
+        kept.and_then(|()| fs::rename(&waiting, &place))
+            .and_then(|()| kestrel_os::file::sync_folder(&folder))
+            .with_context(|| {
+                format!("cannot move the new key, {}; repeat the command", waiting.display())
+            })?;
+    }
+    Ok(())
 }
 
 /// A new key is saved under another name until the files name it, so a command that fails can be repeated.
@@ -169,8 +197,9 @@ fn replace(
     let mut keys = network.keys.clone().context(
         "this network has no root keys, so only a new network file can replace a key; see `kestrel keys init`",
     )?;
+    install_successors(file, &network)?;
     pass_roster_key(&mut network)?;
-    let next = |name: &str| file.with_file_name(format!("{name}.new"));
+    let next = |name: &str| successor(&file.with_file_name(name));
     let (mut roster_key, mut renames) = (file.with_file_name(ROSTER_KEY_FILE), Vec::new());
     if which != Which::Release {
         roster_key = next(ROSTER_KEY_FILE);
@@ -185,14 +214,8 @@ fn replace(
     let signed = signing::sign(&mut network, &roster_key, roots, true)?;
     signing::save(&signed, out)?;
     network.write(file)?;
+    install_successors(file, &network)?;
     let number = signed.notice.number;
-    for name in &renames {
-        let (from, to) = (next(name), file.with_file_name(name));
-        let old = file.with_file_name(format!("{name}.before-{number}"));
-        let kept = if to.exists() { fs::rename(&to, old) } else { Ok(()) };
-        kept.and_then(|()| fs::rename(&from, &to))
-            .with_context(|| format!("the new key is {}; move it yourself", from.display()))?;
-    }
     context.show(&json!({ "roster": number, "replaced": renames }), |_| {
         format!(
             "Replaced {}. {}",

@@ -45,7 +45,8 @@ pub fn sign(
     );
     keys.delegation = renewed;
     let mut approved = SignedDelegation::new(keys.delegation.clone());
-    roots.iter().take(APPROVALS_NEEDED).for_each(|root| approved.approve(root, &id));
+    // A third approval serves the nodes whose file has another key in the place of one of these.
+    roots.iter().for_each(|root| approved.approve(root, &id));
     Ok(RosterFile::new(signed, Some(approved)))
 }
 

@@ -76,9 +76,9 @@ fn two_root_keys_end_the_theft_of_both_other_keys() {
         "roster publish theft.toml --data-dir t"
     };
     let numbered = |number| Roster { number, ..network.roster.clone() };
-    refuses(&mut site.command(theft(Roster::new(3, vec![stranger()]))), "needs the root keys");
+    refuses(&mut site.command(theft(Roster::new(2, vec![stranger()]))), "needs the root keys");
     refuses(&mut site.command(theft(numbered(u32::MAX))), "needs the root keys");
-    site.json(theft(numbered(102)));
+    site.json(theft(numbered(101)));
     let options = "--network shipped.toml --key stolen.key --serial 9007199254740991";
     let forged = site.release("66.0.0", options);
     site.json("release publish 66.0.0 --data-dir t");
@@ -95,21 +95,21 @@ fn two_root_keys_end_the_theft_of_both_other_keys() {
     site.approve("ann");
     refuses(&mut site.command(publish), "approval of 1 root keys");
     site.approve("cy");
-    assert_eq!(site.json(publish)["roster"], 103);
+    assert_eq!(site.json(publish)["roster"], 102);
 
     let _away = site.start("node --data-dir away", "away.log");
     for node in ["t", "away"] {
         site.await_update(node, Value::Null);
-        assert_eq!(site.json(&format!("providers --data-dir {node}"))["roster"], 103);
+        assert_eq!(site.json(&format!("providers --data-dir {node}"))["roster"], 102);
         refuses(&mut site.command(&format!("release verify {forged} --data-dir {node}")), "forged");
     }
-    refuses(&mut site.command(theft(numbered(104))), "did not sign");
+    refuses(&mut site.command(theft(numbered(103))), "did not sign");
     let sound = site.release("9.1.0", HERE);
     site.json("release publish 9.1.0 --data-dir t");
     assert_eq!(site.json(&format!("release verify {sound} --data-dir away"))["version"], "9.1.0");
     assert_eq!(kestrel_node::unsaved_serial(&site.path("t")).unwrap(), None);
     assert_eq!(site.json("release key --data-dir t"), site.json(&format!("release key {HERE}")));
-    assert_eq!(site.json(&format!("roster poll-window 3 {HERE} --data-dir t"))["roster"], 104);
+    assert_eq!(site.json(&format!("roster poll-window 3 {HERE} --data-dir t"))["roster"], 103);
 }
 
 #[test]
@@ -126,8 +126,8 @@ fn a_new_host_needs_two_root_keys_and_a_refusal_changes_no_file() {
     let read = |name| fs::read(site.path(name)).unwrap();
     assert_eq!(read("network.toml"), read("shipped.toml"));
 
-    assert_eq!(site.json(&format!("{one} --root-key bob/root.key"))["roster"], 3);
-    assert_eq!(site.json(&format!("roster drop north {HERE} --data-dir p"))["roster"], 4);
+    assert_eq!(site.json(&format!("{one} --root-key bob/root.key"))["roster"], 2);
+    assert_eq!(site.json(&format!("roster drop north {HERE} --data-dir p"))["roster"], 3);
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn a_root_key_approves_only_the_roster_that_its_holder_is_shown() {
     let approve = "roster approve roster.toml --network shipped.toml --root-key ann/root.key";
     edited.roster = Roster::new(u32::MAX, vec![stranger()]);
     edited.write(&site.path("network.toml")).unwrap();
-    refuses(&mut site.command(&sign), "leaps from 2");
+    refuses(&mut site.command(&sign), "leaps from 1");
     edited.roster.number = 3;
     edited.write(&site.path("network.toml")).unwrap();
     site.json(&sign);
@@ -178,7 +178,7 @@ fn nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys() {
     refuses(&mut site.command(&format!("keys init {HERE}")), "has root keys already");
     let _provider = site.start("provider run --data-dir p --network earlier.toml", "provider.log");
     site.status_of("p");
-    assert_eq!(site.json(&format!("roster poll-window 3 {HERE} --data-dir p"))["roster"], 3);
+    assert_eq!(site.json(&format!("roster poll-window 3 {HERE} --data-dir p"))["roster"], 2);
     let package = site.release("9.1.0", HERE);
     assert_eq!(site.json(&format!("release verify {package} --data-dir p"))["version"], "9.1.0");
 }
@@ -195,7 +195,7 @@ fn a_roster_that_is_signed_again_with_a_higher_number_keeps_its_delegation() {
         network.write(&site.path("network.toml")).unwrap();
     };
     let monitors = [stranger()];
-    edit(2, &monitors);
+    edit(1, &monitors);
     refuses(&mut site.command(&sign), "give this roster a higher number");
     for number in [3, 4] {
         edit(number, &monitors);
@@ -217,7 +217,76 @@ fn a_replacement_keeps_the_old_keys_and_takes_none_that_a_failed_try_has_left() 
     let before = names.map(|name| (name, read(name), read(&format!("{name}.new"))));
     site.json(&format!("keys replace both {HERE}"));
     for (name, old, left) in before {
-        assert_eq!(read(&format!("{name}.before-103")), old);
+        assert_eq!(read(&format!("{name}.before-102")), old);
         assert!(![old, left].contains(&read(name)));
     }
+}
+
+#[test]
+fn a_second_replacement_overwrites_no_key_that_the_first_has_kept() {
+    let site = Site::with_roots();
+    let known = read_key(&site.path("maintainer.key")).unwrap();
+    for _ in 0..2 {
+        fs::copy(site.path("shipped.toml"), site.path("network.toml")).unwrap();
+        site.json(&format!("keys replace both {HERE}"));
+    }
+    assert_eq!(read_key(&site.path("maintainer.key.before-102")).unwrap(), known);
+}
+
+#[test]
+fn a_replacement_finishes_one_that_stopped_before_it_had_moved_its_keys() {
+    let site = Site::with_roots();
+    site.json(&format!("keys replace roster {HERE}"));
+    let new = read_key(&site.path("maintainer.key")).unwrap();
+    fs::rename(site.path("maintainer.key"), site.path("maintainer.key.new")).unwrap();
+    fs::rename(site.path("maintainer.key.before-102"), site.path("maintainer.key")).unwrap();
+    site.json(&format!("keys replace release {HERE}"));
+    assert_eq!(read_key(&site.path("maintainer.key")).unwrap(), new);
+}
+
+#[test]
+fn a_change_of_root_keys_leaves_the_next_roster_to_nodes_with_either_file() {
+    let site = Site::with_roots();
+    let [ann, bob, _] = Network::read(&site.path("network.toml")).unwrap().keys.unwrap().roots;
+    let dee = site.json("keys new dee.key")["key"].take();
+    let roots = format!("--root {ann} --root {bob} --root {}", dee.as_str().unwrap());
+    site.json(&format!("keys init {HERE} {roots}"));
+    let _provider = site.start("provider run --data-dir p --network shipped.toml", "provider.log");
+    site.status_of("p");
+    assert_eq!(site.json(&format!("roster poll-window 3 {HERE} --data-dir p"))["roster"], 2);
+}
+
+#[test]
+fn a_running_node_leaves_a_thiefs_roster_for_the_approved_one_of_the_same_number() {
+    let site = Site::with_roots();
+    let _provider = site.start("provider run --data-dir p", "provider.log");
+    let _trader = site.start("node --data-dir t --network shipped.toml", "t.log");
+    site.status_of("t");
+    let mut network = Network::read(&site.path("network.toml")).unwrap();
+    let stolen = read_key(&site.path("maintainer.key")).unwrap();
+    let theft = Roster { number: 2, ..network.roster.clone() };
+    let signed = Signed::new(theft, &network.id(), &stolen).unwrap();
+    RosterFile::new(signed, None).write(&site.path("theft.toml")).unwrap();
+    site.json("roster publish theft.toml --data-dir t");
+    let await_listed = |number: u32, count: usize| {
+        eventually(|| {
+            let reply = site.json("providers --data-dir t");
+            let listed = reply["providers"].as_array().unwrap().len();
+            (reply["roster"] == number && listed == count).then_some(()).ok_or(reply)
+        })
+    };
+    await_listed(2, 1);
+    eventually(|| {
+        let log = fs::read_to_string(site.path("t.log")).unwrap();
+        log.contains("changing to the new roster").then_some(()).ok_or(log)
+    });
+
+    network.roster.number = 2;
+    network.roster.providers.push(stranger());
+    network.write(&site.path("network.toml")).unwrap();
+    let roots = "--root-key ann/root.key --root-key bob/root.key";
+    site.json(&format!("roster sign {HERE} --key maintainer.key --out roster.toml {roots}"));
+    site.json("roster publish roster.toml --data-dir t");
+    await_listed(2, 2);
+    assert_eq!(site.status_of("t")["certified"], Value::Null, "one of two is not most");
 }

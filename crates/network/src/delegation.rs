@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::signed::signed_bytes;
 use crate::{Notice, Provider, PublicKey, Roster};
 
+const ROOT_KEYS: usize = 3;
 /// How many root keys must approve a delegation.
 pub const APPROVALS_NEEDED: usize = 2;
 /// How far the roster key can raise a roster's number. The next delegation can therefore always pass it.
@@ -33,7 +34,7 @@ struct HostHash(#[serde(with = "hex")] [u8; 32]);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Keys {
-    pub roots: [PublicKey; 3],
+    pub roots: [PublicKey; ROOT_KEYS],
     pub delegation: Delegation,
 }
 
@@ -84,6 +85,11 @@ impl Delegation {
     /// The same keys, for another roster.
     pub fn renewed(&self, roster: &Roster) -> Self {
         Self::new(roster, self.roster_key, self.release_key)
+    }
+
+    /// How many providers it approves. A certificate needs most of that many, whichever the roster key drops.
+    pub fn provider_count(&self) -> usize {
+        self.providers.len()
     }
 
     /// The highest number that its roster key can sign.
@@ -149,9 +155,14 @@ impl SignedDelegation {
         }
     }
 
+    /// Whether it is within the bounds of size, whoever has signed it.
+    pub fn is_well_formed(&self) -> bool {
+        self.approvals.len() <= ROOT_KEYS && self.delegation.validate().is_ok()
+    }
+
     /// How many of these keys have signed it for this network.
-    pub fn approvals(&self, roots: &[PublicKey; 3], network: &NetworkId) -> usize {
-        if self.approvals.len() > roots.len() || self.delegation.validate().is_err() {
+    pub fn approvals(&self, roots: &[PublicKey; ROOT_KEYS], network: &NetworkId) -> usize {
+        if !self.is_well_formed() {
             return 0;
         }
         let bytes = signed_bytes(&self.delegation, network);

@@ -109,6 +109,7 @@ impl Network {
             params: self.chain.clone(),
             roster: roster.providers.iter().map(|provider| provider.key.0).collect(),
             monitors: roster.monitors.iter().map(|monitor| monitor.key.0).collect(),
+            approved: self.delegation().map_or(roster.providers.len(), Delegation::provider_count),
             roster_number: roster.number,
             poll_window: std::time::Duration::from_secs(roster.poll_window.into()),
             private_addresses: self.private_addresses,

@@ -99,6 +99,14 @@ impl Roster {
         self.providers.iter().chain(&self.monitors)
     }
 
+    /// Whether the two differ at most in their hosts' addresses. The number alone does not tell, since a thief of
+    /// the roster key can sign another roster under it.
+    pub fn has_places_of(&self, other: &Self) -> bool {
+        let outline = |it: &Self| (it.number, it.providers.len(), it.poll_window);
+        outline(self) == outline(other)
+            && self.hosts().map(|it| it.key).eq(other.hosts().map(|it| it.key))
+    }
+
     /// The place of the provider with this key.
     pub fn id_of(&self, key: &PublicKey) -> Option<ProviderId> {
         self.providers.iter().position(|provider| provider.key == *key)?.try_into().ok()

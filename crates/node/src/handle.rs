@@ -21,6 +21,7 @@ use crate::driver::Errand;
 use crate::limits::{COMMAND_QUEUE, EVENT_QUEUE};
 use crate::metrics::Metrics;
 use crate::services::release::Standing;
+use crate::services::roster::Listing;
 use crate::traffic::TrafficMeter;
 use crate::view::Board;
 use crate::{Clock, Config, View};
@@ -39,7 +40,7 @@ pub(crate) struct Shared {
     pub proxy: OnceLock<std::net::SocketAddr>,
     pub reader: ArcSwapOption<Reader>,
     /// The newest that the node has heard of. The machine changes to it a little later.
-    pub roster: watch::Sender<Arc<Roster>>,
+    pub listing: watch::Sender<Listing>,
     pub machines_roster: watch::Sender<Arc<Roster>>,
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub relaying: AtomicBool,
@@ -112,7 +113,10 @@ impl Handle {
         let run = crate::platform::random::<16>().expect("the system gives random bytes");
         let (requests, inbox) = mpsc::channel(COMMAND_QUEUE);
         let shared = Shared {
-            roster: watch::Sender::new(Arc::new(config.network.roster.clone())),
+            listing: watch::Sender::new(Listing::new(
+                config.network.roster.clone(),
+                config.network.delegation(),
+            )),
             machines_roster: watch::Sender::new(Arc::new(config.network.roster.clone())),
             config,
             clock,
@@ -222,12 +226,16 @@ impl Handle {
     /// The roster in force, whose places [`Callee::Provider`] names.
     pub fn roster(&self) -> Arc<Roster> {
         let (in_force, newest) = (self.0.machines_roster.borrow().clone(), self.newest_roster());
-        if newest.number == in_force.number { newest } else { in_force }
+        if newest.has_places_of(&in_force) { newest } else { in_force }
     }
 
     /// The newest roster, with each provider's newest addresses. Its places mean nothing until it is in force.
     pub fn newest_roster(&self) -> Arc<Roster> {
-        self.0.roster.borrow().clone()
+        self.newest_listing().roster
+    }
+
+    pub(crate) fn newest_listing(&self) -> Listing {
+        self.0.listing.borrow().clone()
     }
 
     /// The lasting peers, as they come and go.

@@ -25,6 +25,9 @@ pub struct Rules {
     pub params: Params,
     /// The providers' keys, at most [`MAX_PROVIDERS`](crate::limits::MAX_PROVIDERS).
     pub roster: Vec<VerifyingKey>,
+    /// How many providers the root keys have approved. A certificate needs most of that many, so that a thief of
+    /// the roster key gains none by dropping honest providers.
+    pub approved: usize,
     /// The monitors' keys. A node that ignores monitors has none.
     pub monitors: Vec<VerifyingKey>,
     /// Counts the roster's changes. Provider ids mean nothing between peers that differ in it.

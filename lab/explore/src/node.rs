@@ -431,6 +431,7 @@ impl Sitting<'_> {
         read(Facts {
             branches: &self.branches,
             rows: &rows,
+            approved: rows.len(),
             shown: tree.header(node.shown),
             won: node.won.map(|it| tree.header(it)),
             poll: None,

@@ -124,6 +124,7 @@ pub fn rules() -> Rules {
         network: [0; 32],
         params: FIXTURE.params.clone(),
         roster,
+        approved: KEYS.len(),
         monitors: Vec::new(),
         roster_number: 0,
         poll_window: Duration::ZERO,

@@ -117,6 +117,7 @@ impl World {
                 params: past.options.params.clone(),
                 roster: keys.iter().map(SigningKey::verifying_key).collect(),
                 monitors: monitor_keys.iter().map(SigningKey::verifying_key).collect(),
+                approved: keys.len(),
                 roster_number: 0,
                 poll_window: Duration::from_secs(timeline.poll_window_s().into()),
                 private_addresses: false,

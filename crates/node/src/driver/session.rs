@@ -30,6 +30,7 @@ use crate::alarm::Deadline;
 use crate::handle::Request;
 use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
+use crate::services::roster::Listing;
 use crate::services::{blame, clock_offset, known_relays};
 use crate::{Call, Error, Mail, Peer, clock};
 
@@ -41,7 +42,7 @@ pub enum End {
 pub struct Session {
     driver: Rc<Driver>,
     ports: Rc<Ports>,
-    roster: Arc<Roster>,
+    listing: Listing,
     bells: Rc<Bells<Cause>>,
     engine: Rc<Engine>,
     links: Rc<Links>,
@@ -62,7 +63,8 @@ impl Session {
         tap: Box<dyn Tap>,
     ) -> Result<Self, Error> {
         let handle = driver.handle.clone();
-        let (config, roster) = (handle.config(), handle.newest_roster());
+        let (config, listing) = (handle.config(), handle.newest_listing());
+        let roster = listing.roster.clone();
         handle.0.machines_roster.send_replace(roster.clone());
         let role = role(config, &roster, ports.listening_port, driver.source.is_some());
         let is_provider = matches!(role, Role::Provider { .. });
@@ -71,7 +73,7 @@ impl Session {
         handle.0.catch_up.send_replace(None);
 
         let config = Config {
-            rules: Arc::new(rules(config, &roster, is_provider)),
+            rules: Arc::new(rules(config, &listing, is_provider)),
             role,
             upload_rate: config.upload_rate,
             has_udp: ports.udp_ip.is_some(),
@@ -105,7 +107,7 @@ impl Session {
             questions: Questions::new(driver.clone(), ports.clone(), engine.clone()),
             driver,
             ports,
-            roster,
+            listing,
             bells,
             engine,
             links,
@@ -263,7 +265,7 @@ impl Session {
     fn serve(&mut self, request: Request) -> Option<End> {
         match request {
             Request::Command(command) => self.engine.handle(Input::Command(command)),
-            Request::Ask { roster, .. } if roster != self.roster.number => {}
+            Request::Ask { roster, .. } if roster != self.listing.roster.number => {}
             Request::Ask { to, service, body, reply, .. } => {
                 self.next_call += 1;
                 self.calls.insert(self.next_call, reply);
@@ -274,7 +276,9 @@ impl Session {
                     body,
                 }));
             }
-            Request::Report(reply) => _ = reply.send(self.engine.report(self.roster.clone())),
+            Request::Report(reply) => {
+                _ = reply.send(self.engine.report(self.listing.roster.clone()))
+            }
             Request::Errand(errand) => self.jobs.errand(errand),
             Request::Reload => return Some(End::Reload),
             Request::ChangeRoster => return self.change_roster(),
@@ -285,15 +289,18 @@ impl Session {
     /// Puts the newest roster in force. Only a new role needs a new machine, and a monitor's table a new start.
     fn change_roster(&mut self) -> Option<End> {
         let handle = self.driver.handle.clone();
-        let (config, roster) = (handle.config(), handle.newest_roster());
+        let (config, listing) = (handle.config(), handle.newest_listing());
+        let (roster, running) = (listing.roster.clone(), &self.listing.roster);
         let is_listed_in = |roster: &Roster| {
             config.provider_key.as_ref().is_some_and(|key| roster.id_of(&key.into()).is_some())
         };
         let is_provider = is_listed_in(&roster);
-        if is_provider != is_listed_in(&self.roster) || config.monitor_key.is_some() {
+        // Peers tell rosters apart by their numbers, so none can be told that the places have changed.
+        let is_rival = roster.number == running.number && !roster.has_places_of(running);
+        if is_provider != is_listed_in(running) || config.monitor_key.is_some() || is_rival {
             return Some(End::Reload);
         }
-        if roster.number == self.roster.number {
+        if listing.runs_as(&self.listing) {
             return None;
         }
         self.finish_turn();
@@ -301,10 +308,10 @@ impl Session {
         handle.board().withdraw();
         handle.0.machines_roster.send_replace(roster.clone());
         let records = records(&self.driver, &roster, is_provider);
-        self.engine.change_roster(rules(config, &roster, is_provider), records);
+        self.engine.change_roster(rules(config, &listing, is_provider), records);
         self.links.change_roster(roster.clone());
-        (self.votes, self.roster) =
-            (VoteFile::new(self.driver.disk.clone(), &roster, &config.folder), roster);
+        (self.votes, self.listing) =
+            (VoteFile::new(self.driver.disk.clone(), &roster, &config.folder), listing);
         self.finish_turn();
         None
     }
@@ -359,7 +366,7 @@ impl Session {
         match event {
             Event::Blamed(blame) => {
                 let provider =
-                    self.roster.get(blame.provider).map(|provider| provider.name.as_str());
+                    self.listing.roster.get(blame.provider).map(|provider| provider.name.as_str());
                 tracing::warn!(provider, "blamed a provider: it {}", blame.evidence);
                 metrics.blames.inc();
             }
@@ -397,8 +404,8 @@ impl Session {
     }
 }
 
-fn rules(config: &crate::Config, roster: &Roster, is_provider: bool) -> Rules {
-    let mut rules = config.network.rules(roster);
+fn rules(config: &crate::Config, listing: &Listing, is_provider: bool) -> Rules {
+    let mut rules = Rules { approved: listing.approved, ..config.network.rules(&listing.roster) };
     rules.monitors.retain(|_| config.asks_monitors || is_provider);
     rules
 }

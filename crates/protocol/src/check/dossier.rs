@@ -68,7 +68,15 @@ impl Dossier<'_> {
         let rows = Vec::from_iter(roster.iter().map(|(provider, watch)| self.row(provider, watch)));
         let Self { tree, shown, won, .. } = *self;
         let (branches, expiry) = (tree.tips(), Expiry::RULE);
-        read(Facts { branches, rows: &rows, shown, won, poll: None, expiry })
+        read(Facts {
+            branches,
+            rows: &rows,
+            approved: roster.approved,
+            shown,
+            won,
+            poll: None,
+            expiry,
+        })
     }
 
     pub fn verdict(&self, roster: &Roster, poll: Option<&Ballots>) -> Verdict {

@@ -179,7 +179,7 @@ impl CrossCheck {
         let is_confirmed = verified == tip;
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
         let age = TipAge::new(quiet, OwnClock::new(now, records.clock));
-        let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
+        let roster = Roster::new(now, rules, records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
             polls: Polls::starting(now.elapsed, &roster, Schedule::new(rules.poll_window, salt)),
@@ -590,6 +590,7 @@ impl CrossCheck {
     pub fn change_roster(
         &mut self,
         now: Now,
+        rules: &Rules,
         former: &[Option<ProviderId>],
         records: Records,
         poll_window: Duration,
@@ -599,7 +600,7 @@ impl CrossCheck {
         let mut votes = VoteRecord::of(self.showing.block(), &self.roster);
         self.record = VoteRecord::default();
         votes.renumber(|last| Some(former.iter().position(|it| *it == Some(last))? as ProviderId));
-        let roster = Roster::new(now, former.len(), Records { votes, ..records }, applied.clone());
+        let roster = Roster::new(now, rules, Records { votes, ..records }, applied.clone());
         let last = std::mem::replace(&mut self.roster, roster);
         for (provider, place) in (0..).zip(former) {
             place.iter().for_each(|it| self.roster[provider].take_anchor_of(&last[*it]));

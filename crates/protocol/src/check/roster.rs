@@ -17,10 +17,12 @@ use crate::limits::{
 };
 use crate::sync::tree::{Tree, distance, lead};
 use crate::timing::Alarm;
-use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing};
+use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Rules, Standing};
 
 pub(crate) struct Roster {
     watches: Vec<Watch>,
+    /// As [`Rules::approved`].
+    pub(super) approved: usize,
     pub(super) growth: Growth,
     /// The same for the heaviest header, which no dissent cuts.
     pub(super) headers: Growth,
@@ -49,8 +51,8 @@ impl IndexMut<ProviderId> for Roster {
 }
 
 impl Roster {
-    pub(super) fn new(now: Now, size: usize, kept: Records, tip: Chain) -> Self {
-        let mut watches: Vec<Watch> = (0..size).map(|_| Watch::new()).collect();
+    pub(super) fn new(now: Now, rules: &Rules, kept: Records, tip: Chain) -> Self {
+        let mut watches: Vec<Watch> = rules.roster.iter().map(|_| Watch::new()).collect();
         for record in kept.conflicts.into_iter().chain(kept.votes.conflicts) {
             let Some(watch) = watches.get_mut(usize::from(record.provider)) else { continue };
             watch.bar.record = Some(Box::new(record));
@@ -78,6 +80,7 @@ impl Roster {
         }
         Self {
             watches,
+            approved: rules.approved,
             growth: Growth::new(now.elapsed, tip.clone()),
             headers: Growth::new(now.elapsed, tip),
             known_tips: KnownTips::default(),

@@ -113,6 +113,8 @@ pub struct Facts<'a> {
     pub branches: &'a [Chain],
     /// One for each provider of the roster, in its order.
     pub rows: &'a [Row<'a>],
+    /// As [`Rules::approved`](crate::Rules::approved).
+    pub approved: usize,
     /// The block that the node shows, or last verified.
     pub shown: &'a Chain,
     /// [`Verdict::won`] of the verdict before, unless a tip round has opened since.
@@ -422,7 +424,7 @@ impl<'a> Facts<'a> {
         let unblamed = heights.zip(self.rows).filter(|(_, row)| !row.is_blamed);
         let mut heights = Vec::from_iter(unblamed.filter_map(|(height, _)| height));
         heights.sort_unstable();
-        heights.into_iter().nth_back(self.rows.len() / 2)
+        heights.into_iter().nth_back(self.rows.len().max(self.approved) / 2)
     }
 
     fn tally(&self, branch: &'a Chain) -> Tally<'a> {

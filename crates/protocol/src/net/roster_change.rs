@@ -49,7 +49,14 @@ impl Machine {
         }
         self.windows.change_roster(&former);
         let window = self.poll_window();
-        self.check.change_roster(self.out.time(), &former, records, window, &self.replay.tip);
+        self.check.change_roster(
+            self.out.time(),
+            &rules,
+            &former,
+            records,
+            window,
+            &self.replay.tip,
+        );
         self.sendings.change_roster(&mut self.out, &former);
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));

@@ -181,3 +181,18 @@ fn a_block_that_only_silent_providers_oppose_is_shown_as_uncertified_until_one_s
         assert_eq!(bench.shows(), afterwards);
     }
 }
+
+#[test]
+fn a_roster_that_the_roster_key_has_cut_certifies_only_what_most_of_the_approved_back() {
+    for (backers, certified) in [(3, "a1"), (4, "a1"), (5, "a9")] {
+        let mut bench = Bench::synced(5);
+        let rules = kestrel_protocol::Rules { approved: 9, ..bench.blocks.rules(5) };
+        bench.machine.change_roster(rules.into(), Default::default());
+        bench.wait(12);
+        bench.change(backers..5, |script| script.dissent = Some("a2".into()));
+        bench.reach(0..backers, "a9");
+        bench.wait(30);
+        assert_eq!(bench.shows(), Ok("a9"));
+        assert_eq!(bench.status.unwrap().certified, Some(bench.block(certified).id()), "{backers}");
+    }
+}

@@ -202,6 +202,7 @@ impl Blocks {
             network: NETWORK,
             params: self.params.clone(),
             roster: (0..providers).map(|provider| key(provider).verifying_key()).collect(),
+            approved: providers.into(),
             roster_number: 0,
             poll_window: self.poll_window,
             private_addresses: false,

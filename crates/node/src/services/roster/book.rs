@@ -12,6 +12,7 @@ use kestrel_protocol::limits::MAX_PROVIDERS;
 use kestrel_protocol::{NetworkId, added_field};
 use serde::{Deserialize, Serialize};
 
+use super::Listing;
 use crate::limits::MOVE_INTERVAL;
 
 /// The first byte of the notices on disk and on the wire.
@@ -37,6 +38,7 @@ struct Encoded {
 pub struct Notices {
     pub roster: Option<Signed<Roster>>,
     /// It counts only beside a roster that it allows, since a node that took it alone would have none.
+    /// A book may hold one that it can't check, for the nodes that can.
     pub delegation: Option<SignedDelegation>,
     /// In the roster's order, so that two nodes that hold the same notices have the same bytes.
     pub moves: Vec<Signed<Whereabouts>>,
@@ -87,6 +89,8 @@ pub struct Book {
     network: Arc<Network>,
     id: NetworkId,
     held: Notices,
+    /// Whether this network file's root keys have approved the held delegation.
+    is_approved: bool,
     /// When each provider's last move was taken. Every move crosses the whole network, so they are rationed.
     moved_at: HashMap<PublicKey, Duration>,
     /// Each provider's newest move, if that has come before its turn.
@@ -96,8 +100,8 @@ pub struct Book {
 impl Book {
     /// `kept` is checked like anything from a peer, because the file may be damaged or the maintainer another.
     pub fn new(network: Arc<Network>, kept: Notices) -> Self {
-        let (held, moved_at, early) = Default::default();
-        let mut book = Self { id: network.id(), network, held, moved_at, early };
+        let (held, is_approved, moved_at, early) = Default::default();
+        let mut book = Self { id: network.id(), network, held, is_approved, moved_at, early };
         let Notices { roster, delegation, moves, announcement } = kept;
         for kind in [
             Notices { roster, delegation, ..Notices::default() },
@@ -143,9 +147,15 @@ impl Book {
         self.held.announcement.as_ref().map(|signed| &signed.notice)
     }
 
-    /// The newest one. None if the network has no root keys.
+    /// The newest one that it trusts. None if the network has no root keys.
     fn delegation(&self) -> Option<&Delegation> {
-        self.held.delegation.as_ref().map(|it| &it.delegation).or(self.network.delegation())
+        let approved = self.held.delegation.as_ref().filter(|_| self.is_approved);
+        approved.map(|it| &it.delegation).or(self.network.delegation())
+    }
+
+    /// The roster to run, and how many providers the root keys have approved.
+    pub fn listing(&self) -> Listing {
+        Listing::new(self.roster(), self.delegation())
     }
 
     pub fn release_key(&self) -> Option<PublicKey> {
@@ -158,43 +168,72 @@ impl Book {
 
     /// A signed copy of the network file's own is news too, for nodes with an older file.
     fn is_new_delegation(&self, offered: &Delegation) -> bool {
-        self.delegation().is_some_and(|held| {
-            offered.since > held.since || offered == held && self.held.delegation.is_none()
-        })
+        self.delegation()
+            .is_some_and(|held| offered.since > held.since || offered == held && !self.is_approved)
+    }
+
+    /// Fails for a delegation that would be news, and lacks the approval of this network file's root keys.
+    pub fn check_approvals(&self, offered: &SignedDelegation) -> Result<(), Forged> {
+        let keys =
+            self.network.keys.as_ref().filter(|_| self.is_new_delegation(&offered.delegation));
+        match keys.map(|keys| offered.approvals(&keys.roots, &self.id)) {
+            Some(approvals) if approvals < APPROVALS_NEEDED => Err(Forged::Delegation(approvals)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether it is news, and has that approval.
+    pub fn approves(&self, offered: &SignedDelegation) -> bool {
+        self.is_new_delegation(&offered.delegation) && self.check_approvals(offered).is_ok()
+    }
+
+    /// Whether nodes with other root keys than this network file's may need this delegation to take this roster.
+    fn carries(&self, offered: &SignedDelegation, roster: &Roster) -> bool {
+        let terms = &offered.delegation;
+        let fits = match self.network.delegation() {
+            Some(own) => terms == own,
+            None => Some(terms.roster_key) == self.network.maintainer,
+        };
+        fits && !self.is_approved && offered.is_well_formed() && terms.allows(roster).is_ok()
     }
 
     /// The offered roster and delegation, as far as they are news. Any roster under a later delegation
-    /// replaces the one that is held, whatever a stolen key has signed.
+    /// replaces the one that is held, whatever a stolen key has signed. Anyone can attach a delegation
+    /// without approvals, so that has no say in whether the roster is taken.
     pub fn newer_roster(
         &self,
         roster: Option<Signed<Roster>>,
-        delegation: Option<SignedDelegation>,
+        offered: Option<SignedDelegation>,
     ) -> Result<Notices, Forged> {
         // A signed copy of the network file's own roster is kept too, for nodes with an older file.
         let roster = roster.filter(|it| it.notice.number >= self.network.roster.number);
         let Some(roster) = roster else { return Ok(Notices::default()) };
-        let own = self.delegation().map(|it| it.since);
-        let offered = own.and(delegation.as_ref().map(|it| it.delegation.since));
-        let held = self.held.roster.as_ref().map(|it| it.notice.number);
-        let is_newer = (offered.or(own), Some(roster.notice.number)) > (own, held);
-        let delegation = delegation.filter(|it| self.is_new_delegation(&it.delegation));
-        if let Some((delegation, keys)) = delegation.as_ref().zip(self.network.keys.as_ref()) {
-            let approvals = delegation.approvals(&keys.roots, &self.id);
-            if approvals < APPROVALS_NEEDED {
-                return Err(Forged::Delegation(approvals));
-            }
-        }
+        let approved = offered.clone().filter(|it| self.approves(it));
+        let terms = approved.as_ref().map(|it| &it.delegation).or(self.delegation());
+        let held = self.held.roster.as_ref();
+        let is_newer = (terms.map(|it| it.since), Some(roster.notice.number))
+            > (self.delegation().map(|it| it.since), held.map(|it| it.notice.number));
         if !is_newer {
-            let roster = self.held.roster.clone().filter(|_| delegation.is_some());
+            let carried = offered.filter(|it| {
+                self.held.delegation.is_none()
+                    && held.is_some_and(|held| self.carries(it, &held.notice))
+            });
+            let delegation = approved.or(carried);
+            let roster = held.filter(|_| delegation.is_some()).cloned();
             return Ok(Notices { roster, delegation, ..Notices::default() });
         }
-        let terms = delegation.as_ref().map(|it| &it.delegation).or(self.delegation());
         let key = terms.map(|it| it.roster_key).or(self.network.maintainer);
-        if !key.is_some_and(|key| roster.is_by(&key, &self.id)) {
-            return Err(Forged::Roster);
+        let allowed = match key.is_some_and(|key| roster.is_by(&key, &self.id)) {
+            true => terms.map_or(Ok(()), |it| it.allows(&roster.notice)).map_err(Forged::from),
+            false => Err(Forged::Roster),
+        };
+        if let Err(cause) = allowed {
+            return Err(offered.and_then(|it| self.check_approvals(&it).err()).unwrap_or(cause));
         }
-        terms.map_or(Ok(()), |terms| terms.allows(&roster.notice))?;
-        let delegation = delegation.or_else(|| self.held.delegation.clone());
+        let carried = offered.filter(|it| self.carries(it, &roster.notice));
+        let kept = self.held.delegation.clone();
+        let kept = kept.filter(|it| self.is_approved || self.carries(it, &roster.notice));
+        let delegation = approved.or(carried).or(kept);
         Ok(Notices { roster: Some(roster), delegation, ..Notices::default() })
     }
 
@@ -206,7 +245,8 @@ impl Book {
     pub fn merge(&mut self, offered: Notices, now: Duration) -> Result<Notices, Forged> {
         let Notices { roster, delegation, .. } =
             self.newer_roster(offered.roster, offered.delegation)?;
-        let key = delegation.as_ref().map(|it| it.delegation.release_key).or(self.release_key());
+        let approved = delegation.as_ref().filter(|it| self.approves(it));
+        let key = approved.map(|it| it.delegation.release_key).or(self.release_key());
         // A new release key ends the old key's notice, so its thief's serial binds nobody.
         let kept = self.held.announcement.clone().filter(|_| key == self.release_key());
         let serial = kept.as_ref().map(|held| held.notice.serial);
@@ -232,9 +272,11 @@ impl Book {
             |key: &PublicKey| self.moved_at.get(key).is_none_or(|at| now >= *at + MOVE_INTERVAL);
         let moves: Vec<_> = self.early.extract_if(|key, _| is_rested(key)).map(|it| it.1).collect();
         self.moved_at.extend(moves.iter().map(|signed| (signed.notice.key, now)));
-        self.held.roster = roster.clone().or(self.held.roster.take());
+        self.is_approved |= approved.is_some();
+        if roster.is_some() {
+            (self.held.roster, self.held.delegation) = (roster.clone(), delegation.clone());
+        }
         self.held.announcement = announcement.clone().or(kept);
-        self.held.delegation = delegation.clone().or(self.held.delegation.take());
         let newest = |key: PublicKey| {
             let of_key =
                 self.held.moves.iter().chain(&moves).filter(|signed| signed.notice.key == key);
@@ -493,6 +535,46 @@ mod tests {
         book.merge(new_roster(7, &[2], MAINTAINER), Duration::ZERO).unwrap();
         let replayed = delegating(6, &[1], [MAINTAINER, RELEASE], &[]);
         assert_eq!(book.merge(replayed, Duration::ZERO), Ok(Notices::default()));
+    }
+
+    fn reopened(book: &Book, network: &Arc<Network>) -> Book {
+        Book::new(network.clone(), Notices::decode(&book.notices().encode()).unwrap())
+    }
+
+    #[test]
+    fn a_host_without_the_roots_keeps_a_delegation_for_those_that_have_them_and_trusts_none() {
+        let (mut book, now) = (book(), Duration::ZERO);
+        let approved = delegating(6, &[2, 3, 4], [MAINTAINER, 71], &[91, 92]);
+        assert_eq!(book.merge(approved.clone(), now), Ok(approved.clone()));
+        book.merge(delegating(6, &[2, 3, 4], [MAINTAINER, 72], &[]), now).unwrap();
+        book.merge(new_roster(7, &[2, 4], MAINTAINER), now).unwrap();
+        let book = reopened(&book, &book.network);
+        assert_eq!(book.release_key(), Some((&key(MAINTAINER)).into()));
+        assert_eq!(book.notices().delegation, approved.delegation);
+
+        let upgraded = reopened(&book, &book_with_roots().network);
+        assert_eq!(upgraded.roster(), roster(7, &[2, 4]));
+        assert_eq!(upgraded.release_key(), Some((&key(71)).into()));
+    }
+
+    #[test]
+    fn a_made_up_delegation_keeps_no_sound_roster_from_a_node() {
+        for since in [1, 6] {
+            let made_up = delegating(since, &[1, 2], [MAINTAINER, 71], &[]).delegation;
+            let sound = new_roster(6, &[1, 2], MAINTAINER);
+            let offered = Notices { delegation: made_up, ..sound.clone() };
+            assert_eq!(book_with_roots().merge(offered, Duration::ZERO), Ok(sound));
+        }
+    }
+
+    #[test]
+    fn a_host_with_new_roots_keeps_the_old_roots_approval_of_its_files_delegation() {
+        let approved = delegating(5, &[1, 2, 3], [MAINTAINER, RELEASE], &[91, 92]);
+        let mut book = book_with_roots();
+        book.merge(approved.clone(), Duration::ZERO).unwrap();
+        let mut network = Network::clone(&book.network);
+        network.keys.as_mut().unwrap().roots[0] = (&key(94)).into();
+        assert_eq!(reopened(&book, &network.into()).notices(), &approved);
     }
 
     #[test]

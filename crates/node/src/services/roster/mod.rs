@@ -5,6 +5,7 @@
 //! empty if they are the same. A note holds notices that its sender has just learnt, or that the receiver lacks.
 
 pub mod book;
+mod listing;
 mod publish;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -31,6 +32,7 @@ use crate::platform::random;
 use crate::services::release::with_noted_signatures;
 use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
 use book::{Book, Forged, Notices};
+pub use listing::Listing;
 
 const FILE: &str = "roster.notices";
 /// Names an empty file for the serial of a release's notice that could not be saved. A name needs no room.
@@ -122,10 +124,10 @@ fn show_update(handle: &Handle, book: &Book) {
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let (handle, disk) = (setup.handle(), setup.disk());
     let book = load(&*disk, handle.config().network.clone())?;
-    handle.0.roster.send_replace(Arc::new(book.roster()));
+    let first = book.listing();
+    handle.0.listing.send_replace(first.clone());
+    handle.0.machines_roster.send_replace(first.roster.clone());
     show_update(&handle, &book);
-    let first = handle.newest_roster();
-    handle.0.machines_roster.send_replace(first.clone());
     let keeper = Arc::new(Keeper {
         handle,
         disk,
@@ -187,7 +189,7 @@ impl Keeper {
         if news != Notices::default() {
             state.encoded = state.book.notices().encode().into();
             (state.hash, state.saved) = (blake3::hash(&state.encoded), false);
-            self.spread(state.book.roster(), &news);
+            self.spread(state.book.listing(), &news);
         }
         if news.announcement.is_some() || news.delegation.is_some() {
             show_update(&self.handle, &state.book);
@@ -210,11 +212,15 @@ impl Keeper {
         }
     }
 
-    fn spread(&self, roster: Roster, news: &Notices) {
+    fn spread(&self, listing: Listing, news: &Notices) {
         if news.roster.is_some() || !news.moves.is_empty() {
             let moves = news.moves.len();
-            tracing::info!(roster = roster.number, moves, "took newer word of the providers");
-            self.handle.0.roster.send_replace(Arc::new(roster));
+            tracing::info!(
+                roster = listing.roster.number,
+                moves,
+                "took newer word of the providers"
+            );
+            self.handle.0.listing.send_replace(listing);
         }
         let news = Bytes::from(news.encode());
         for &peer in self.handle.peers().borrow().keys() {
@@ -374,12 +380,12 @@ impl Keeper {
     }
 
     /// A node can't wait long, since it does not hear providers whose places have changed.
-    async fn follow_roster(self: Arc<Self>, mut running: Arc<Roster>) {
-        let mut newest = self.handle.0.roster.subscribe();
-        while newest.wait_for(|roster| roster.number != running.number).await.is_ok() {
+    async fn follow_roster(self: Arc<Self>, mut running: Listing) {
+        let mut newest = self.handle.0.listing.subscribe();
+        while newest.wait_for(|listing| !listing.runs_as(&running)).await.is_ok() {
             sleep(ROSTER_HANDOVER).await;
-            running = self.handle.newest_roster();
-            tracing::info!(roster = running.number, "changing to the new roster");
+            running = self.handle.newest_listing();
+            tracing::info!(roster = running.roster.number, "changing to the new roster");
             self.handle.change_roster().await;
             self.announce().await;
         }

@@ -51,9 +51,10 @@ async fn publish_roster(
     };
     let changes_providers = {
         let book = &keeper.state.lock().await.book;
-        if book.is_past(&signed.notice) {
+        if book.is_past(&signed.notice) && !delegation.iter().any(|it| book.approves(it)) {
             return Err(refusal());
         }
+        delegation.iter().try_for_each(|it| book.check_approvals(it)).map_err(forged)?;
         let news = book.newer_roster(Some(signed.clone()), delegation.clone()).map_err(forged)?;
         news.roster.is_some() && book.listed().providers != signed.notice.providers
     };
