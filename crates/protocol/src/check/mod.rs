@@ -617,6 +617,9 @@ impl CrossCheck {
 
     /// A provider shows its full node's tip as soon as it has replayed it.
     pub fn show_own_tip(&mut self, tip: Chain) {
+        // The next review works it out anew, and a status may be published before that.
+        let certified = self.certified.and_then(|it| self.showing.block().ancestor(it.height));
+        self.certified = certified.and_then(|it| it.fork_point(&tip)).map(Chain::id);
         self.showing.set(tip);
     }
 

@@ -49,6 +49,7 @@ pub struct Provider {
     /// Whatever else it has sent to lite nodes.
     pub sent: Vec<Message>,
     pub reason: Reason,
+    pub statuses: Vec<Status>,
     pub closed: Vec<PeerId>,
     /// Pieces that it has read from its disk.
     pub reads: usize,
@@ -104,6 +105,7 @@ impl Provider {
             window_s: 0,
             sent: Vec::new(),
             reason: Reason::Starting,
+            statuses: Vec::new(),
             closed: Vec::new(),
             reads: 0,
             doubts: 0,
@@ -244,7 +246,10 @@ impl Provider {
                 self.doubted = blocks.iter().map(|block| block.height()).collect();
             }
             Output::Brief(briefing) => self.briefings.push(*briefing),
-            Output::Status(status) => self.reason = status.reason,
+            Output::Status(status) => {
+                self.reason = status.reason;
+                self.statuses.push(status);
+            }
             Output::Close { peer } => self.closed.push(peer),
             Output::Send { peer, message: Message::GetBundle { .. }, .. } if self.fails_once => {
                 self.fails_once = false;
@@ -335,4 +340,23 @@ fn a_block_that_the_full_node_failed_to_give_is_fetched_again_before_the_next() 
     assert!(!provider.fails_once);
     provider.wait(3);
     assert_eq!(provider.ask(), Some(brief("a2", true, &[])));
+}
+
+#[test]
+fn no_status_names_a_certified_block_of_the_fork_that_the_provider_has_left() {
+    let mut provider = Provider::new();
+    provider.blocks.fork("b", "a1", 3);
+    provider.full_node_reaches("a3");
+    provider.wait(1);
+    assert_eq!(provider.statuses.last().unwrap().certified, Some(provider.blocks["a3"].id()));
+    provider.full_node_reaches("b4");
+    let tip = provider.blocks["a1"].clone();
+    let ledger = true_ledger(tip.id());
+    provider.give(Input::Done(Done::Rewound { tip, ledger, held_to: 1, proven: None }));
+    provider.wait(1);
+    assert_eq!(provider.statuses.last().unwrap().block, provider.blocks["b4"].id());
+    for Status { block, certified, .. } in &provider.statuses {
+        let shown = &provider.blocks[provider.blocks.name(*block)];
+        assert!(certified.is_none_or(|it| shown.contains(it)), "{certified:?} beside {block:?}");
+    }
 }
