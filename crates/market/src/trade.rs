@@ -41,6 +41,8 @@ impl Trade {
     /// transfers, output 0 has tokens. A seller with no token change also gets back the coin that
     /// was with its tokens.
     fn read(tx: Tx<'_>, carrier: u64) -> Option<Self> {
+        // Each side brings an input.
+        tx.inputs().nth(1)?;
         let mut outputs =
             tx.outputs().take_while(|(_, script)| Script::from_bytes(script).is_p2tr());
         let ((payout, _), _) = (outputs.next()?, outputs.next()?);

@@ -8,6 +8,7 @@ use kestrel_market::prices::api::{Candle, Candles};
 use kestrel_market::prices::{
     Answer, Hearsay, Interval, MAX_CANDLES, Pages, Prices, Question, Trust,
 };
+use kestrel_traffic::Payment;
 use kestrel_wallet::Ledger;
 use kestrel_wallet::api::Units;
 use rand::{Rng, SeedableRng};
@@ -242,4 +243,15 @@ fn a_damaged_file_is_no_file() {
         damaged[at] ^= 1;
         assert_eq!([Pages::from_bytes(&damaged), Pages::from_bytes(&bytes[..at])], [None, None]);
     }
+}
+
+#[test]
+fn a_payment_whose_coin_comes_before_its_tokens_is_no_swap() {
+    let (mut world, mut payee, _) = crate::trader::market();
+    let to = payee.wallet.receive(false);
+    let coin = Payment { script: to.coin_script, sats: 900_000, tokens: 0 };
+    let tokens = Payment { script: to.token_script, sats: 546, tokens: 70 };
+    let txid = world.base.faucet(&[coin, tokens]).unwrap();
+    world.mine_only(vec![world.base.pending(&txid).unwrap().clone()]);
+    assert_eq!(Trade::all_in(&world.shown().at.bundle, world.network.dust), []);
 }
