@@ -132,9 +132,14 @@ fn the_tax_rows_sum_to_the_balance_and_each_belongs_to_the_day_of_its_block() {
         ["100", "KST", "0.00009", "BTC", "", "", "", &format!("sell (item {sold}): a;'=1")]
     );
     assert_eq!(later.iter().filter(|row| row[7] == "cost").count(), 1);
-    for (from, to) in
-        [("2026-02-30", "2027-01-01"), ("2027-01-02", "2027-01-01"), ("1/2/2026", "2027-01-01")]
-    {
+    for (from, to) in [
+        ("2026-02-30", "2027-01-01"),
+        ("2027-01-02", "2027-01-01"),
+        ("1/2/2026", "2027-01-01"),
+        ("01-01-26", "31-12-26"),
+        ("26-01-01", "2026-12-31"),
+        ("-026-01-01", "2026-12-31"),
+    ] {
         let period = TaxPeriod { from: Some(from.into()), to: Some(to.into()), claims: false };
         assert!(tax_rows(&world, &seller, period).is_err(), "{from}");
     }

@@ -31,8 +31,11 @@ struct Row {
 }
 
 fn day(text: &Option<String>, default: Date) -> Result<Date> {
-    let bad = |_| Error::BadRequest("a day is written as in 2026-12-31".into());
-    text.as_ref().map_or(Ok(default), |text| Date::strptime("%Y-%m-%d", text.trim()).map_err(bad))
+    let Some(text) = text.as_deref().map(str::trim) else { return Ok(default) };
+    // A shorter year could as well be the day.
+    let has_year = text.bytes().take_while(u8::is_ascii_digit).count() == 4;
+    let day = Date::strptime("%Y-%m-%d", text).ok().filter(|_| has_year);
+    day.ok_or_else(|| Error::BadRequest("a day is written as in 2026-12-31".into()))
 }
 
 impl TaxPeriod {
