@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::net::{TcpStream, UdpSocket};
+use tokio::process::{Child, Command};
 
 /// `Instant` stops during sleep on Linux and macOS. These clocks do not.
 #[cfg(unix)]
@@ -57,6 +58,28 @@ pub fn drop_packets(socket: socket2::SockRef, pattern: Option<[u8; 3]>) -> std::
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
 pub fn drop_packets(_: socket2::SockRef, _: Option<[u8; 3]>) -> std::io::Result<()> {
     Ok(())
+}
+
+/// A running program. If it is dropped before it has ended, it is killed, on Unix with all that it has started.
+pub struct Family(pub Child);
+
+impl Family {
+    pub fn spawn(command: &mut Command) -> std::io::Result<Self> {
+        #[cfg(unix)]
+        command.process_group(0);
+        command.kill_on_drop(true).spawn().map(Self)
+    }
+}
+
+#[cfg(unix)]
+impl Drop for Family {
+    fn drop(&mut self) {
+        use rustix::process::{Pid, Signal, kill_process_group};
+        // A child has its id until it is reaped, and until then no other group can have that id.
+        if let Some(group) = self.0.id().and_then(|id| Pid::from_raw(id.try_into().ok()?)) {
+            let _ = kill_process_group(group, Signal::KILL);
+        }
+    }
 }
 
 /// Raises the limit on open files as far as allowed. The usual 1,024 is too few for a provider in a storm.

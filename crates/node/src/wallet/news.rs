@@ -20,6 +20,7 @@ use utoipa_axum::routes;
 
 use super::{Body, Purse, Refusal, Reply};
 use crate::limits::{EVENT_PROGRAM_TIME, NEWS_PAGE, PULSE, UNSAVED_EVENTS};
+use crate::platform::Family;
 use crate::{Setup, blocking};
 
 pub(super) fn attach(setup: &mut Setup, purse: &Purse) {
@@ -107,7 +108,7 @@ async fn herald(purse: Purse, program: PathBuf, told: Bookmark) {
             continue;
         };
         for notice in notices.iter().rev() {
-            if let Err(error) = run(&program, notice).await {
+            if let Err(error) = tell(&program, notice).await {
                 let (program, item) = (program.display(), notice.item.id);
                 tracing::warn!(%program, item, %error, "the program of the setting `on_event` has failed");
             }
@@ -126,12 +127,15 @@ async fn herald(purse: Purse, program: PathBuf, told: Bookmark) {
 }
 
 /// No shell takes part. The argument is the node's own words, and labels come only in the JSON.
-async fn run(program: &Path, notice: &Notice) -> io::Result<()> {
+async fn tell(program: &Path, notice: &Notice) -> io::Result<()> {
+    run(program, &notice.text, serde_json::to_string(notice)? + "\n").await
+}
+
+async fn run(program: &Path, argument: &str, json: String) -> io::Result<()> {
     let mut command = Command::new(program);
-    command.arg(&notice.text).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-    let mut child = command.kill_on_drop(true).spawn()?;
-    let (json, mut input) =
-        (serde_json::to_string(notice)? + "\n", child.stdin.take().expect("it is piped"));
+    command.arg(argument).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    let Family(child) = &mut Family::spawn(&mut command)?;
+    let mut input = child.stdin.take().expect("it is piped");
     let end = timeout(EVENT_PROGRAM_TIME, async {
         // A program need not read its input.
         let _ = input.write_all(json.as_bytes()).await;
@@ -140,4 +144,31 @@ async fn run(program: &Path, notice: &Notice) -> io::Result<()> {
     });
     let status = end.await.map_err(|_| io::Error::other("it took too long, and was ended"))??;
     status.success().then_some(()).ok_or_else(|| io::Error::other(status.to_string()))
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::io::{BufRead, BufReader};
+
+    use super::*;
+
+    /// A timeout and the node's stop both drop the run.
+    #[tokio::test]
+    async fn a_program_that_is_ended_takes_its_commands_with_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (script, pipe) = (folder.path().join("script"), folder.path().join("script.pipe"));
+        std::fs::write(&script, "(echo begun; sleep 30; echo late) >\"$0.pipe\"; true").unwrap();
+        assert!(Command::new("mkfifo").arg(&pipe).status().await.unwrap().success());
+        let argument = script.to_str().unwrap();
+        let begun = blocking(move || {
+            let mut lines = BufReader::new(std::fs::File::open(pipe).unwrap()).lines();
+            assert_eq!(lines.next().unwrap().unwrap(), "begun");
+            lines
+        });
+        let lines = tokio::select! {
+            result = run(Path::new("sh"), argument, String::new()) => panic!("{result:?}"),
+            lines = begun => lines,
+        };
+        assert_eq!(Vec::from_iter(lines.map(Result::unwrap)), [""; 0]);
+    }
 }
