@@ -15,9 +15,10 @@ pub enum Happening {
     Sold,
     /// A transaction is mined that this copy of the wallet did not sign, and that is no deposit or swap.
     Spent,
-    /// A transaction is mined whose kind can't be told yet. Another notice follows once it can.
+    /// A transaction is mined whose kind can't be told yet, and another notice follows once it can. Or an item
+    /// that was stuck, undone or failed has ended as it was ordered to, or is cancelled.
     Mined,
-    /// A reorganisation has removed an item's block, or the block that had made it fail.
+    /// A reorganisation has removed an item's block, or the block that had ended it.
     Undone,
     /// Another transaction has spent an item's coins.
     Failed,

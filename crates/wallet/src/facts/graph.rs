@@ -118,6 +118,7 @@ impl Known {
     /// What it and its foreign ancestors spend, each with its spender. Any other spender shuts it out.
     pub fn needs(&self, txid: Txid) -> impl Iterator<Item = (OutPoint, Txid)> {
         let all = self.foreign.iter().map(|it| (it.txid, &it.tx)).chain([(txid, &self.tx)]);
+        let all = all.filter(|(_, tx)| !tx.is_coinbase());
         all.flat_map(|(txid, tx)| spends(tx).map(move |from| (from, txid)))
     }
 
@@ -203,6 +204,8 @@ pub(crate) struct Graph {
     heirs: BTreeMap<Txid, Vec<Txid>>,
     /// For each transaction, the blocks whose coinbases take the place of one that it descends from.
     uprooted: BTreeMap<Txid, Vec<BlockId>>,
+    /// The blocks that the node has stepped back from, and that no others have replaced.
+    pub set_aside: Vec<BlockId>,
 }
 
 impl Graph {
@@ -441,7 +444,7 @@ impl Graph {
     }
 
     /// Finds the open transactions that can no longer be mined. Those that a miner made for a block
-    /// end with that block, and so do their descendants.
+    /// end once that block is replaced, and so do their descendants.
     pub fn bury(&mut self) {
         let (mut suspects, unseen) =
             (Vec::from_iter(self.open.iter().copied()), self.mined_unseen());
@@ -452,7 +455,8 @@ impl Graph {
                     rival != by && (known.block.is_some() || unseen.contains(&rival))
                 }) || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
             };
-            let is_orphaned = known.was_mined && (known.tx.is_coinbase() || is_pegout(&known.tx))
+            let is_replaced = known.left.is_some_and(|block| !self.set_aside.contains(&block));
+            let is_orphaned = is_replaced && (known.tx.is_coinbase() || is_pegout(&known.tx))
                 || self.uprooted.get(&txid).into_iter().flatten().any(|&it| self.is_placed(it));
             if self.open.contains(&txid) && (is_orphaned || known.needs(txid).any(lost)) {
                 suspects.extend(self.children(txid));

@@ -7,7 +7,7 @@ use crate::api::{Kind, State};
 use crate::base::{Error, Result};
 use crate::facts::Known;
 use crate::history::{Doubt, Reader};
-use crate::intents::{Activity, Offer, Role};
+use crate::intents::{Activity, Offer, Phase, Remark, Role};
 use crate::keys::Branch;
 
 /// Why the other side of a live swap could still complete it whenever that suits.
@@ -89,6 +89,38 @@ impl<'a> Reader<'a> {
     pub fn is_unread(&self, item: &Activity) -> bool {
         let mut deals = item.versions(self.graph, Role::Deal);
         item.kind.is_none() && deals.any(|(_, it)| !it.dead && self.may_lack_inputs(it))
+    }
+
+    /// What the news must know of an item beside its state.
+    pub fn remark_on(&self, item: &Activity, state: State) -> Option<Remark> {
+        let is_unnamed = || {
+            let deal =
+                self.shown_deal(item).filter(|_| item.kind.is_none() && !item.course.is_named);
+            deal.is_some_and(|txid| self.kind_of(txid, self.legs_of(item)) == Kind::Unknown)
+        };
+        match (state, item.course.phase) {
+            // The news tells only of a limit order's parts.
+            _ if item.kind == Some(Kind::Order) => None,
+            (State::Confirmed | State::Final, _) => is_unnamed().then_some(Remark::Unnamed),
+            (State::Conflicted | State::Cancelled, _) | (_, Phase::Open | Phase::Troubled) => None,
+            _ if !self.graph.set_aside.is_empty() => Some(Remark::StillEnded),
+            // It may be mined past the horizon.
+            (_, Phase::Unnamed | Phase::Mined) => {
+                matches!(self.assess(item).0, State::Confirmed | State::Final)
+                    .then_some(Remark::StillEnded)
+            }
+            // A cancellation may still be under way, though nothing is left to cancel.
+            _ => item.threats(self.graph).is_empty().then_some(Remark::StillEnded),
+        }
+    }
+
+    /// Whether a payment or a sale of an item's has ever left the chain.
+    pub fn has_lost_block(&self, item: &Activity) -> bool {
+        let sales = item.offers.iter().flat_map(|(lot, _)| {
+            self.graph.spenders(lot).filter(|(_, spender)| self.takes(spender, lot))
+        });
+        let mut deals = item.versions(self.graph, Role::Deal).chain(sales);
+        deals.any(|(_, known)| known.left.is_some())
     }
 
     /// An item's state, and the transaction that decides it.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{Kind, Purpose, Remedy, State};
 use crate::base::{Error, Result, Terms, step};
 use crate::facts::{Graph, Known};
-use crate::intents::{EventLog, Offer, Presigned, Quoted};
+use crate::intents::{Course, EventLog, Offer, Phase, Presigned, Quoted, Turn};
 
 /// What a transaction is to its item. Fee bumps give an item several of one role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +64,7 @@ pub(crate) struct Activity {
     pub quote: Option<u64>,
     /// As last announced.
     pub state: Option<State>,
+    pub course: Course,
     /// Whether its offer's tokens were in the ledger, when the wallet last had that at the history's block.
     /// A sale since then makes it false.
     pub is_live: Option<bool>,
@@ -104,6 +105,8 @@ pub(crate) struct Activities {
     /// The items that were announced before the wallet could tell whose their inputs are. None until the
     /// file has been read, since that is not saved.
     pub unread: Option<BTreeSet<u64>>,
+    /// The items in [`Phase::Unnamed`].
+    pub unnamed: BTreeSet<u64>,
     /// The stuck items, each with the height since which it has waited and what to do to which item. None
     /// until the file has been read.
     pub stuck: Option<BTreeMap<u64, (u32, Remedy, u64)>>,
@@ -150,16 +153,21 @@ impl Activities {
         all.filter(|&(place, id)| self.items[id as usize - 1].place == place)
     }
 
-    pub fn set_state(&mut self, id: u64, state: State) -> Option<()> {
+    pub fn set_state(&mut self, id: u64, state: State) -> Option<Turn> {
         let item = self.edit(id)?;
         let is_mined = |state| matches!(state, State::Confirmed | State::Final);
         let is_sale =
             !item.offers.is_empty() && is_mined(state) && !item.state.is_some_and(is_mined);
         item.set_state(state);
+        let turn = item.course.advance(state);
+        match item.course.phase {
+            Phase::Unnamed => self.unnamed.insert(id),
+            _ => self.unnamed.remove(&id),
+        };
         if is_sale {
             self.move_to_front(id);
         }
-        Some(())
+        Some(turn)
     }
 
     /// Notes that a quote's last fill has taken its item over.
@@ -228,6 +236,13 @@ impl Activities {
             State::Final | State::Conflicted | State::Cancelled => self.unsettled.remove(&id),
             _ => self.unsettled.insert(id),
         };
+    }
+
+    /// Those that are also unread go stale once they are read.
+    pub fn unsettle_unnamed(&mut self) {
+        if let Some(unread) = &self.unread {
+            self.stale.extend(self.unnamed.difference(unread));
+        }
     }
 
     pub fn unsettle_all(&mut self) {

@@ -10,14 +10,18 @@ use serde::Serialize;
 
 use crate::api::{Change, Cursor};
 use crate::base::{Error, MAX_EVENTS, Result};
+use crate::intents::Turn;
 
 /// Numbers stay exact in JSON readers that have only floating point.
 pub(crate) const MAX_BASE: u64 = 3 << 51;
 
+/// A copy's events count from its time, shifted by this.
+pub(crate) const NUMBER_BITS_PER_SECOND: u32 = 20;
+
 #[derive(Default)]
 pub(crate) struct EventLog {
     /// The newest changes, each with the hash after it.
-    pub kept: VecDeque<(Change, u64)>,
+    pub kept: VecDeque<(Change, u64, Turn)>,
     /// How many came before those, and the hash after them.
     dropped: (u64, u64),
     /// One less than the number of the wallet's first event.
@@ -25,7 +29,7 @@ pub(crate) struct EventLog {
 }
 
 impl EventLog {
-    pub fn push(&mut self, change: Change, identity: &impl Serialize) {
+    pub fn push(&mut self, change: Change, turn: Turn, identity: &impl Serialize) {
         let before = self.cursor_after(self.kept.len()).hash;
         let bytes = match change {
             Change::Activity { id, state, block, .. } => {
@@ -38,13 +42,13 @@ impl EventLog {
         let hash = blake3::hash(&bytes.expect("plain data always encodes"));
         let hash = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
         if self.kept.len() == MAX_EVENTS
-            && let Some((_, hash)) = self.kept.pop_front()
+            && let Some((_, hash, _)) = self.kept.pop_front()
         {
             self.dropped = (self.dropped.0 + 1, hash);
             // A ring goes through all the room that it has.
             self.kept.shrink_to(MAX_EVENTS);
         }
-        self.kept.push_back((change, hash));
+        self.kept.push_back((change, hash, turn));
     }
 
     /// How many events are no longer kept, and the hash after them.
@@ -61,9 +65,14 @@ impl EventLog {
         (self.base..=MAX_BASE).contains(&base).then(|| self.base = base)
     }
 
+    /// The Unix time at which the wallet was last restored or copied, or a little later. It is 0 if it never was.
+    pub fn renumbered_at(&self) -> u64 {
+        self.base >> NUMBER_BITS_PER_SECOND
+    }
+
     /// The blocks from and to which the newest reorganisation among the events led.
     pub fn last_reorganisation(&self) -> Option<(BlockId, BlockId)> {
-        self.kept.iter().rev().find_map(|(change, _)| match change {
+        self.kept.iter().rev().find_map(|(change, ..)| match change {
             Change::Reorganisation { from, to } => Some((*from, *to)),
             Change::Activity { .. } => None,
         })

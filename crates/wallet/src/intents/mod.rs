@@ -3,6 +3,7 @@
 mod action;
 mod activity;
 mod batches;
+mod course;
 mod ending;
 mod events;
 mod labels;
@@ -16,6 +17,7 @@ mod voucher;
 pub use self::action::*;
 pub(crate) use self::activity::*;
 pub(crate) use self::batches::*;
+pub(crate) use self::course::*;
 pub use self::ending::*;
 pub(crate) use self::events::*;
 pub(crate) use self::labels::*;

@@ -319,6 +319,13 @@ pub(crate) enum Record {
     Resealed,
     /// How far the chain of the position that is saved with this is certified.
     Certified(Option<crate::facts::Certified>),
+    /// It goes with the item's next event.
+    Remarked {
+        id: u64,
+        remark: crate::intents::Remark,
+    },
+    /// The blocks that the node has stepped back from, and that no others have replaced.
+    SetAside(Vec<BlockId>),
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

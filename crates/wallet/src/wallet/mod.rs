@@ -350,13 +350,17 @@ impl Wallet {
             Record::Labelled { subject, text } => self.labels.set(subject, text),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
-                self.activities.set_state(id, state)?;
-                self.announce(Change::Activity { id, state, block, item: None });
+                let turn = self.activities.set_state(id, state)?;
+                self.announce(Change::Activity { id, state, block, item: None }, turn);
             }
+            Record::Remarked { id, remark } => {
+                self.activities.edit(id)?.course.remark = Some(remark)
+            }
+            Record::SetAside(blocks) => self.graph.set_aside = blocks,
             Record::Reorganised { from, to } => {
                 self.activities.note_fork();
                 self.graph.note_fork(from, self.search.trail().to_vec());
-                self.announce(Change::Reorganisation { from, to });
+                self.announce(Change::Reorganisation { from, to }, Default::default());
             }
         }
         Some(())

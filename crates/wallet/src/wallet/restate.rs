@@ -1,9 +1,11 @@
 //! Announcing each item whose state has changed.
 
+use std::collections::BTreeSet;
+
 use bitcoin::Txid;
 
-use crate::api::Kind;
-use crate::intents::{Activities, is_on_offer};
+use crate::api::{Kind, State};
+use crate::intents::{Activities, Remark, is_on_offer};
 use crate::storage::Record;
 use crate::wallet::Wallet;
 
@@ -45,14 +47,34 @@ impl Wallet {
 
     /// Announces an item whose state is the same, since clients read it again only when they hear of it.
     pub(crate) fn announce_again(&mut self, id: u64) {
-        if let Some(state) = self.activities.get(id).ok().and_then(|item| item.state) {
-            self.record(Record::Changed { id, state, block: self.facts().history_block() });
-        }
+        self.repeat_event(id, None);
+    }
+
+    fn repeat_event(&mut self, id: u64, remark: Option<Remark>) {
+        let Ok(item) = self.activities.get(id) else { return };
+        let Some(state) = item.state else { return };
+        let remark = self.reader().remark_on(item, state).or(remark);
+        self.event(id, state, remark).for_each(|record| self.record(record));
+    }
+
+    fn event(
+        &self,
+        id: u64,
+        state: State,
+        remark: Option<Remark>,
+    ) -> impl Iterator<Item = Record> + use<> {
+        let remark = remark.map(|remark| Record::Remarked { id, remark });
+        remark.into_iter().chain([Record::Changed {
+            id,
+            state,
+            block: self.facts().history_block(),
+        }])
     }
 
     /// Announces the states that have changed, and what that means for the quotes.
     pub(crate) fn restate(&mut self) {
         self.announce_read();
+        self.activities.unsettle_unnamed();
         self.restate_stale();
         self.review_quotes();
         self.restate_stale();
@@ -65,7 +87,15 @@ impl Wallet {
         let stuck = self.reader().stuck_items();
         let before = self.activities.stuck.as_ref();
         let new = stuck.keys().copied().filter(|id| before.is_some_and(|it| !it.contains_key(id)));
-        Vec::from_iter(new).into_iter().for_each(|id| self.announce_again(id));
+        let new = Vec::from_iter(new);
+        // A limit order is stuck if one of its parts is.
+        let order_of = |id: &u64| self.limit_orders.order_of(*id);
+        let mut orders = BTreeSet::from_iter(new.iter().filter_map(order_of));
+        for order in before.into_iter().flat_map(|it| it.keys()).filter_map(order_of) {
+            orders.remove(&order);
+        }
+        new.into_iter().for_each(|id| self.repeat_event(id, Some(Remark::Stuck)));
+        orders.into_iter().for_each(|order| self.announce_again(order));
         self.activities.stuck = Some(stuck);
     }
 
@@ -98,8 +128,9 @@ impl Wallet {
             }
             let activity = self.activities.get(id).expect("only items go stale");
             let (state, _) = self.reader().state_of(activity);
-            if activity.state != Some(state) {
-                reports.push(Record::Changed { id, state, block: self.facts().history_block() });
+            let (remark, course) = (self.reader().remark_on(activity, state), activity.course);
+            if activity.state != Some(state) || course.phase_after(state, remark) != course.phase {
+                reports.extend(self.event(id, state, remark));
                 unread.extend(self.reader().is_unread(activity).then_some(id));
             }
             if is_on_offer(state)

@@ -35,6 +35,7 @@ mod lookups;
 mod lost_cancellations;
 mod making;
 mod missing;
+mod news;
 mod orders;
 mod outputs;
 mod passphrases;

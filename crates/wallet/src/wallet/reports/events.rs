@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use crate::api::{Change, Cursor, Event, Summary};
 use crate::base::{EVENTS_AT_ONCE, MAX_EVENTS, Result};
-use crate::intents::MAX_BASE;
+use crate::intents::{MAX_BASE, NUMBER_BITS_PER_SECOND, Turn};
 use crate::storage::Record;
 use crate::wallet::Wallet;
 
 impl Wallet {
     /// Two histories may give one id to different orders, so the hash also covers what the item is.
     /// That must come from saved records alone, or a restart would change the cursors.
-    pub(crate) fn announce(&mut self, change: Change) {
+    pub(crate) fn announce(&mut self, change: Change, turn: Turn) {
         let id = if let Change::Activity { id, .. } = change { id } else { 0 };
         let quote = self.postings.of_item(id).and_then(|quote| self.postings.get(quote));
         let terms = quote.map(|quote| (quote.settings.quoted.rate, quote.settings.quota));
@@ -19,13 +19,13 @@ impl Wallet {
             let price = item.offers.last().and_then(|(_, offer)| Some(offer.as_ref()?.price));
             (item.time, item.txs.last().map(|(txid, _)| *txid), price)
         });
-        self.activities.events.push(change, &(item, terms));
+        self.activities.events.push(change, turn, &(item, terms));
     }
 
     /// Gives the events numbers that no other copy of the wallet has used, so that no stream of
     /// another copy resumes here. `time` is in Unix seconds.
     pub fn renumber_events(&mut self, time: u64) {
-        let timed = time.min(u32::MAX.into()) << 20;
+        let timed = time.min(u32::MAX.into()) << NUMBER_BITS_PER_SECOND;
         // The old numbers may be ahead of the clock. The step past them still differs with the time.
         let base = timed.max(self.activities.events.base + (1 << 32) + timed % (1 << 32));
         self.record(Record::Renumbered { base: base.min(MAX_BASE) });

@@ -1,29 +1,39 @@
 //! Picks from the events what an owner wants to be told, and puts it in words.
+//!
+//! An item has a notice if its [phase](Phase) differs from the one at the reader's place.
 
 use std::collections::BTreeMap;
 
-use crate::api::{Activity, Change, Cursor, Happening, Kind, News, Notice, Remedy, State, Units};
+use crate::api::{
+    Activity, Change, Cursor, Happening, Kind, News, Notice, Purpose, Remedy, State, Units,
+};
 use crate::base::Asset;
+use crate::intents::{Phase, Turn};
 use crate::wallet::Wallet;
 
-/// How far back the news goes for a reader with no place in the events, as after an upgrade or a restore.
+/// How far back the news goes from a restore, and for a reader with no place in the events.
 const RECENT_SECONDS: u64 = 7 * 86_400;
 const EXPIRED: &str =
     "The wallet no longer has every event since you last looked, so check the history.";
 
-/// An item's events around a reader's place.
-#[derive(Default)]
-struct Course {
-    /// As the reader knows it, and as it is.
-    before: Option<State>,
-    now: Option<State>,
-    /// An event since has repeated its state, as one does when its kind has become known.
-    is_repeated: bool,
-    last_event: usize,
-}
-
-fn is_mined(state: Option<State>) -> bool {
-    matches!(state, Some(State::Confirmed | State::Final))
+/// What has become of an item since a reader's place.
+#[derive(Clone, Copy, PartialEq)]
+enum Story {
+    /// It is mined without the owner's doing.
+    Arrived,
+    Unnamed,
+    /// What was unnamed has turned out to open or cancel another copy's offer.
+    Offered,
+    Undone,
+    /// It had failed or was cancelled, and may be mined after all.
+    Revived {
+        had_failed: bool,
+    },
+    Stuck,
+    Failed,
+    RanOut,
+    /// The reader may have heard of a setback, and the item has since ended in this phase.
+    Settled(Phase),
 }
 
 impl Wallet {
@@ -31,84 +41,124 @@ impl Wallet {
     pub fn news(&self, after: Option<Cursor>, limit: usize, time: u64) -> News {
         let log = &self.activities.events;
         let read = after.and_then(|it| log.check_cursor(it).and(log.count_to(it.number)).ok());
-        let since = if read.is_some() { 0 } else { time.saturating_sub(RECENT_SECONDS) };
-        let notices = self.courses(read.unwrap_or(0)).filter_map(|(id, it)| self.notice(id, &it));
-        let mut notices = notices.filter(|it| it.item.traded_at.unwrap_or(it.item.time) >= since);
+        let is_recent = |story, item: &Activity| {
+            let end = match (read, story) {
+                (None, _) => time,
+                // A restore finds the wallet's whole past.
+                (_, Story::Arrived | Story::Unnamed | Story::Offered) => {
+                    log.renumbered_at().min(time)
+                }
+                _ => 0,
+            };
+            item.traded_at.unwrap_or(item.time) >= end.saturating_sub(RECENT_SECONDS)
+        };
+        let stories = self.turns(read).filter_map(|(id, turn)| self.story(id, turn));
+        let mut stories = stories.filter(|(story, item)| is_recent(*story, item));
         let expired = (after.is_some() && read.is_none()).then(|| EXPIRED.into());
         News {
-            notices: notices.by_ref().take(limit).collect(),
-            more: notices.next().is_some(),
+            notices: stories
+                .by_ref()
+                .take(limit)
+                .map(|(story, item)| notice(story, item))
+                .collect(),
+            more: stories.next().is_some(),
             incomplete: self.reader().incomplete().map(|(_, why)| why).or(expired),
             cursor: self.cursor(),
         }
     }
 
-    /// Those of the items with an event after the first `read` that are kept, the latest first.
-    fn courses(&self, read: usize) -> impl Iterator<Item = (u64, Course)> {
-        let events = self.activities.events.kept.iter().enumerate();
-        let states = events.filter_map(|(at, (change, _))| match *change {
-            Change::Activity { id, state, .. } => Some((at, id, state)),
-            Change::Reorganisation { .. } => None,
-        });
-        let mut courses = BTreeMap::<u64, Course>::new();
-        for (at, id, _) in states.clone().filter(|(at, ..)| *at >= read) {
-            courses.entry(id).or_default().last_event = at;
+    /// For each item, all its events after the first `read` that are kept, as one turn. The latest come first.
+    fn turns(&self, read: Option<usize>) -> impl Iterator<Item = (u64, Turn)> {
+        let mut turns = BTreeMap::<u64, (usize, Turn)>::new();
+        let events = self.activities.events.kept.iter().enumerate().skip(read.unwrap_or(0));
+        for (at, (change, _, turn)) in events {
+            let Change::Activity { id, .. } = *change else { continue };
+            // A reader with no place has heard nothing.
+            let (last, all) =
+                turns.entry(id).or_insert((at, read.map_or(Turn::default(), |_| *turn)));
+            (*last, all.is_stuck) = (at, all.is_stuck || turn.is_stuck);
         }
-        for (at, id, state) in states {
-            let Some(course) = courses.get_mut(&id) else { continue };
-            course.is_repeated |= course.now.replace(state) == Some(state) && at >= read;
-            if at < read {
-                course.before = Some(state);
-            }
-        }
-        let mut courses = Vec::from_iter(courses);
-        courses.sort_by_key(|(_, course)| course.last_event);
-        courses.into_iter().rev()
+        let mut turns = Vec::from_iter(turns);
+        turns.sort_by_key(|(_, (last, _))| *last);
+        turns.into_iter().rev().map(|(id, (_, turn))| (id, turn))
     }
 
-    fn notice(&self, id: u64, course: &Course) -> Option<Notice> {
+    fn story(&self, id: u64, Turn { before, is_stuck }: Turn) -> Option<(Story, Activity)> {
+        use Phase::*;
         let saved = self.activities.get(id).ok()?;
+        // A limit order's parts speak for it, as a parent does for the child that raises its fee.
+        if saved.kind == Some(Kind::Order) || saved.raises.is_some() || saved.merged_into.is_some()
+        {
+            return None;
+        }
         let is_part = self.limit_orders.order_of(id).is_some();
         let is_fill =
             is_part || saved.was_quoted || saved.quote.is_some() || !saved.offers.is_empty();
-        let is_upkeep = saved.is_restock || saved.purpose.is_some() || saved.merged_into.is_some();
-        let is_stuck = self.activities.stuck.as_ref().is_some_and(|it| it.contains_key(&id));
-        // Whoever has heard of a failure may order again, and so must hear that it no longer holds.
-        let had_failed = course.before == Some(State::Conflicted) && !is_part;
-        let is_undone = is_mined(course.before) || had_failed;
+        let is_ordered = saved.is_restock || saved.kind.is_some() && !is_fill;
+        let is_stuck = (is_stuck || before == Open)
+            && self.activities.stuck.as_ref().is_some_and(|it| it.contains_key(&id));
         // An item can cost much to read, so what the records can rule out is ruled out first.
-        let may_be_news = match course.now? {
-            _ if is_upkeep || saved.kind == Some(Kind::Order) => false,
-            _ if is_stuck => true,
-            State::Confirmed | State::Final => {
-                (saved.kind.is_none() || is_fill)
-                    && (!is_mined(course.before) || course.is_repeated)
+        let story = match (before, saved.course.phase) {
+            (Unnamed | Mined, Troubled | Cancelled) if self.reader().has_lost_block(saved) => {
+                Story::Undone
             }
-            State::Reorged => is_undone,
-            // A limit order makes up for its own failures.
-            State::Conflicted => {
-                course.before != course.now && (!is_part || is_mined(course.before))
+            (Unnamed, Troubled | Cancelled) => Story::Offered,
+            // Whoever has heard of an end may order again, and so must hear that it no longer holds.
+            (Failed | Cancelled, Troubled) => Story::Revived { had_failed: before == Failed },
+            (_, Open | Troubled) => is_stuck.then_some(Story::Stuck)?,
+            (_, now) if now == before => return None,
+            (_, Unnamed) => Story::Unnamed,
+            (_, Mined) if is_ordered => (before != Open).then_some(Story::Settled(Mined))?,
+            (_, Mined) => Story::Arrived,
+            // A limit order and a quote make up for their own failures.
+            (Open, Failed) if is_part || saved.is_restock => return None,
+            (_, Failed) => Story::Failed,
+            (_, Cancelled) if self.reader().has_run_out(saved) => Story::RanOut,
+            (_, Cancelled) => (before == Troubled).then_some(Story::Settled(Cancelled))?,
+        };
+        let item = self.activity(id).ok()?;
+        match story {
+            // The event that names it is yet to come.
+            Story::Unnamed if item.kind != Kind::Unknown => None,
+            Story::Failed if item.payee_paid_by.is_some() => {
+                (before != Open).then_some((Story::Settled(Failed), item))
             }
-            State::Cancelled => course.before != course.now && !saved.offers.is_empty(),
-            _ => false,
-        };
-        let item = may_be_news.then(|| self.activity(id).ok())??;
-        let what = match (course.now?, item.kind) {
-            (State::Reorged, _) if is_undone => Happening::Undone,
-            _ if is_stuck => Happening::Stuck,
-            (State::Conflicted, _) => item.payee_paid_by.is_none().then_some(Happening::Failed)?,
-            (State::Cancelled, _) => item.ran_out.then_some(Happening::RanOut)?,
-            (_, Kind::Receive) => Happening::Received,
-            (_, Kind::Buy) => Happening::Bought,
-            (_, Kind::Sell) => Happening::Sold,
-            (_, Kind::Unknown) => Happening::Mined,
-            _ => Happening::Spent,
-        };
-        Some(Notice { what, text: text(what, &item, had_failed), item })
+            _ if item.kind == Kind::Unknown && saved.course.is_named => {
+                Some((story, self.as_once_named(item)?))
+            }
+            _ => Some((story, item)),
+        }
+    }
+
+    /// An item whose block is being searched again. The first search has found all its inputs that are the wallet's.
+    fn as_once_named(&self, item: Activity) -> Option<Activity> {
+        let report = self.report();
+        let txid = report.shown_deal(self.activities.get(item.id).ok()?)?;
+        if report.spends_own(&self.graph.txs[&txid]) {
+            return Some(item);
+        }
+        let received = report.deposits(txid, Kind::Receive);
+        let coin = Some(Units(received.iter().map(|deposit| deposit.coin.0).sum()));
+        Some(Activity { kind: Kind::Receive, coin, received, ..item })
     }
 }
 
-fn text(what: Happening, item: &Activity, had_failed: bool) -> String {
+fn notice(story: Story, item: Activity) -> Notice {
+    let what = match (story, item.kind) {
+        (Story::Arrived, Kind::Receive) => Happening::Received,
+        (Story::Arrived, Kind::Buy) => Happening::Bought,
+        (Story::Arrived, Kind::Sell) => Happening::Sold,
+        (Story::Arrived | Story::Offered, _) => Happening::Spent,
+        (Story::Unnamed | Story::Settled(_), _) => Happening::Mined,
+        (Story::Undone | Story::Revived { .. }, _) => Happening::Undone,
+        (Story::Stuck, _) => Happening::Stuck,
+        (Story::Failed, _) => Happening::Failed,
+        (Story::RanOut, _) => Happening::RanOut,
+    };
+    Notice { what, text: text(story, &item), item }
+}
+
+fn text(story: Story, item: &Activity) -> String {
     let size = |leg: Option<Units>, asset: Asset| {
         leg.map_or(format!("an unknown amount of {}", asset.name), |it| {
             Units(it.0.abs()).named(asset)
@@ -127,45 +177,64 @@ fn text(what: Happening, item: &Activity, had_failed: bool) -> String {
         _ if has_plain_coin => format!("{tokens} and {coin}"),
         _ => tokens.clone(),
     };
-    let subject = match item.kind {
-        Kind::Receive => format!("deposit of {sum}"),
-        Kind::Buy => format!("purchase of {tokens}"),
-        Kind::Sell => format!("sale of {tokens}"),
+    let subject = match (item.kind, item.purpose) {
+        (_, Some(Purpose::Split)) => "split".into(),
+        (_, Some(Purpose::Merge)) => "merge".into(),
+        (_, Some(Purpose::Migration)) => "move into the rings".into(),
+        (_, Some(Purpose::Sweep)) => "sweep".into(),
+        (Kind::Receive, _) => format!("deposit of {sum}"),
+        (Kind::Buy, _) => format!("purchase of {tokens}"),
+        (Kind::Sell, _) => format!("sale of {tokens}"),
+        (Kind::Unknown, _) => "transaction".into(),
         _ if pays_others => format!("payment of {sum}"),
         _ => "payment".into(),
     };
-    let caveat =
-        if is_mined(Some(item.state)) && !item.certified { ", not yet certified" } else { "" };
-    let clause = match what {
-        Happening::Received => format!("Received {sum}"),
-        Happening::Bought => format!("Bought {tokens} for {coin}"),
-        Happening::Sold => format!("Sold {tokens} for {coin}"),
-        Happening::Spent if pays_others => {
+    let remedy = match item.stuck.map(|it| (it.remedy, it.item)) {
+        Some((Remedy::Bump, it)) if it == id => "; raise its fee".into(),
+        Some((Remedy::Bump, it)) => format!("; raise the fee of item {it}"),
+        Some((Remedy::Cancel, it)) if it == id => "; cancel it".into(),
+        Some((Remedy::Cancel, it)) => format!("; cancel item {it}"),
+        None => String::new(),
+    };
+    let and_stuck = item.stuck.map_or(String::new(), |_| format!(" but is stuck{remedy}"));
+    let clause = match story {
+        Story::Arrived if item.kind == Kind::Receive => format!("Received {sum}"),
+        Story::Arrived if item.kind == Kind::Buy => format!("Bought {tokens} for {coin}"),
+        Story::Arrived if item.kind == Kind::Sell => format!("Sold {tokens} for {coin}"),
+        Story::Arrived if pays_others => {
             format!("Another copy of this wallet, or other software, has made a {subject}")
         }
-        Happening::Spent => {
+        Story::Arrived | Story::Offered => {
             "Another copy of this wallet, or other software, has spent from it".into()
         }
-        Happening::Mined => "A transaction is mined whose amounts are not known yet".into(),
-        Happening::Undone if had_failed => {
-            format!("After a reorganisation, the failed {subject} may yet be mined")
-        }
-        Happening::Undone => {
-            format!("A reorganisation has undone the {subject}, which may be mined again")
-        }
-        Happening::Failed => format!("The {subject} has failed, as another transaction came first"),
-        Happening::Stuck => {
-            let part = if item.state == State::Cancelling { "cancellation of the " } else { "" };
-            let remedy = match item.stuck.map(|it| (it.remedy, it.item)) {
-                Some((Remedy::Bump, it)) if it == id => "; raise its fee".into(),
-                Some((Remedy::Bump, it)) => format!("; raise the fee of item {it}"),
-                Some((Remedy::Cancel, it)) if it == id => "; cancel it".into(),
-                Some((Remedy::Cancel, it)) => format!("; cancel item {it}"),
-                None => String::new(),
+        Story::Unnamed => "A transaction is mined whose amounts are not known yet".into(),
+        Story::Undone => {
+            let prospect = match item.state {
+                State::Cancelled => "is cancelled",
+                State::Cancelling => "is being cancelled",
+                _ => "may be mined again",
             };
+            format!("A reorganisation has undone the {subject}, which {prospect}{and_stuck}")
+        }
+        Story::Revived { had_failed } => {
+            let ended = if had_failed { "failed" } else { "cancelled" };
+            format!("After a reorganisation, the {ended} {subject} may yet be mined{and_stuck}")
+        }
+        Story::Failed => format!("The {subject} has failed, as another transaction came first"),
+        Story::Stuck => {
+            let part = if item.state == State::Cancelling { "cancellation of the " } else { "" };
             format!("The {part}{subject} is stuck{remedy}")
         }
-        Happening::RanOut => format!("The offer of {tokens} has run out unsold"),
+        Story::RanOut => format!("The offer of {tokens} has run out unsold"),
+        Story::Settled(phase) => match item.payee_paid_by {
+            Some(other) => {
+                format!("The {subject} is replaced by item {other}, which pays the same")
+            }
+            None if phase == Phase::Cancelled => format!("The {subject} is cancelled"),
+            None => format!("The {subject} is mined after all"),
+        },
     };
+    let has_block = matches!(story, Story::Arrived | Story::Unnamed) || item.block.is_some();
+    let caveat = if has_block && !item.certified { ", not yet certified" } else { "" };
     format!("{clause} (item {id}{caveat}).")
 }

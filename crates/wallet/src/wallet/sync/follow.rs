@@ -194,12 +194,14 @@ impl Wallet {
             return;
         }
         let fork = self.fork_height(ledger);
+        let has_forked = fork.is_some();
         let old_tip = fork.and(self.facts().history_block());
         let (fork, mut replaced) = (fork.or(self.search.step_back(shown)), Vec::new());
         if let Some((fork, from)) = fork.zip(tip) {
             self.record(Record::Reorganised { from, to: shown });
             replaced = self.unplace(ledger, fork);
         }
+        self.set_aside(ledger, (!has_forked).then_some(&replaced));
         if fork.is_some() || tip.is_none_or(|tip| tip.height < shown.height) {
             self.search.move_to(ledger, fork);
             self.resend();
@@ -238,6 +240,19 @@ impl Wallet {
         self.restate_unsettled();
         let oldest = self.search.front().min(shown.height).saturating_sub(2 * FINAL_DEPTH);
         self.entries.forget_seen_below(oldest);
+    }
+
+    /// A step back is no fork, so the blocks that it has `left` may return until the chain has another in the
+    /// place of one. `left` is None after a fork.
+    fn set_aside(&mut self, ledger: &dyn Ledger, left: Option<&Vec<BlockId>>) {
+        let mut blocks = left.map_or(Vec::new(), |left| [&self.graph.set_aside[..], left].concat());
+        if blocks.iter().any(|&block| ledger.contains(block) == Some(false)) {
+            blocks.clear();
+        }
+        blocks.retain(|&block| block.height > ledger.block().height);
+        if blocks != self.graph.set_aside {
+            self.record(Record::SetAside(blocks));
+        }
     }
 
     /// Has the items between the old final height and the new one restated. Says whether there are any.

@@ -1,6 +1,6 @@
 //! What a limit order's preview and its item say of its rest is what the book gets.
 
-use kestrel_wallet::api::Payee;
+use kestrel_wallet::api::{Change, Payee};
 
 use super::cancelling::{floor_with_coins, lots};
 use super::*;
@@ -330,4 +330,20 @@ fn a_preview_refuses_a_live_sale_whose_tokens_wait_for_a_block_as_its_order_does
     });
     assert_eq!(preview, order);
     assert!(matches!(order, Some(OrderError::Wallet(Error::OrderHeld(_)))), "{order:?}");
+}
+
+#[test]
+fn an_order_has_one_event_when_its_lots_become_stuck() {
+    let mut floor = floor_with_coins(&[1_000_000]);
+    floor.rest_sale(lots(2));
+    let (id, before) = (floor.own_order().id, floor.nodes[TAKER].trader.wallet.last_event());
+    for _ in 0..4 {
+        floor.world.mine_only(Vec::new());
+        floor.nodes[TAKER].trader.sync(&mut floor.world);
+    }
+    assert!(floor.own_order().stuck.is_some());
+    let events = floor.nodes[TAKER].trader.wallet.events(before).unwrap();
+    let is_of_order =
+        |change: &Change| matches!(*change, Change::Activity { id: its, .. } if its == id);
+    assert_eq!(events.iter().filter(|event| is_of_order(&event.change)).count(), 1);
 }
