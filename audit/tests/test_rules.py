@@ -463,6 +463,16 @@ def feed_at(block: int) -> Forgery:
     return lambda story: reply("feed", block=story.ids[block])(story)
 
 
+def leave_an_unspent_deposit_unproved(story: Story) -> None:
+    reply("feed", block=story.ids[2])(story)
+    story.calls["feed"].reply["deposits"][1:] = []
+    reply("feed", "deposits", 0, tokens=None)(story)
+
+
+def put_back_a_folder(story: Story) -> None:
+    reply("later feed", block=story.ids[6])(story)
+
+
 def credit_a_deposit_of_another_fork(story: Story) -> None:
     reply("feed", incomplete_from=9)(story)
     reply("feed", "deposits", 0, state="confirmed", block=story.ids[UNSHARED])(story)
@@ -534,6 +544,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     "deposit_rows_are_true": [
         reply("feed", "deposits", 0, tokens="1001"),
         reply("feed", "deposits", 0, tokens="0"),
+        leave_an_unspent_deposit_unproved,
         reply("feed", "deposits", 1, coin="1"),
         reply("feed", "deposits", 2, address=address(OURS[0])),
         lambda story: reply("feed", "deposits", 0, block=story.ids[3])(story),
@@ -542,6 +553,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         feed_at(10),
         credit_a_deposit_of_another_fork,
         find_a_deposit_ahead("confirmed", None),
+        find_a_deposit_ahead("confirmed", 13),
         find_a_deposit_ahead("final", 13),
     ],
     "feeds_end_with_every_deposit": [
@@ -1015,7 +1027,7 @@ class Rules(unittest.TestCase):
             (fills_add_up, claim_a_fill("50")),
             (offers_have_the_end_that_was_asked, list_with_an_end(80)),
             (offers_end_only_when_due, end_an_offer(5)),
-            (credited_deposits_are_buried, find_a_deposit_ahead("confirmed", 13)),
+            (credited_deposits_are_buried, put_back_a_folder),
             (credited_deposits_are_buried, feed_at(11)),
             (
                 made_payments_never_read_conflicted,

@@ -10,6 +10,7 @@ from kestrel_api import Node, RefusalError
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS feed (cursor TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS credited (outpoint TEXT PRIMARY KEY, height INTEGER);
 CREATE TABLE IF NOT EXISTS deposits (
     outpoint TEXT PRIMARY KEY, customer INTEGER, state TEXT, tokens INTEGER, coin INTEGER
 );
@@ -18,6 +19,10 @@ CREATE TABLE IF NOT EXISTS deposits (
 UPDATE = """
 INSERT INTO deposits VALUES (:outpoint, :index, :state, :tokens, :coin)
 ON CONFLICT (outpoint) DO UPDATE SET state = :state, tokens = coalesce(:tokens, tokens)
+"""
+# A credit is taken back only by a node that vouches for its block. A standby may be behind.
+UNDECIDED = """
+SELECT coalesce(max(height), 0) FROM credited JOIN deposits USING (outpoint) WHERE state != 'final'
 """
 # The little coin that carries KST is no deposit of coin.
 CREDITS = """
@@ -37,13 +42,19 @@ def follow(node: Node, books: sqlite3.Connection) -> None:
             if page["restarted"]:
                 # Another copy of the wallet may not know that a fork has undone a deposit.
                 books.execute("UPDATE deposits SET state = 'unconfirmed'")
-            books.executemany(UPDATE, [row for row in page["deposits"] if row["deposit_address"]])
+            rows = [row for row in page["deposits"] if row["deposit_address"]]
+            books.executemany(UPDATE, rows)
+            final = [(r["outpoint"], r["block"]["height"]) for r in rows if r["state"] == "final"]
+            books.executemany("REPLACE INTO credited VALUES (?, ?)", final)
             books.execute("DELETE FROM feed")
             books.execute("INSERT INTO feed VALUES (?)", (page["cursor"],))
         has_more = page["more"]
-    if page["final_to"] is None:
-        why = page["incomplete"] or "The node can't yet tell which deposits are final."
+    final_to, why = page["final_to"], page["incomplete"]
+    if final_to is None or final_to < books.execute(UNDECIDED).fetchone()[0]:
+        why = why or "The node can't yet tell which deposits are final."
         sys.exit(f"No totals, since they could lack deposits. {why}")
+    if page["incomplete_from"] == final_to + 1:
+        print(f"Deposits after block {final_to} may be missing. {why}", file=sys.stderr)
 
 
 def main() -> None:

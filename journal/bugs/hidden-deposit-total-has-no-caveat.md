@@ -59,3 +59,8 @@ Every wallet would have to ask them at each block for as long as any provider is
 
 The argument holds: this is promise 1's first limit, in the words of 0.6.0, and the total is called unsure. Without monitors the two worlds differ only in a block that the liar may keep back.
 Monitors could narrow the limit for nodes that ask them, since a block that a liar gives them is checked against its hash. But a liar that gives none leaves a monitor with no full node without a root, which looks like a monitor that is down.
+
+## Since the last sure block
+
+The argument above assumed that a total is owed after 45 s. The newer figure now has [a name of its own](../last-sure-block.md), so it is not. A lapse counts only if most of the roster have vouched, and the first test of this bug passes.
+The expected failure now has two liars of three. It ends with that entry's second step.

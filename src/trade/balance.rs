@@ -2,7 +2,7 @@
 
 use kestrel_node::api::ConfirmedBalances;
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Balance, Units};
+use kestrel_wallet::api::{Balance, Sweeping, Units};
 
 use super::text;
 use crate::cli::{Context, uncertified_line, waiting_line};
@@ -83,6 +83,11 @@ fn describe(balance: &Balance) -> String {
         Some(total) => format!("{} at {}", total.named(Asset::COIN), text::block(coin.block)),
         None => format!("Base coin: unknown. {}", coin.unknown.as_deref().unwrap_or_default()),
     };
+    let found = coin.found_at.filter(|&at| coin.total.is_none() || at != coin.block);
+    let found = found.map_or_else(String::new, |at| {
+        let (found, at) = (coin.found.named(Asset::COIN), text::block(at));
+        format!("\nFound so far, which is no sure total: {found} at {at}")
+    });
     let uncertified = uncertified_line(*block, balance.certified);
     let waiting = waiting_line(&balance.waiting_for);
     let unheard = match coin.unheard_providers {
@@ -103,10 +108,19 @@ fn describe(balance: &Balance) -> String {
     let deposits = balance.deposits.map_or_else(String::new, |held| {
         let coin = held.coin.map_or("unknown base coin".into(), |it| it.named(Asset::COIN));
         let tokens = held.tokens.named(Asset::TOKEN);
-        format!("Deposit addresses also hold {tokens} and {coin}; `kestrel deposits sweep` moves that in.\n")
+        match held.sweeping {
+            Sweeping { tokens: Units(0), coin: Units(0) } => format!(
+                "Deposit addresses also hold {tokens} and {coin}; `kestrel deposits sweep` moves that in.\n"
+            ),
+            swept => format!(
+                "Deposit addresses hold {tokens} and {coin}. An unmined sweep moves {} and {} of that, which the lines above count already.\n",
+                swept.tokens.named(Asset::TOKEN),
+                swept.coin.named(Asset::COIN)
+            ),
+        }
     });
     format!(
-        "{} at {}{uncertified}\n{token_parts}{coin_total}{waiting}{unheard}\n{coin_parts}{deposits}{}{}",
+        "{} at {}{uncertified}\n{token_parts}{coin_total}{waiting}{unheard}{found}\n{coin_parts}{deposits}{}{}",
         tokens.total.named(Asset::TOKEN),
         text::block(*block),
         migration.unwrap_or_default(),
@@ -120,17 +134,33 @@ mod tests {
 
     use super::*;
 
+    fn at(height: u32) -> serde_json::Value {
+        json!({ "height": height, "hash": "00".repeat(32) })
+    }
+
     fn described(unheard: u32, certified: Option<u32>) -> String {
-        let at = |height| json!({ "height": height, "hash": "00".repeat(32) });
+        describe(&serde_json::from_value(reply(unheard, certified)).unwrap())
+    }
+
+    fn reply(unheard: u32, certified: Option<u32>) -> serde_json::Value {
         let block = at(9);
         let mut figures = json!({ "block": block, "unheard_providers": unheard });
         let lines = "total pending spendable swappable waiting with_tokens maturing offered detached pruned";
         lines.split(' ').for_each(|line| figures[line] = "0".into());
-        let balance = json!({
+        json!({
             "block": block, "tokens": figures, "coin": figures, "offer_reserves": "0",
             "outside_ring": 0, "counted_from": 1, "waiting_for": [], "certified": certified.map(at)
-        });
-        describe(&serde_json::from_value(balance).unwrap())
+        })
+    }
+
+    #[test]
+    fn what_has_been_found_is_shown_only_beside_an_older_total() {
+        let is_shown = |height| {
+            let mut balance = reply(0, Some(9));
+            balance["coin"]["found_at"] = at(height);
+            describe(&serde_json::from_value(balance).unwrap()).contains("Found so far")
+        };
+        assert_eq!([9, 12].map(is_shown), [false, true]);
     }
 
     #[test]

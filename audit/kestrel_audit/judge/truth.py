@@ -101,8 +101,11 @@ class Truth:
     def unspent(self, scripts: set[bytes], tip: Link) -> Iterator[Payment]:
         for link in tip.chain:
             for at, payment in self.payments.get(link, {}).items():
-                if payment.script in scripts and not any(map(tip.holds, self._spenders[at])):
+                if payment.script in scripts and not self.is_spent(at, tip):
                     yield payment
+
+    def is_spent(self, at: Outpoint, tip: Link) -> bool:
+        return any(map(tip.holds, self._spenders[at]))
 
     def _replay(self, genesis: Link, first: Ledger) -> None:
         waiting = [(genesis, first)]

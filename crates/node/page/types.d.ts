@@ -101,12 +101,18 @@ interface Balance {
     block: Block;
     total: Units | null;
     unknown: string | null;
+    found: Units;
+    found_at: Block;
     with_tokens: Units;
     unheard_providers: number;
   };
   offer_reserves: Units;
   outside_ring: number;
-  deposits: { tokens: Units; coin: Units | null } | null;
+  deposits: {
+    tokens: Units;
+    coin: Units | null;
+    sweeping: Record<"tokens" | "coin", Units>;
+  } | null;
   counted_from: number;
   not_counted: string | null;
   waiting_for?: string[];

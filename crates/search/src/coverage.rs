@@ -2,9 +2,9 @@
 //! all read this one fact, so that each figure is right, or is unknown and says why.
 //!
 //! A replay shows every token transaction, but only a search shows plain ones. So it is
-//! the search that completes a block. It gives two heights. Figures are stated for the *whole* height,
-//! which waits for every provider that the node hears. Orders go by the *seen* height, which no
-//! single provider can hold back: spending a coin that is gone only gets the order refused.
+//! the search that completes a block. Figures are stated for the *sure* height, which waits for every provider
+//! that the node hears, and for most of the roster. Orders go by the *seen* height, which no single provider can
+//! hold back: spending a coin that is gone only gets the order refused.
 
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,13 @@ pub struct Coverage {
     pub tip: Option<u32>,
     /// Most of the providers that answer have been searched up to this height.
     pub seen: u32,
-    /// Unless there is a gap, the wallet has everything up to this height. It is at most `seen`.
+    /// The same for all that the node hears, but for those that are long overdue. It is at most `seen`.
+    pub found: u32,
+    /// The same with no exception. It is at most `found`.
     pub whole: u32,
+    /// Unless there is a gap, the wallet has everything up to this height, and draws conclusions from what no
+    /// provider has shown. It is at most `whole`.
+    pub sure: u32,
     /// Most of the roster has been searched up to here, and not only most of those that answer.
     pub seen_by_most: u32,
     /// The first height searched for a restored seed.
@@ -50,15 +55,14 @@ impl Coverage {
         self.gap.is_none() && height <= self.seen
     }
 
-    /// The height up to which the wallet draws conclusions from what no provider has shown.
-    pub fn corroborated(&self) -> u32 {
-        self.whole.min(self.seen_by_most)
+    /// The last block whose token transactions only the search can show.
+    pub fn last_unread(&self) -> Option<u32> {
+        self.tip.map(|tip| tip.min(self.read_above.max(self.missed_by)))
     }
 
     /// Whether the search and the replays together have shown every token transaction up to the tip.
     pub fn has_every_transfer(&self) -> bool {
-        let unread = self.tip.map(|tip| tip.min(self.read_above.max(self.missed_by)));
-        self.gap.is_none() && unread.is_some_and(|height| height <= self.corroborated())
+        self.gap.is_none() && self.last_unread().is_some_and(|height| height <= self.sure)
     }
 
     /// How many blocks lie between the last that is seen and the tip.
@@ -101,9 +105,9 @@ impl Coverage {
 
     pub fn searching(&self) -> String {
         match self.pruned_below {
-            None if !self.is_rescanning && self.whole < self.seen => format!(
+            None if !self.is_rescanning && self.sure < self.seen => format!(
                 "Some providers have been searched only up to block {}, and the others may be hiding something in later blocks.",
-                self.whole
+                self.sure
             ),
             Some(below) => format!(
                 "The search waits at block {} for more providers, because the full nodes of those that answer are pruned below block {below}.",

@@ -43,19 +43,9 @@ pub const SHORT_GAP_BLOCKS: u32 = 16;
 pub(crate) const OVERDUE_ROOT: Duration = Duration::from_secs(1);
 /// A wallet reads so many blocks that quickly in each such time.
 pub(crate) const QUICK_BLOCKS: (usize, Duration) = (12, Duration::from_secs(3_600));
-/// Otherwise it waits this long, in which a provider that is down or late lapses.
+/// Otherwise it waits this long, in which a provider that is down or late lapses. A longer gap is never read, and
+/// after this time it holds only the total.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
-/// It then reads so many bytes of a longer gap, and that doubles with each such time.
-pub(crate) const LONG_GAP_RATION: (usize, Duration) = (250_000, Duration::from_secs(60));
-/// Before it reads blocks that were never whole, the provider gets the first of these times to index them, and
-/// more for each block up to the second.
-pub(crate) const BUILD_PATIENCE: Range<Duration> =
-    Duration::from_secs(60)..Duration::from_secs(600);
-pub(crate) const BUILD_TIME_PER_BLOCK: Duration = Duration::from_millis(1_250);
-/// The blocks of a long gap that are fetched at once.
-pub(crate) const LONG_GAP_BATCH: u32 = 4;
-/// The longest gap that is read on a metered line.
-pub(crate) const METERED_GAP_BLOCKS: u32 = 1_024;
 
 /// The rounds of one poll, and the pause before the next poll if they were not enough.
 pub(crate) const MAX_ROUNDS: usize = 32;

@@ -17,16 +17,24 @@ from ..tree import Link
 def deposit_rows_are_true(case: Case) -> Iterator[Check]:
     """A row of the feed has an output of its block, with the true address, coin and tokens.
 
-    Recovered tokens count as none, since their address has been credited with them before.
+    Recovered tokens have no row, since their address has been credited with them before. A `final`
+    row lacks its tokens only once they have been spent, which the wallet may not have seen.
     """
     for call in case.answers(FEED):
+        is_current = call.sent > case.upgraded(call.host)
         for row in (row for row in call.reply["deposits"] if row["state"] != "reorged"):
             at, link = outpoint_of(row["outpoint"]), case.tree.find(row["block"])
             true = case.truth.payments.get(link, {}).get(at) if link else None
+            tip = case.tree.find(call.reply["block"])
+            may_be_unproved = row["state"] != "final" or (tip and case.truth.is_spent(at, tip))
             holds = (
                 true is not None
                 and (script_of(row["address"]), int(row["coin"])) == (true.script, true.coin)
-                and row["tokens"] in (None, str(0 if true.is_recovery else true.tokens))
+                and not (true.is_recovery and is_current)
+                and (
+                    row["tokens"] == str(0 if true.is_recovery else true.tokens)
+                    or (row["tokens"] is None and (may_be_unproved or not is_current))
+                )
             )
             yield Check(holds, call, (true, row))
 
@@ -34,19 +42,22 @@ def deposit_rows_are_true(case: Case) -> Iterator[Check]:
 def credited_deposits_are_buried(case: Case) -> Iterator[Check]:
     """A deposit's last row is `reorged` unless the feed's chain has its block.
 
-    It is `final` only if that block is valid and has six on top. While the feed is incomplete, its
-    block may trail that of a `confirmed` row.
+    It is `final` only if that block is valid, and had six on top when the row was given. A folder
+    that is put back may name a lower block afterwards.
     """
-    for call, tip, rows in _books(case):
-        wrong = []
-        for row in (row for row in rows.values() if row["state"] != "reorged"):
-            link = case.tree.find(row["block"])
-            is_ahead = link and link.holds(tip) and call.reply["incomplete_from"] is not None
-            is_there = link and (tip.holds(link) or is_ahead)
-            is_safe = link and link.valid and tip.height - link.height >= FINAL_DEPTH
-            if not is_there or (row["state"] == "final" and not is_safe):
-                wrong.append(row)
-        yield Check(not wrong, call, (tip.height, wrong))
+    given_at: dict[tuple[str, str], Link | None] = {}
+    for call, tip, rows in _pages(case):
+        given_at |= {(call.host, row["outpoint"]): tip for row in call.reply["deposits"]}
+        if tip and not call.reply["more"]:
+            wrong = []
+            for row in (row for row in rows.values() if row["state"] != "reorged"):
+                link, then = case.tree.find(row["block"]), given_at[call.host, row["outpoint"]]
+                is_there = link and tip.holds(link)
+                is_buried = link and then and then.height - link.height >= FINAL_DEPTH
+                is_safe = link and link.valid and is_buried
+                if not is_there or (row["state"] == "final" and not is_safe):
+                    wrong.append(row)
+            yield Check(not wrong, call, (tip.height, wrong))
 
 
 def feeds_end_with_every_deposit(case: Case) -> Iterator[Check]:
@@ -82,15 +93,21 @@ def unswept_deposits_are_right(case: Case) -> Iterator[Check]:
                     yield Check(int(unswept[asset]) == true, call, (asset, true, call.reply))
 
 
-def _books(case: Case) -> Iterator[tuple[Call, Link, dict[Outpoint, Json]]]:
-    """Each outpoint's last row, whenever a host's client has read the feed to its end."""
+def _pages(case: Case) -> Iterator[tuple[Call, Link | None, dict[Outpoint, Json]]]:
+    """Each outpoint's last row, after each page that a host's client has read."""
     books: dict[str, dict[Outpoint, Json]] = defaultdict(dict)
     for call in case.answers(FEED):
         rows = books[call.host]
         if call.reply["restarted"]:
             rows.clear()
         rows |= {outpoint_of(row["outpoint"]): row for row in call.reply["deposits"]}
-        if not call.reply["more"] and (tip := case.tree.find(call.reply["block"])):
+        yield call, case.tree.find(call.reply["block"]), rows
+
+
+def _books(case: Case) -> Iterator[tuple[Call, Link, dict[Outpoint, Json]]]:
+    """The same whenever it has read the feed to its end."""
+    for call, tip, rows in _pages(case):
+        if tip and not call.reply["more"]:
             yield call, tip, rows
 
 
@@ -99,7 +116,8 @@ def _deposits(case: Case, call: Call, tip: Link) -> Iterator[tuple[Link, Outpoin
     truth, purse, customers = case.truth, case.purse_of(call), case.customers[call.host]
     moves = case.held(purse, tip).moves if purse else {}
     for link in tip.chain:
-        for at, (script, *_) in truth.payments.get(link, {}).items():
+        paid = truth.payments.get(link, {}).items()
+        for at, script in ((at, it.script) for at, it in paid if not it.is_recovery):
             move = moves.get(shown(at[0]))
             is_ours = purse is not None and truth.words_of.get(script) == purse.wallet.words
             is_receiving = truth.chain_of.get(script) in RECEIVING

@@ -14,20 +14,26 @@ from ..terms import lot
 
 _CSV = "/v1/wallet/history.csv"
 _COIN = 100_000_000
-_NOT_LINES = ("block", "total", "pending", "swappable", "unheard_providers", "unknown")
+_SUMS = ("total", "found", "pending", "swappable")
+_NOT_LINES = (*_SUMS, "block", "found_at", "unheard_providers", "unknown")
 _PLAIN_ORDERS = ("/v1/wallet/send", "/v1/wallet/sell", "/v1/wallet/reattach")
 # A wallet has this long to hear what providers make of its transactions.
 _VERDICT_S = 5
 
 
 def balance_lines_add_up(case: Case) -> Iterator[Check]:
-    """For tokens and for coin, the total and what is pending make the sum of the other lines."""
+    """For tokens and for coin, the total and what is pending make the sum of the other lines.
+
+    For coin, `found` takes the place of a total for an older block, and otherwise equals it.
+    """
     for call in case.answers("/v1/wallet/balance"):
         for lines in (call.reply["tokens"], call.reply["coin"]):
             if lines["total"] is not None:
                 parts = [int(units) for name, units in lines.items() if name not in _NOT_LINES]
-                whole = int(lines["total"]) + int(lines["pending"])
-                yield Check(whole == sum(parts) and min(parts) >= 0, call, lines)
+                found = lines.get("found", lines["total"])
+                agrees = found == lines["total"] or lines["found_at"] != lines["block"]
+                whole = int(found) + int(lines["pending"])
+                yield Check(agrees and whole == sum(parts) and min(parts) >= 0, call, lines)
         if reserves := int(call.reply.get("offer_reserves", 0)):
             yield Check(0 < reserves <= int(call.reply["coin"]["with_tokens"]), call, call.reply)
 
@@ -35,7 +41,8 @@ def balance_lines_add_up(case: Case) -> Iterator[Check]:
 def exports_add_up(case: Case) -> Iterator[Check]:
     """A CSV is refused, or its columns sum to what the wallet holds. At the end it is given.
 
-    An export is of the block at which the histories before and after it agree.
+    An export is of the block at which the histories before and after it agree. It is cut only
+    where those are incomplete.
     """
     for purse in case.purses:
         exports = [call for call in purse.calls if call.route == _CSV]
@@ -43,6 +50,10 @@ def exports_add_up(case: Case) -> Iterator[Check]:
             if before.tip is after.tip and before.call.reply == after.call.reply:
                 for call in exports:
                     if call.ok and before.call.got <= call.sent <= call.got <= after.call.sent:
+                        if _cut_before(call.reply) is not None:
+                            admitted = before.call.reply["incomplete_from"]
+                            yield Check(_cut_before(call.reply) == admitted, call, admitted)
+                            continue
                         sums, true = _sums(call.reply), (before.held.tokens, before.held.coin)
                         is_right = sums == true and _is_filled_in(call.reply, purse)
                         yield Check(is_right, call, (purse.wallet.origin, sums, true))
@@ -148,6 +159,11 @@ def _is_filled_in(text: str, purse: Purse) -> bool:
     rows = list(csv.DictReader(io.StringIO(text)))
     has_rest = not purse.is_original and bool(rows) and rows[-1].get("kind") == "unknown"
     return all(row["coin"] and (row["tokens"] or has_rest) for row in rows)
+
+
+def _cut_before(text: str) -> int | None:
+    rows = list(csv.DictReader(io.StringIO(text)))
+    return int(rows[-1]["height"]) + 1 if rows and rows[-1].get("kind") == "cut" else None
 
 
 def _sums(text: str) -> tuple[int, int]:

@@ -47,6 +47,16 @@ export function balance() {
       ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(held.offer_reserves))],
       ["Held to cancel offers", held.offer_reserves],
     ]),
+    hasOlderTotal(coin) &&
+      h(
+        "p.hint",
+        {},
+        "The search has found ",
+        amount(coin.found, "coin"),
+        " so far, at ",
+        blockTag(coin.found_at),
+        ". That is no sure total.",
+      ),
     isUnsure &&
       h(
         "p.hint",
@@ -73,10 +83,15 @@ function isCertified({ block, certified }) {
   return certified?.hash === block.hash;
 }
 
+/** @param {Balance["coin"]} coin */
+function hasOlderTotal({ total, block, found_at }) {
+  return total === null || found_at.hash !== block.hash;
+}
+
 /** @param {Balance} held */
 function summary(held) {
   if (!isCertified(held)) return badge("warn", "Not certified");
-  if (held.coin.total === null) return badge("warn", "Partly known");
+  if (hasOlderTotal(held.coin)) return badge("warn", "Partly known");
   return badge("good", held.coin.unheard_providers > 0 ? "KST confirmed" : "Confirmed");
 }
 
@@ -89,7 +104,7 @@ function uncertified({ certified }) {
 }
 
 /** @param {NonNullable<Balance["deposits"]>} held */
-function unswept({ tokens, coin }) {
+function unswept({ tokens, coin, sweeping }) {
   if (tokens === "0" && coin === "0") return null;
   return h(
     "p.hint",
@@ -101,6 +116,7 @@ function unswept({ tokens, coin }) {
     " on deposit addresses. ",
     h("code", {}, "kestrel deposits sweep"),
     " moves final deposits in.",
+    sweeping.coin !== "0" && " What an unmined sweep moves of that is pending already.",
   );
 }
 

@@ -42,7 +42,11 @@ async fn deposits(
     let Query(Page { after, limit }) = page.map_err(bad_request)?;
     let limit = limit.unwrap_or(HISTORY_PAGE).min(LONGEST_HISTORY_PAGE);
     purse.let_search_finish(BALANCE_PATIENCE).await;
-    purse.reply(move |wallet, _| Deposits::after(wallet, after.as_deref(), limit)).await
+    let reply = purse.reply(move |wallet, ledger| {
+        wallet.follow(ledger);
+        Deposits::after(wallet, after.as_deref(), limit)
+    });
+    reply.await
 }
 
 /// Gives the wallet deposit addresses for `count` customers, and searches the chain for them.

@@ -2,6 +2,7 @@
 
 mod pruned;
 mod saved;
+mod sure;
 mod verified;
 mod vouched;
 
@@ -12,6 +13,8 @@ use bitcoin::Work;
 use kestrel_chain::{BlockId, Chain};
 
 pub use self::saved::{Completeness, Findings, OldChain, OlderFindings, Position, Unsaved};
+use self::sure::Trust;
+pub(crate) use self::sure::quorum;
 use self::verified::Verified;
 pub use self::vouched::Muster;
 use crate::coverage::{Coverage, Gap};
@@ -68,6 +71,7 @@ pub struct Search {
     /// The heights of the whole blocks that have been read for all that the wallet watches.
     pub(crate) read_whole: BTreeSet<u32>,
     pub(crate) verified: Verified,
+    pub(crate) trust: Trust,
     /// The providers that are searched over blocks which they lacked, each with the first of those.
     /// The figures don't go back with them, so a false claim to have those blocks undoes nothing.
     revisiting: BTreeMap<ProviderKey, u32>,
@@ -274,11 +278,16 @@ impl Search {
     pub fn coverage(&self) -> Coverage {
         let Findings { gap, seen_before, .. } = self.findings;
         let seen = self.searched().max(seen_before);
+        let [whole, found, seen_by_most] =
+            [self.whole(), self.whole().max(self.trust.found), self.vouched_by_quorum()]
+                .map(|height| height.max(seen_before).min(seen));
         Coverage {
             tip: self.tip().map(|tip| tip.height),
             seen,
-            whole: self.completeness.whole.max(seen_before).min(seen),
-            seen_by_most: self.searched_by_most().max(seen_before).min(seen),
+            found,
+            whole,
+            sure: whole.min(seen_by_most),
+            seen_by_most,
             first: self.position.first,
             gap,
             missed_by: self.completeness.missed_by,
@@ -333,6 +342,7 @@ impl Search {
         }
         (position.trail, self.work) = (trail_of(ledger), ledger.recent_chain().map(Chain::work));
         self.completeness.whole = self.completeness.whole.min(position.front);
+        self.trust.found = self.trust.found.min(position.front);
         self.peak = self.peak.max(height);
         if let Some(fork) = fork {
             self.fall_back(fork);
@@ -353,7 +363,8 @@ impl Search {
     pub fn fall_back(&mut self, last: u32) {
         let Position { cursors, front, .. } = &mut self.position;
         let others = [front, &mut self.findings.seen_before, &mut self.completeness.whole];
-        for height in cursors.values_mut().chain(others).chain([&mut self.once_whole]) {
+        let unsaved = [&mut self.once_whole, &mut self.trust.found];
+        for height in cursors.values_mut().chain(others).chain(unsaved) {
             *height = last.min(*height);
         }
         self.forget_above(last);
@@ -389,8 +400,7 @@ impl Search {
     pub fn rescan(&mut self, height: u32) {
         let coverage = self.coverage();
         self.fall_back(height.saturating_sub(1));
-        self.findings.seen_before =
-            if coverage.gap.is_none() { coverage.corroborated() } else { 0 };
+        self.findings.seen_before = if coverage.gap.is_none() { coverage.sure } else { 0 };
         // A provider may have its blocks again.
         self.pruned.clear();
         self.revisiting.clear();

@@ -31,7 +31,7 @@ impl Search {
         self.median(self.answering.iter().map(|key| self.cursor(key)), self.answering.len())
     }
 
-    pub(super) fn searched_by_most(&self) -> u32 {
+    fn searched_by_most(&self) -> u32 {
         self.median(self.behind(), self.findings.roster)
     }
 
@@ -108,6 +108,7 @@ impl Search {
             if self.cursor(&key) > last {
                 self.position.cursors.insert(key, last);
                 self.completeness.whole = self.completeness.whole.min(last);
+                self.trust.found = self.trust.found.min(last);
             }
         }
     }
@@ -131,7 +132,7 @@ impl Search {
         if !answering.is_empty() {
             self.answering = answering;
         }
-        self.findings.roster = providers.len();
+        (self.findings.roster, self.trust.liars) = (providers.len(), blamed.to_vec());
         let cursor = |provider| self.cursor(provider);
         let lead = providers.iter().filter(credible).map(cursor).max()?;
         let able = awaited.iter().filter(credible).filter(|key| !self.lacks_next(key));
@@ -154,17 +155,22 @@ impl Search {
             let answering = self.answering.iter().copied();
             self.hindmost = answering.filter(|key| self.cursor(key) <= whole).collect();
         }
+        let sure = self.vouched_by_quorum();
+        if sure < whole {
+            let credible = self.position.cursors.keys().filter(|it| !self.trust.liars.contains(it));
+            self.hindmost = credible.filter(|key| self.vouched(key) <= sure).copied().collect();
+        }
+        self.find(witnesses);
         self.set_whole(whole);
     }
 
     pub(crate) fn allowed_by(&self, provider: &ProviderKey, say: Say) -> u32 {
-        let say = if say.reaches_back() && self.is_revisiting(provider) { Say::New } else { say };
+        let say = self.say_of(provider, say);
         whole::allowed(say, self.cursor(provider), self.whole(), &self.read_whole)
     }
 
-    /// The figures have been given up to this height before.
-    pub(crate) fn once_whole(&self) -> u32 {
-        self.once_whole
+    pub(super) fn say_of(&self, provider: &ProviderKey, say: Say) -> Say {
+        if say.reaches_back() && self.is_revisiting(provider) { Say::New } else { say }
     }
 
     pub(super) fn set_whole(&mut self, height: u32) {

@@ -67,6 +67,8 @@ impl Searcher {
             );
             self.has_moved |= signer.later.has_defaulted != had_defaulted;
         }
+        let overdue = keys(turn, |it| self.signers[&it.key].is_overdue(it));
+        turn.wallet.progress_mut().trust.overdue = overdue.into_iter().collect();
         self.conclude(&witnesses, turn);
         for provider in turn.providers() {
             let allowed = turn.allowed_by(&provider.key, &witnesses);
@@ -159,9 +161,8 @@ impl Searcher {
             let is_passed_over = turn.cursor(&it.key) < turn.progress().whole()
                 && say.is_some_and(|&say| turn.progress().allowed_by(&it.key, say) >= turn.goal());
             let is_spent = track.has_failed() || it.is_exhausted(turn.wallet);
-            let is_excused = say.is_none() && track.is_excused(it);
             let is_left_out =
-                is_passed_over || is_excused || turn.progress().is_revisiting(&it.key);
+                is_passed_over || track.is_excused(it) || turn.progress().is_revisiting(&it.key);
             !(is_spent || is_left_out) && (it.presence != Presence::Lapsed || is_any_pruned)
         });
         let before = turn.progress().front();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_index::{MAX_OBJECT_BYTES, Name, Root};
-use kestrel_messages::{Route, Wanted};
+use kestrel_messages::Wanted;
 
 use super::allowances::{Allowances, Reserve};
 use super::turn::Turn;
@@ -22,7 +22,6 @@ pub(super) struct Objects {
 
 struct Missing {
     since: Duration,
-    route: Route,
     failures: u32,
     /// None while a call is open.
     due: Option<Duration>,
@@ -41,22 +40,10 @@ impl Objects {
 
     /// An object that lies under `root`. If it is missing, it will be asked for.
     pub fn get(&mut self, name: Name, root: Root, now: Duration) -> Result<Bytes, Wait> {
-        self.get_by(Route::Signer, name, root, now)
-    }
-
-    pub fn get_by(
-        &mut self,
-        route: Route,
-        name: Name,
-        root: Root,
-        now: Duration,
-    ) -> Result<Bytes, Wait> {
         self.needed.entry(name).or_default().push(root);
         self.held.get(&name).cloned().ok_or_else(|| {
-            let new = Missing { since: now, route, failures: 0, due: Some(now) };
-            let missing = self.missing.entry(name).or_insert(new);
-            missing.route = missing.route.max(route);
-            let Missing { since, failures, .. } = *missing;
+            let new = Missing { since: now, failures: 0, due: Some(now) };
+            let Missing { since, failures, .. } = *self.missing.entry(name).or_insert(new);
             Wait { since, height: *name.heights().start(), has_failed: failures > 0 }
         })
     }
@@ -114,11 +101,11 @@ impl Objects {
                         .or_insert_with(|| allowances.payers(root, turn).is_some())
             });
             if let Some(&root) = root {
-                by_root.entry((root, missing.route, is_free)).or_default().push(*name);
+                by_root.entry((root, is_free)).or_default().push(*name);
             }
         }
         let mut requests = Vec::new();
-        for ((root, route, is_free), mut names) in by_root {
+        for ((root, is_free), mut names) in by_root {
             names.sort_by_key(|name| *name.heights().start());
             for names in names.chunks(MAX_WANTED_NAMES) {
                 let payers = if is_free { Some(Vec::new()) } else { allowances.payers(root, turn) };
@@ -126,7 +113,7 @@ impl Objects {
                 for name in names {
                     self.missing.entry(*name).and_modify(|missing| missing.due = None);
                 }
-                let wanted = Wanted { route, ..Wanted::new(root, names.to_vec()) };
+                let wanted = Wanted::new(root, names.to_vec());
                 requests.push((wanted, allowances.reserve(payers, most_bytes(names))));
             }
         }

@@ -12,6 +12,7 @@ use super::Searcher;
 use super::job::Job;
 use super::turn::Turn;
 use crate::limits::SEARCH_GRACE;
+use crate::progress::quorum;
 use crate::searched::Side;
 use crate::{OlderFindings, Provider};
 
@@ -60,13 +61,26 @@ impl Searcher {
             }
         }
         let found = findings(turn);
-        let is_whole = awaited.is_empty() && (found.is_proven || !found.searched.is_empty());
+        let is_whole = awaited.is_empty()
+            && (found.is_proven || !found.searched.is_empty())
+            && (found.is_whole || self.has_older_quorum(&blocks, turn));
         let is_seen = found.is_seen || found.searched.len() > prompt;
         note(OlderFindings { is_seen, is_whole, ..found }, turn);
         turn.wallet.progress_mut().awaited_for_older = awaited;
         let is_restoring = prompt > 0 && turn.progress().rescanning_from().is_some();
         let began = self.older_search.note(is_restoring, turn);
         began.is_some_and(|began| self.fetcher.calls.waits_until(began + SEARCH_GRACE, turn.now))
+    }
+
+    /// Whether enough providers have vouched for the `blocks`, or say that they have pruned them.
+    fn has_older_quorum(&mut self, blocks: &Range<u32>, turn: &Turn) -> bool {
+        let (found, credible) = (findings(turn), turn.providers().filter(|it| !it.is_blamed));
+        let needed = quorum(credible.clone().count());
+        let heard = credible.filter(|it| {
+            found.has_searched(&it.key)
+                || self.signers[&it.key].first_block(turn.now, &mut self.alarms) > blocks.start
+        });
+        turn.progress().verified.has_older || heard.count() >= needed
     }
 
     /// Some if the figures wait for the provider, and true if it still counts among those that answer.
@@ -93,11 +107,12 @@ impl Searcher {
         signer.older.has_defaulted = has_more
             && (signer.older.has_defaulted
                 || !has_time && !found.is_whole
-                || signer.older.has_failed());
+                || signer.older.has_failed()
+                || signer.older.is_excused(provider));
         let is_awaited = match provider.presence {
             _ if signer.older.has_defaulted && turn.progress().verified.has_older => false,
-            _ if signer.older.is_excused(provider) => is_prompt && wait.is_some(),
             Presence::Present => true,
+            _ if signer.older.is_excused(provider) => is_prompt && wait.is_some(),
             // Coin that seems unspent waits even for a stuck provider, or a liar could hide its spend.
             _ if provider.heard_at.is_some() && turn.wallet.holds_older_coin() => true,
             Presence::Expected => !found.is_whole,

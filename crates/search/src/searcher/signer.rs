@@ -8,10 +8,9 @@ use super::Wait;
 use super::first_block::{FirstBlock, term};
 use super::patience::Patience;
 use super::turn::Turn;
-use super::whole_blocks::LongGap;
 use crate::limits::{
     CONVICTION_BLOCKS, DEAD_PROVIDER_GRACE, LAGGARD_PATIENCE, SEARCH_GRACE, SHORT_GAP_BLOCKS,
-    SILENT_PATIENCE,
+    SILENT_PATIENCE, WHOLE_BLOCK_PATIENCE,
 };
 use crate::{Provider, Say};
 
@@ -54,13 +53,12 @@ pub(super) struct Signer {
     pub parts_at: Option<u32>,
     /// How far it has come by its own roots, and not by blocks that the wallet has read in their place.
     pub own_height: Option<u32>,
-    /// It has been short of the ledger's block.
-    behind: Since,
-    /// It has kept that block from being whole.
+    /// It has kept the ledger's block from being whole.
     pub holding: Since,
     /// The same, over a short gap.
     pub short_gap: Since,
-    pub long_gap: LongGap,
+    /// It runs while it has done so over a long one.
+    pub long_gap: Patience,
     /// It runs while signing waits for the provider.
     pace: Patience,
     /// One of its tables is false, so its roots are ignored up to this height.
@@ -90,7 +88,8 @@ impl Track {
         rootless.map(|since| since + grace)
     }
 
-    /// Whether monitors have ended the wait for the provider's roots.
+    /// Whether monitors have ended signing's wait for the provider's roots. The total still waits, since an honest
+    /// provider that has lost its index can't open what it signed before.
     pub fn is_excused(&self, provider: &Provider) -> bool {
         !self.is_near && provider.is_unproved
     }
@@ -135,8 +134,7 @@ impl Signer {
     pub fn note_first_blocks(&mut self, provider: &Provider, now: Duration) {
         let first = provider.roots.first().map_or(0, |root| root.first);
         self.indexed_from.note(first, now);
-        self.kept_from
-            .note(if provider.is_pruned || provider.is_unproved { first } else { 0 }, now);
+        self.kept_from.note(if provider.is_pruned { first } else { 0 }, now);
     }
 
     /// The first block for which it is awaited, if it lacks earlier ones.
@@ -146,10 +144,9 @@ impl Signer {
         self.kept_from.get(now).max(if now < until { first } else { 0 })
     }
 
-    /// Since when it has been short of the ledger's block, while the wallet has wanted that.
-    pub fn behind_since(&mut self, provider: &Provider, turn: &Turn) -> Option<Duration> {
-        let is_short = turn.is_wanted && turn.cursor(&provider.key) < turn.tip();
-        self.behind.note(is_short && (turn.is_ready || self.behind.0.is_some()), turn)
+    /// Whether what has been found no longer waits for it.
+    pub fn is_overdue(&self, provider: &Provider) -> bool {
+        self.later.is_excused(provider) || self.long_gap.total() >= WHOLE_BLOCK_PATIENCE
     }
 
     /// For which blocks the figures wait for it, if for any.
@@ -176,24 +173,19 @@ impl Signer {
         let own = searched.max(signed.map_or(0, |root| root.block.height.min(cursor)));
         self.own_height = Some(searched);
         self.later.is_near = turn.tip().saturating_sub(own) <= SHORT_GAP_BLOCKS;
-        let has_failed = self.later.has_failed() || self.long_gap.held() >= SILENT_PATIENCE;
-        self.later.has_defaulted = !self.later.is_near && (self.later.has_defaulted || has_failed);
         let is_excused = self.later.is_excused(provider);
+        let has_failed =
+            is_excused || self.later.has_failed() || self.long_gap.total() >= SILENT_PATIENCE;
+        self.later.has_defaulted = !self.later.is_near && (self.later.has_defaulted || has_failed);
         // A restore may begin long after a provider has got stuck, so that one's time runs from when it is needed.
         let has_blocks = last.is_some_and(|last| progress.whole() < last)
             && provider.heard_at.is_some()
             && !provider.roots.is_empty()
             && !(is_void || provider.is_replaying || is_excused || progress.lacks_next(key));
         let has_time = self.later.has_time(has_blocks, turn, alarms);
-        let grace = self.behind_since(provider, turn).map(|since| since + SEARCH_GRACE);
         let verified = progress.verified.beyond(cursor).filter(|_| self.later.has_defaulted);
         match provider.presence {
             _ if is_void => None,
-            // It gets a moment in which its root may open after all.
-            Presence::Present | Presence::Expected if is_excused => {
-                alarms.extend(grace);
-                grace.is_none_or(|end| turn.now < end).then_some(Say::New)
-            }
             Presence::Present => Some(verified.map_or(Say::All, Say::Above)),
             Presence::Expected => {
                 Some(verified.filter(|&it| it > progress.whole()).map_or(Say::New, Say::Above))

@@ -1,20 +1,20 @@
-//! Reads blocks whole if a witness has not vouched for them. That witness may be the only honest provider, so
-//! its wait can't be shortened. But a block needs nobody's word.
+//! Reads the last few blocks whole if a witness has not vouched for them. That witness may be the only honest
+//! provider, so its wait can't be shortened. But a block needs nobody's word.
+//!
+//! No longer gap is read, or one provider could make every wallet download the chain.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_index::Name;
-use kestrel_messages::{Indexed, Route};
+use kestrel_messages::Indexed;
 
 use super::fetcher::Fetcher;
-use super::patience::Patience;
 use super::turn::Turn;
 use super::{Searcher, Wait};
 use crate::limits::{
-    BUILD_PATIENCE, BUILD_TIME_PER_BLOCK, IDLE_SEARCH, LONG_GAP_BATCH, LONG_GAP_RATION,
-    METERED_GAP_BLOCKS, OVERDUE_ROOT, QUICK_BLOCKS, SHORT_GAP_BLOCKS, WHOLE_BLOCK_PATIENCE,
+    IDLE_SEARCH, OVERDUE_ROOT, QUICK_BLOCKS, SHORT_GAP_BLOCKS, WHOLE_BLOCK_PATIENCE,
 };
 use crate::{Provider, Say, Witnesses};
 
@@ -45,66 +45,21 @@ impl QuickBlocks {
     }
 }
 
-/// What one provider's long gap has cost. Monitors end most such waits in seconds, and a build in minutes. So the
-/// wallet begins slowly, and its cost grows with the time that it has already lost.
-#[derive(Default)]
-pub(super) struct LongGap {
-    /// It stands while the provider is away, so no liar gains by coming and going.
-    held: Patience,
-    bytes: usize,
-    /// The blocks that are being read. The ration is checked only between batches, so none is fetched in vain.
-    batch: Option<RangeInclusive<u32>>,
-}
-
-impl LongGap {
-    pub fn held(&self) -> Duration {
-        self.held.total()
-    }
-
-    /// Which of the blocks that the provider `lacks` to read now.
-    fn batch(&mut self, lacks: RangeInclusive<u32>, turn: &Turn) -> Option<RangeInclusive<u32>> {
-        let (first, last, blocks) = (*lacks.start(), *lacks.end(), lacks.size_hint().0 as u32);
-        let overdue = self.held.total().checked_sub(WHOLE_BLOCK_PATIENCE)?;
-        let (at_first, doubling) = LONG_GAP_RATION;
-        let ration = at_first as f64 * overdue.div_duration_f64(doubling).exp2();
-        // A total that has been taken back is missed more than one that is late.
-        let new = blocks.min(last.saturating_sub(turn.progress().once_whole()));
-        let build_time =
-            (BUILD_PATIENCE.start + BUILD_TIME_PER_BLOCK * new).min(BUILD_PATIENCE.end);
-        let may_read = (new == 0 || overdue >= build_time)
-            && (self.bytes as f64) < ration
-            && (blocks <= METERED_GAP_BLOCKS || !turn.situation.is_metered);
-        self.batch.take_if(|batch| !batch.contains(&first));
-        if self.batch.is_none() && may_read {
-            self.batch = Some(first..=last.min(first + LONG_GAP_BATCH - 1));
-        }
-        self.batch.clone()
-    }
-}
-
 impl Searcher {
     pub(super) fn read_gaps(&mut self, witnesses: &Witnesses, turn: &mut Turn) {
-        let (tip, mut first_short, mut batches) = (turn.tip(), u32::MAX, BTreeMap::new());
+        let (tip, mut first_short) = (turn.tip(), u32::MAX);
         for provider @ Provider { key, .. } in turn.providers() {
             let (signer, reach) =
                 (self.signers.entry(*key).or_default(), turn.allowed_by(key, witnesses));
-            // A gap that has been begun is read to its end.
-            let spared = if signer.long_gap.bytes > 0 { 0 } else { SHORT_GAP_BLOCKS };
-            let is_long = tip.saturating_sub(reach) > spared;
+            let is_long = tip.saturating_sub(reach) > SHORT_GAP_BLOCKS;
             if !is_long && witnesses.get(key).copied().is_some_and(Say::reaches_back) {
-                signer.long_gap = LongGap::default();
+                signer.long_gap = Default::default();
             }
             let is_held = reach < tip
                 && turn.is_wanted
                 && !(signer.later.is_excused(provider) || turn.progress().lacks_next(key));
             let wait = (is_held && is_long).then(Wait::on_ledger);
-            self.alarms.extend(signer.long_gap.held.read(wait, turn.situation));
-            if wait.is_some() {
-                let own =
-                    provider.roots.first().map(|root| root.first).filter(|&it| it > reach + 1);
-                let last = own.map_or(tip, |first| tip.min(first - 1));
-                batches.extend(signer.long_gap.batch(reach + 1..=last, turn).map(|it| (*key, it)));
-            }
+            self.alarms.extend(signer.long_gap.read(wait, turn.situation));
             // The last blocks of a slow search are not overdue.
             let Some(since) = signer.short_gap.note(is_held && !is_long, turn) else { continue };
             let ahead = witnesses.keys().filter(|key| turn.cursor(key) > reach).count();
@@ -115,26 +70,15 @@ impl Searcher {
                 first_short = first_short.min(reach + 1);
             }
         }
-        let short = read(first_short..=tip, Route::Signer, &mut self.fetcher, turn);
-        self.quick_blocks.0.extend(short.iter().map(|_| turn.now));
-        self.has_moved |= !short.is_empty();
-        for (key, batch) in batches {
-            // The whole fleet may want these at once, so no provider is dialled for them.
-            let sizes = read(batch, Route::Header, &mut self.fetcher, turn);
-            self.signers.entry(key).or_default().long_gap.bytes += sizes.iter().sum::<usize>();
-            self.has_moved |= !sizes.is_empty();
-        }
+        let count = read(first_short..=tip, &mut self.fetcher, turn);
+        self.quick_blocks.0.extend(std::iter::repeat_n(turn.now, count));
+        self.has_moved |= count > 0;
     }
 }
 
-/// Fetches the blocks, and takes in those that have come, in order. Gives the bytes of each.
-fn read(
-    heights: RangeInclusive<u32>,
-    route: Route,
-    fetcher: &mut Fetcher,
-    turn: &mut Turn,
-) -> Vec<usize> {
-    let (mut sizes, mut is_next) = (Vec::new(), true);
+/// Fetches the blocks, and takes in those that have come, in order. Gives their number.
+fn read(heights: RangeInclusive<u32>, fetcher: &mut Fetcher, turn: &mut Turn) -> usize {
+    let (mut count, mut is_next) = (0, true);
     for height in heights {
         let Some(block) = fetcher.block_at(height, turn) else { break };
         if turn.progress().read_whole.contains(&height) {
@@ -145,7 +89,7 @@ fn read(
         let roots = roots.filter(|root| {
             root.heights().contains(&height) && turn.ledger.contains(root.block) != Some(false)
         });
-        let get = |root: &_| fetcher.objects.get_by(route, Name::Block(block), *root, turn.now);
+        let get = |root: &_| fetcher.objects.get(Name::Block(block), *root, turn.now);
         let raw = roots.map(get).last().and_then(Result::ok).filter(|_| is_next);
         let whole = raw.as_ref().and_then(|raw| Indexed::fetched(raw, block.hash));
         is_next = whole
@@ -153,8 +97,8 @@ fn read(
         turn.watch_anew();
         if is_next {
             turn.wallet.progress_mut().read_whole.insert(height);
-            sizes.extend(raw.map(|raw| raw.len()));
+            count += 1;
         }
     }
-    sizes
+    count
 }

@@ -52,6 +52,15 @@ pub struct Unswept {
     pub tokens: Units,
     /// At `coin.block`, with what carries the tokens. It is null while `coin.total` is.
     pub coin: Option<Units>,
+    #[serde(default)]
+    pub sweeping: Sweeping,
+}
+
+/// What unmined sweeps take from the deposit addresses. The balance's `pending` and its lines count it already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Sweeping {
+    pub tokens: Units,
+    pub coin: Units,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -62,14 +71,14 @@ pub struct Deposits {
     pub cursor: String,
     /// Whether further rows are ready now.
     pub more: bool,
-    /// The cursor was another copy's, or is from before the wallet got more deposit addresses. So the rows
-    /// begin again with the first deposit.
+    /// The cursor was another copy's, or is from before the wallet got more deposit addresses or a release
+    /// was withdrawn. So the rows begin again with the first deposit.
     pub restarted: bool,
-    /// The history's block.
+    /// The block that the wallet has followed the chain to. No row is of a later one.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,
-    /// Once `more` is false, every deposit up to this height has had a `final` row. It is null while the
-    /// wallet can't say that, and a customer's sum may then lack deposits.
+    /// Once `more` is false, every deposit up to this height has had a `final` row. It stops at the last sure
+    /// block. It is null while the node is unsynced or catches up, and a customer's sum may then lack deposits.
     pub final_to: Option<u32>,
     /// Deposits from this height on may have yet to be found, and `incomplete` says why.
     pub incomplete_from: Option<u32>,
@@ -97,7 +106,7 @@ pub struct DepositRow {
 pub enum DepositState {
     /// It is in a block, and not yet safe to credit.
     Confirmed,
-    /// Its block is certified, and has at least six on top.
+    /// Its block is final, and a sweep can move it. Its `tokens` are proved, unless the search has ended without proof.
     Final,
     /// Its block has been replaced. It gets another row if it is mined again.
     Reorged,

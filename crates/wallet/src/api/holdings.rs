@@ -77,22 +77,30 @@ pub struct TokenBalance {
     pub pruned: Units,
 }
 
-/// `total` + `pending` = `spendable` + `waiting` + `with_tokens` + `maturing`.
+/// `found` + `pending` = `spendable` + `waiting` + `with_tokens` + `maturing`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CoinBalance {
-    /// The block at which `total` holds. Blocks are searched in the background, so it may lag.
+    /// The last sure block, at which `total` holds. Blocks are searched in the background, so it may lag.
     #[schema(value_type = Block)]
     pub block: BlockId,
     /// All confirmed base coin, with the little that carries tokens. Null if it is unknown.
     pub total: Option<Units>,
     /// Why `total` is null.
     pub unknown: Option<String>,
+    /// The confirmed base coin that the search has found so far. It is usually `total`. Otherwise providers may be
+    /// hiding a payment or a spend from it.
+    #[serde(default)]
+    pub found: Units,
+    /// The block that `found` goes up to.
+    #[serde(default)]
+    #[schema(value_type = Block)]
+    pub found_at: Option<BlockId>,
     /// What a payment can use now.
     pub spendable: Units,
     /// What a swap can use now: `spendable`, and the change of unconfirmed swaps.
     #[serde(default)]
     pub swappable: Units,
-    /// Held up until an unconfirmed swap, cancellation or replacement is mined, or received after `block`.
+    /// Held up until an unconfirmed swap, cancellation or replacement is mined, or received after `found_at`.
     #[serde(default)]
     pub waiting: Units,
     /// In the outputs that carry tokens, and on token addresses.
@@ -101,7 +109,7 @@ pub struct CoinBalance {
     /// Newly mined, or newly out of Litecoin's MWEB extension.
     #[serde(default)]
     pub maturing: Units,
-    /// What the wallet's unconfirmed transactions, and those found after `block`, add or take away.
+    /// What the wallet's unconfirmed transactions, and those mined after `found_at`, add or take away.
     pub pending: Units,
     /// Providers not yet searched up to `block`. `total` is exact if one of the others is honest.
     pub unheard_providers: u32,

@@ -61,7 +61,7 @@ impl Amounts<'_> {
         if let Some(amount) = self.recorded(outpoint) {
             return Some(amount);
         }
-        let (claim, _) = (self.claim(outpoint)?, facts.own_key(outpoint)?);
+        let (claim, key) = (self.claim(outpoint)?, facts.own_key(outpoint)?);
         if self.most_on(outpoint) == Some(0) {
             return Some(Tokens::ZERO);
         }
@@ -78,7 +78,11 @@ impl Amounts<'_> {
         // The ledger says nothing about a transaction that a reorganisation has removed.
         graph.txs[&outpoint.txid].block?;
         // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
-        facts.coverage().has_every_transfer().then_some(Tokens::ZERO)
+        let is_ruled_out = match key.branch.address_kind() {
+            Some(_) => facts.rules_out_transfers(),
+            None => facts.coverage().has_every_transfer(),
+        };
+        is_ruled_out.then_some(Tokens::ZERO)
     }
 
     /// The tokens that a transaction is proved to have taken from one of the wallet's outputs.

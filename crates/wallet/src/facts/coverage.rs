@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_search::Coverage;
 
-use crate::base::{Error, Ledger, Result, has_payload, is_recovery};
+use crate::base::{Error, Ledger, Result, has_payload, is_recovery, paid_outputs};
 use crate::facts::{Coin, Facts, Held, Known};
+use crate::keys::Branch;
 
 impl<'a> Facts<'a> {
     pub fn coverage(&self) -> Coverage {
@@ -37,6 +38,41 @@ impl<'a> Facts<'a> {
         self.spends_own(known)
             || paid.any(|key| key.branch.address_kind().is_none())
             || is_recovery(&known.tx)
+    }
+
+    /// Whether a transaction has the form of a sweep, and some inputs that are not known to be the wallet's.
+    pub fn is_unexplained(&self, txid: Txid) -> bool {
+        let known = &self.graph.txs[&txid];
+        let is_change = |output: &TxOut| {
+            let branch = self.keys.owner(&output.script_pubkey).map(|key| key.branch);
+            matches!(branch, Some(Branch::CoinChange | Branch::TokenChange))
+        };
+        // Whoever takes an offer chooses the other inputs and outputs.
+        let is_lot = |from| self.own_key(&from).is_some_and(|key| key.branch == Branch::Offer);
+        known.made.is_none()
+            && !known.tx.is_coinbase()
+            && paid_outputs(&known.tx).map(is_change).reduce(|all, it| all && it) == Some(true)
+            && !self.is_all_own(known)
+            && !known.spends().any(is_lot)
+    }
+
+    /// Whether it shows that another copy has swept deposit addresses which this one lacks. A stranger can
+    /// pay a change address too, so without an input of the wallet's it counts only in a restore that has none.
+    pub fn sweeps_unknown_keys(&self, txid: Txid) -> bool {
+        let known = &self.graph.txs[&txid];
+        let may_lack_all = self.search.first().is_some() && self.keys.deposit_count() == 0;
+        self.graph.unexplained.contains(&txid)
+            && known.block.is_some_and(|block| block.height <= self.coverage().sure)
+            && self.is_unexplained(txid)
+            && (may_lack_all || self.spends_own(known))
+    }
+
+    /// Whether no provider can be hiding a token transaction, as long as one of the roster is honest. A
+    /// deposit's amount is credited for good, so the lapse of a provider does not count.
+    pub fn rules_out_transfers(&self) -> bool {
+        let coverage = self.coverage();
+        let is_vouched = |height| self.search.unheard_providers(height, None).is_empty();
+        coverage.has_every_transfer() && coverage.last_unread().is_some_and(is_vouched)
     }
 
     /// Whether an unconfirmed transaction may be in blocks that no provider has. Full nodes refuse it

@@ -12,7 +12,9 @@ use kestrel_ledger::{Payload, SpendProof, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::base::{Table, is_complete, is_pegout, is_recovery, spends, step, tokens_at};
+use crate::base::{
+    Table, has_payload, is_complete, is_pegout, is_recovery, spends, step, tokens_at,
+};
 use crate::facts::{Moves, ancestry};
 use crate::keys::{Extent, KeyId, Keychain};
 
@@ -185,6 +187,10 @@ pub(crate) struct Graph {
     /// Rises whenever a transaction joins or leaves the chain.
     pub revision: u64,
     pub moves: Moves,
+    /// Changes with all that may prove an amount which no replay has shown. A start gives the same value.
+    pub evidence: u64,
+    /// Mined transactions that pay only the wallet's change, and may have inputs that it does not know.
+    pub unexplained: BTreeSet<Txid>,
     last_stamp: u64,
     /// Oldest first.
     forks: Vec<Fork>,
@@ -403,7 +409,7 @@ impl Graph {
         known.moved_at = self.moves.push(known.order, txid, Some(block));
         self.open.remove(&txid);
         self.dead.remove(&txid);
-        self.revision += 1;
+        self.note_move(txid);
     }
 
     fn disconnect(&mut self, txid: Txid) {
@@ -411,7 +417,31 @@ impl Graph {
         known.left = known.block.take().or(known.left);
         known.moved_at = self.moves.push(known.order, txid, None);
         self.open.insert(txid);
+        self.note_move(txid);
+    }
+
+    fn note_move(&mut self, txid: Txid) {
         self.revision += 1;
+        let known = &self.txs[&txid];
+        if known.moved.is_none() && (has_payload(&known.tx) || self.has_mined_child(txid)) {
+            self.note_evidence(txid);
+        }
+    }
+
+    /// Notes what a replay has shown of a transaction. None if that is not known.
+    pub fn note_replay(&mut self, txid: Txid, moved: Moved, keys: Extent) -> Option<()> {
+        let known = self.txs.get_mut(&txid)?;
+        let is_late = known.block.is_some() && known.moved.is_none();
+        (known.moved, known.moved_with) = (Some(moved), keys);
+        if is_late {
+            self.note_evidence(txid);
+        }
+        Some(())
+    }
+
+    fn note_evidence(&mut self, txid: Txid) {
+        let part = u64::from_le_bytes(*txid.as_byte_array().first_chunk().expect("32 bytes"));
+        self.evidence = self.evidence.wrapping_add(part);
     }
 
     /// Brings `coins` up to date for a transaction's inputs and outputs.

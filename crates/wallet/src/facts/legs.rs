@@ -162,8 +162,11 @@ impl Facts<'_> {
         self.own_key(output).is_some_and(|key| key.branch.is_coin())
     }
 
-    pub fn is_plain_payment(&self, output: &OutPoint) -> bool {
-        !has_payload(&self.graph.txs[&output.txid].tx)
+    /// Whether an output that the ledger lacks can be spent as plain coin. Until its transaction is final, a
+    /// fork could make a payload give it tokens.
+    pub fn stays_without_tokens(&self, output: &OutPoint) -> bool {
+        let known = &self.graph.txs[&output.txid];
+        !has_payload(&known.tx) || self.is_final(known)
     }
 
     /// A key's address, in the form in which the wallet hands it out.

@@ -54,7 +54,7 @@ impl Facts<'_> {
         let coins = self.graph.coins.iter().take_while(move |_| has_left);
         let cost = Fee::at(self.fee_estimate()).of(INPUT_VBYTES);
         let coins = coins.filter(move |(outpoint, coin)| {
-            (coin.key.branch.is_coin() || self.is_plain_payment(outpoint))
+            (coin.key.branch.is_coin() || self.stays_without_tokens(outpoint))
                 && coin.value > cost
                 && self.search_covers(coin.height)
                 && !self.entries.contains_key(outpoint)
@@ -64,11 +64,20 @@ impl Facts<'_> {
     }
 
     /// The block for which base coin is stated, and why some may be missing or spent even there.
-    pub fn last_whole_block(&self, ledger: &dyn Ledger) -> Result<(BlockId, Option<String>)> {
+    pub fn last_sure_block(&self, ledger: &dyn Ledger) -> Result<(BlockId, Option<String>)> {
+        self.coin_block(ledger, self.coverage().sure)
+    }
+
+    /// The same for the newer figure, which is no total.
+    pub fn last_found_block(&self, ledger: &dyn Ledger) -> Result<(BlockId, Option<String>)> {
+        self.coin_block(ledger, self.coverage().found)
+    }
+
+    fn coin_block(&self, ledger: &dyn Ledger, height: u32) -> Result<(BlockId, Option<String>)> {
         let coverage = self.coverage();
-        let whole = if coverage.lacks_older && coverage.gap.is_none() { 0 } else { coverage.whole };
-        let block = self.search.shared_block(ledger, whole).ok_or(Error::Unsynced)?;
-        let is_begun = coverage.whole >= self.network.genesis_height;
+        let last = if coverage.lacks_older && coverage.gap.is_none() { 0 } else { height };
+        let block = self.search.shared_block(ledger, last).ok_or(Error::Unsynced)?;
+        let is_begun = height >= self.network.genesis_height;
         Ok((block, coverage.why_no_total().or_else(|| (!is_begun).then(|| coverage.searching()))))
     }
 

@@ -9,6 +9,9 @@ use crate::facts::{Known, is_plain_payment};
 use crate::history::Reader;
 use crate::intents::Offer;
 
+const LACKS_ADDRESSES: &str = "One of the wallet's transactions looks like a sweep of deposit addresses that this \
+    copy lacks. Run `kestrel deposits open` with their number, or with 1 if it has had none.";
+
 impl Reader<'_> {
     pub fn find_gap(&self) -> Option<Gap> {
         if let Some(below) = self.search.lost_below() {
@@ -97,14 +100,21 @@ impl Reader<'_> {
         if coverage.lacks_older {
             return Some((self.network.first_coin_height, coverage.why_no_total()?));
         }
-        let listed = coverage.horizon.unwrap_or(u32::MAX).min(coverage.whole);
+        if !coverage.is_rescanning && self.lacks_deposit_addresses() {
+            return Some((self.network.genesis_height, LACKS_ADDRESSES.into()));
+        }
+        let listed = coverage.horizon.unwrap_or(u32::MAX).min(coverage.sure);
         let is_searching = coverage.is_rescanning || Some(listed) < coverage.tip;
         let searching = is_searching.then(|| (listed + 1, coverage.searching()));
-        let causes = [self.ahead_of_node(), self.waits_for_most_providers(), searching];
+        let causes = [self.ahead_of_node(), searching];
         causes.into_iter().flatten().min_by_key(|it| it.0)
     }
 
-    /// The same if some item has unknown amounts only because most providers are out of reach.
+    pub fn lacks_deposit_addresses(&self) -> bool {
+        self.graph.unexplained.iter().any(|&txid| self.sweeps_unknown_keys(txid))
+    }
+
+    /// The first height at which some item has unknown amounts only because most providers are out of reach, and why.
     pub fn waits_for_most_providers(&self) -> Option<(u32, String)> {
         let Coverage { seen, seen_by_most, gap, .. } = self.coverage();
         let mut later = self.graph.mined_between(seen_by_most, seen).into_iter();
@@ -124,10 +134,10 @@ impl Reader<'_> {
         }
         let coverage = self.coverage();
         // The blocks of a dead fork are never searched, so an unmined transaction's parents may be there.
-        let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.corroborated());
+        let is_sure = known.block.is_some_and(|it| it.height <= coverage.sure);
         let height = known.block.map_or(coverage.seen, |block| block.height);
         !coverage.has_seen(height)
-            || (coverage.lacks_older || !is_corroborated) && self.looks_own(known)
-            || (coverage.lacks_older || height > coverage.whole) && is_plain_payment(known)
+            || (coverage.lacks_older || !is_sure) && self.looks_own(known)
+            || (coverage.lacks_older || height > coverage.sure) && is_plain_payment(known)
     }
 }

@@ -132,6 +132,9 @@ impl Reader<'_> {
             _ if reattaches == Some(true) => Kind::Reattach,
             _ if self.detaches(txid) => Kind::Detach,
             (Some(-1), _) if is_sale() => Kind::Sell,
+            _ if spends && self.graph.unexplained.contains(&txid) && self.is_unexplained(txid) => {
+                Kind::Unknown
+            }
             (Some(1), _) if spends => Kind::Buy,
             _ if self.may_lack_inputs(known) || ends_unfound_offer() => Kind::Unknown,
             _ if !spends => Kind::Receive,

@@ -151,6 +151,6 @@ impl Reader<'_> {
             // Its inputs may never be found, and an offer that is not listed could not be cancelled.
             return Some(true);
         }
-        known.block.filter(|block| block.height <= coverage.corroborated()).map(|_| false)
+        known.block.filter(|block| block.height <= coverage.sure).map(|_| false)
     }
 }

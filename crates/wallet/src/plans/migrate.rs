@@ -5,7 +5,9 @@
 
 use std::cmp::Reverse;
 
+use crate::api::Sweeping;
 use crate::base::{Error, INPUT_VBYTES, MAX_INPUTS, Result};
+use crate::facts::{Coin, sum};
 use crate::plans::{Funds, Line, Plan, Planner, Purse, Spendable};
 
 impl Purse<'_> {
@@ -16,6 +18,19 @@ impl Purse<'_> {
         let mut funds = coins.for_payment();
         funds.coin.extend(free.map(|(output, _)| output).filter(|output| self.can_free(output)));
         funds
+    }
+
+    /// The tokens and the coin on deposit addresses that unmined sweeps spend. The balance's lines count those.
+    pub fn sweeping(&self) -> Sweeping {
+        let view = self.view();
+        let leading = view.iter().map(|it| it.0).filter(|&txid| view.is_leading(txid));
+        let inputs = leading.flat_map(|txid| self.graph.txs[&txid].spends());
+        let deposits = inputs.filter_map(|from| {
+            let coin = self.graph.coins.get(&from).filter(|it| it.key.branch.is_deposit())?;
+            Some((self.entries.get(&from).map_or(0, |entry| entry.amount.0), coin.value))
+        });
+        let (tokens, coin): (Vec<_>, Vec<_>) = deposits.unzip();
+        Sweeping { tokens: sum(tokens.into_iter()), coin: sum(coin.into_iter()) }
     }
 }
 
@@ -34,7 +49,14 @@ impl Planner<'_> {
         let is_due = |output: &Spendable| {
             output.key.branch.is_deposit() && self.is_final(&self.graph.txs[&output.outpoint.txid])
         };
-        self.move_in(is_due, || "no final deposit is left that is worth its fee".into())
+        self.move_in(is_due, || {
+            let is_reward = |coin: &Coin| coin.coinbase && coin.key.branch.is_deposit();
+            let why = "no final deposit is left that is worth its fee";
+            match self.graph.coins.values().any(is_reward) {
+                true => format!("{why}; a mining reward is final after 100 blocks"),
+                false => why.into(),
+            }
+        })
     }
 
     /// A payment to the wallet itself, from the largest of such outputs that fit in one transaction.

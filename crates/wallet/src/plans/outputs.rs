@@ -57,8 +57,7 @@ impl Planner<'_> {
         Ok(Plan::new(Kind::Send, None, self.fund(draft, coins, self.fee)?, 0, 0))
     }
 
-    /// The base coin that plain transactions have sent to token keys. It can hold no tokens on any
-    /// fork, so spending it detaches none.
+    /// The base coin that has been sent to token keys, and whose spending detaches no tokens.
     fn stranded(&self) -> Vec<Spendable> {
         let coins = self.coins();
         let free = coins.outputs().iter().filter(|(_, line)| *line == Line::Spendable);
@@ -128,7 +127,7 @@ impl Purse<'_> {
     }
 
     pub fn can_free(&self, output: &Spendable) -> bool {
-        output.is_stranded() && output.confirmed && self.is_plain_payment(&output.outpoint)
+        output.is_stranded() && output.confirmed && self.stays_without_tokens(&output.outpoint)
     }
 }
 

@@ -8,6 +8,7 @@ impl Purse<'_> {
     pub fn short_of_tokens(&self, needed: u64, spendable: u64) -> Error {
         let coins = self.coins();
         let unswept = self.tokens_on(|it| self.is_on_deposit_key(it));
+        let unswept = Units(unswept.0 - self.sweeping().tokens.0);
         let held = held(|lines| coins.tokens().of(lines), unswept, spendable, Asset::TOKEN);
         Error::InsufficientTokens { needed, spendable, held }
     }
@@ -15,6 +16,7 @@ impl Purse<'_> {
     pub fn short_of_coin(&self, needed: u64, spendable: u64) -> Error {
         let coins = self.coins();
         let unswept = self.coin_on(|key| key.branch.is_deposit(), u32::MAX);
+        let unswept = Units(unswept.0 - self.sweeping().coin.0);
         let held = held(|lines| coins.coin().of(lines), unswept, spendable, Asset::COIN);
         Error::InsufficientCoin { needed, spendable, held }
     }

@@ -215,8 +215,7 @@ impl Wallet {
             Record::Moved { txid, moved } if self.provenance.repeats_suspect(txid, &moved) => {}
             Record::Replayed { txid } => self.provenance.note_amounts(txid),
             Record::Moved { txid, moved } => {
-                let known = self.graph.txs.get_mut(&txid)?;
-                (known.moved, known.moved_with) = (Some(moved), self.keys.extent());
+                self.graph.note_replay(txid, moved, self.keys.extent())?;
                 self.provenance.note_amounts(txid);
             }
             Record::Releases(releases) => self.begin_era(releases),
@@ -225,6 +224,7 @@ impl Wallet {
                 let known = self.graph.txs.get(&txid)?;
                 self.keys.mark_paid(&known.tx, block.height >= self.network.genesis_height);
                 self.note_unreplayed(txid);
+                self.graph.unexplained.extend(self.facts().is_unexplained(txid).then_some(txid));
                 self.verdicts.end_refusal(txid);
                 self.graph.note_mined(block, time, txid, proof);
                 self.hide_suspect_amounts(txid);

@@ -92,7 +92,7 @@ fn totals(trader: &mut Trader, world: &World) -> (i128, i128) {
 }
 
 fn unswept(tokens: i128, coin: i128) -> Option<Unswept> {
-    Some(Unswept { tokens: Units(tokens), coin: Some(Units(coin)) })
+    Some(Unswept { tokens: Units(tokens), coin: Some(Units(coin)), sweeping: Default::default() })
 }
 
 #[test]

@@ -197,7 +197,8 @@ fn a_sale_whose_amount_is_only_claimed_is_no_sign_of_a_gap() {
     found.wallet.follow(&world.shown());
     found.search(&world, HONEST, true);
     found.wallet.conclude(&all, &[], &[HONEST], u32::MAX);
-    assert_eq!(found.balance(&world).coin.total, Some(Units(seller.audit(&mut world).1 + 546)));
+    assert_eq!(found.balance(&world).coin.found, Units(seller.audit(&mut world).1 + 546));
+    assert!(found.wallet.info().gaps.iter().all(|gap| !gap.contains("has not found all")));
 }
 
 /// A stranger's void transfer claims 500,000 tokens, and other software puts its output into a transfer of
@@ -359,6 +360,9 @@ fn a_strangers_payment_to_an_offers_key_is_never_listed_as_an_offer_though_a_pro
         assert_eq!(found.items().iter().filter(|it| it.offer.is_some()).count(), 1);
     }
     assert_eq!(found.balance(&world).tokens.offered, Units(100));
+    // Its remainder pays a receiving address, so no lapse proves that it was empty.
+    assert_eq!((found.items()[0].kind, found.items()[0].tokens), (Kind::Receive, None));
+    found.search(&world, all[2], true);
     assert_eq!(
         (found.items()[0].kind, found.items()[0].tokens),
         (Kind::Receive, Some(Units(1_000)))

@@ -167,7 +167,14 @@ fn one_slow_honest_provider_among_thirteen_quick_liars_is_enough_and_they_cost_l
             assert_eq!(away.wallet.scanned(), world.height());
             // The node hears none of them, so one that never answers is given up after 45 s.
             search(&mut line, &world, &mut away, 25 * SECOND);
-            assert_whole(&world, &mut away);
+            // A total also needs most of the roster to have vouched, and the last three never do.
+            let (coin, tip) = (away.balance(&world).coin, world.shown().block());
+            let held = Truth::of(&world, &away).holdings(tip.height).1;
+            assert_eq!((coin.found_at, coin.found), (Some(tip), held));
+            match number < liars().len() - 3 {
+                true => assert_whole(&world, &mut away),
+                false => assert_ne!(coin.block, tip),
+            }
             assert!(line.bytes < 1_000_000, "liar {number} cost {} bytes", line.bytes);
         }
     }

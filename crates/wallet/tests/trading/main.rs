@@ -19,6 +19,7 @@ mod dropped;
 mod endings;
 mod exporting;
 mod false_proofs;
+mod feed;
 mod fees;
 mod figures;
 mod finality;

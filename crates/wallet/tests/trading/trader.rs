@@ -419,7 +419,9 @@ impl Trader {
             ])
         );
         let lines = sum(&[coin.spendable, coin.waiting, coin.with_tokens, coin.maturing]);
-        assert!(coin.total.is_none_or(|total| total.0 + coin.pending.0 == lines), "{coin:?}");
+        assert!(coin.total.is_none() || coin.found.0 + coin.pending.0 == lines, "{coin:?}");
+        let is_one_figure = coin.found_at == Some(coin.block);
+        assert!(coin.total.is_none_or(|total| total == coin.found || !is_one_figure), "{coin:?}");
         balance
     }
 

@@ -131,6 +131,15 @@ impl Truth {
             assert!(history.items.iter().any(|it| it.txid == Some(*txid)), "{txid} in {context}");
         }
         match copy.wallet.csv() {
+            Ok(csv) if complete < u32::MAX => {
+                let (rows, last) = csv.trim_end().rsplit_once('\n').unwrap();
+                assert!(last.starts_with(&format!(",,cut,,,,,,{},", complete - 1)), "{csv}");
+                // No row of a cut export has the sum of the unproved amounts.
+                let (sums, held) =
+                    (sums(&format!("{rows}\n,,unknown,0,0,0")), self.holdings(complete - 1));
+                let is_proved = history.items.iter().all(|item| item.tokens.is_some());
+                assert!(sums.1 == held.1 && (sums.0 == held.0 || !is_proved), "{held:?} in {csv}");
+            }
             Ok(csv) => assert_eq!(sums(&csv), self.holdings(u32::MAX), "{csv}"),
             Err(_) => assert!(complete < u32::MAX),
         }

@@ -41,7 +41,8 @@ impl Wallet {
         self.follow(ledger);
         let coverage = self.facts().current(ledger)?;
         let block = ledger.block();
-        let (searched, unknown) = self.facts().last_whole_block(ledger)?;
+        let (sure, why_no_total) = self.facts().last_sure_block(ledger)?;
+        let (searched, unknown) = self.facts().last_found_block(ledger)?;
         let (coins, waiting) = (self.purse().coins(), [Line::Waiting, Line::Contested]);
         // With no total to be held to, the lines give what an order can use.
         let later = self.facts().gains_above(if unknown.is_none() {
@@ -57,27 +58,32 @@ impl Wallet {
         };
         let (later, later_contested) = (later(Line::Spendable), later(Line::Contested));
         let free = [Line::Spendable, Line::Contested];
-        // While the total is unknown, only the wallet's own transactions are pending.
-        let found = match unknown {
-            None => self.facts().coin_at(searched.height),
-            Some(_) => Units(self.facts().coin_at(block.height).0 + self.facts().moved_unseen()),
+        // While the search may have missed older blocks, only the wallet's own transactions are pending.
+        let (found_at, found) = match unknown {
+            None => (searched, self.facts().coin_at(searched.height)),
+            Some(_) => {
+                (block, Units(self.facts().coin_at(block.height).0 + self.facts().moved_unseen()))
+            }
         };
+        let total = || if sure == found_at { found } else { self.facts().coin_at(sure.height) };
         let offered = coins.outputs().iter().filter(|(lot, line)| {
             let mined = self.graph.coins.get(&lot.outpoint);
             *line == Line::Offered && mined.is_none_or(|coin| self.facts().counts_coin(coin))
         });
         let offer_reserves = sum(offered.map(|(lot, _)| self.network.reserve_in(lot.value)));
         let coin = CoinBalance {
-            block: searched,
-            total: unknown.is_none().then_some(found),
-            unknown,
+            block: sure,
+            total: why_no_total.is_none().then(total),
+            unknown: why_no_total,
+            found,
+            found_at: Some(found_at),
             pending: Units(lines.all().0 - found.0),
             spendable: Units(lines.of(&[Line::Spendable]).0 - later),
             swappable: Units(lines.of(&free).0 - later - later_contested),
             waiting: Units(lines.of(&waiting).0 + later),
             with_tokens: lines.of(&[Line::WithTokens]),
             maturing: lines.of(&[Line::Maturing]),
-            unheard_providers: self.unheard_providers(searched.height).len() as u32,
+            unheard_providers: self.unheard_providers(sure.height).len() as u32,
         };
         let facts = self.facts();
         let (lines, total) = (coins.tokens(), facts.tokens_on(|it| facts.counts(it)));
@@ -103,7 +109,8 @@ impl Wallet {
         let not_counted = uncounted.caveat();
         let deposits = (self.keys.deposit_count() > 0).then(|| Unswept {
             tokens: facts.tokens_on(|it| facts.is_on_deposit_key(it)),
-            coin: coin.total.map(|_| facts.coin_on(|key| key.branch.is_deposit(), searched.height)),
+            coin: coin.total.map(|_| facts.coin_on(|key| key.branch.is_deposit(), sure.height)),
+            sweeping: self.purse().sweeping(),
         });
         Ok(Balance {
             // Only the node knows the providers' names.
@@ -123,12 +130,12 @@ impl Wallet {
     }
 
     /// What the wallet will hold once its unconfirmed transactions are mined: those with tokens
-    /// first, and the largest first. What was mined after the last whole block counts as unconfirmed.
+    /// first, and the largest first. What was mined after the last sure block counts as unconfirmed.
     pub fn outputs(&mut self, ledger: &dyn Ledger) -> Result<Outputs> {
         self.follow(ledger);
         self.facts().check_ready(ledger)?;
         let (coins, (block, incomplete)) =
-            (self.purse().coins(), self.facts().last_whole_block(ledger)?);
+            (self.purse().coins(), self.facts().last_sure_block(ledger)?);
         let is_mined = |at| self.graph.coins.get(&at).is_some_and(|it| it.height <= block.height);
         let describe = |&(output, line): &(Spendable, Line)| Output {
             outpoint: output.outpoint,

@@ -93,15 +93,28 @@ impl Wallet {
     /// the history is whole. The amounts are what has moved on the chain, so the tokens sum to the token
     /// balance, and the coin less the fees to the coin balance. An unproved amount of tokens is left empty,
     /// and a last row then has the sum of all such amounts. Others take away what no balance counts.
+    /// If it [stops](Report::export_end) at the last sure block, its last row names that height instead.
     pub fn csv(&self) -> Result<String> {
         let report = self.report();
-        report.require_whole()?;
+        let end = report.export_end()?;
         let mut items = self.items(1..=self.activities.last_id())?;
         items.sort_by_key(|item| item.traded_at.unwrap_or(item.time));
         let mut rows = Vec::new();
         for item in &items {
-            rows.push(Row::of(item, report.mined_fees(item.id)));
-            rows.extend(report.output_rows(item));
+            let last = end.unwrap_or(u32::MAX);
+            let fee = report.mined_fees(item.id, last);
+            if item.block.is_none_or(|block| block.height <= last) {
+                rows.push(Row::of(item, fee));
+                rows.extend(report.output_rows(item));
+            } else if fee > Some(Units(0)) {
+                // An offer that has ended since was open then, and had paid for its opening.
+                let (state, (block, depth, txid)) = (State::Signed, Default::default());
+                rows.push(Row::of(&Activity { state, block, depth, txid, ..item.clone() }, fee));
+            }
+        }
+        if end.is_some() {
+            rows.push(Row { kind: "cut".into(), height: end, ..Row::default() });
+            return Ok(write_csv(&COLUMNS, &rows));
         }
         let legs = || items.iter().map(|item| item.moved(item.tokens));
         if legs().any(|leg| leg.is_none()) {
@@ -138,15 +151,20 @@ pub(super) fn write_csv(columns: &[&str], rows: &[impl Serialize]) -> String {
 }
 
 impl Report<'_> {
-    pub(super) fn require_whole(&self) -> Result<()> {
-        if let Some((from, why)) = self.incomplete() {
-            let coverage = self.coverage();
-            return Err(match coverage.gap.filter(|_| !coverage.is_rescanning) {
-                Some(_) => Error::WrongState(format!("the history is not whole. {why}")),
-                None => Error::Rescanning(self.scanned().min(from.saturating_sub(1))),
-            });
+    /// None if the history is whole. It is the last sure height if only providers that are away or overdue have
+    /// yet to vouch for later blocks, which may take days. Anything else that it lacks refuses the export.
+    pub(super) fn export_end(&self) -> Result<Option<u32>> {
+        let Some((from, why)) = self.incomplete() else { return Ok(None) };
+        let coverage = self.coverage();
+        let lasts = coverage.gap.is_some() || self.lacks_deposit_addresses();
+        let is_at_rest = coverage.tip == Some(coverage.found) && !coverage.is_far_behind();
+        if lasts && !coverage.is_rescanning {
+            Err(Error::WrongState(format!("the history is not whole. {why}")))
+        } else if is_at_rest && from > self.network.genesis_height && from > coverage.sure {
+            Ok(Some(coverage.sure))
+        } else {
+            Err(Error::Rescanning(self.scanned().min(from.saturating_sub(1))))
         }
-        Ok(())
     }
 
     /// A row for each payee and each deposit, if an item's own row can't say who got how much.
@@ -178,10 +196,11 @@ impl Report<'_> {
         payees.chain(deposits).collect()
     }
 
-    /// The fees of an item's transactions that are on the chain. None if they are part of its coin leg.
-    fn mined_fees(&self, id: u64) -> Option<Units> {
+    /// The fees of an item's transactions that are mined up to a height. None if they are part of its coin leg.
+    fn mined_fees(&self, id: u64, last: u32) -> Option<Units> {
         let txs = self.activities.get(id).ok()?.txs.iter().map(|(txid, _)| &self.graph.txs[txid]);
-        let fees = txs.filter(|known| known.block.is_some()).map(|known| self.fee(known));
+        let mined = txs.filter(|known| known.block.is_some_and(|block| block.height <= last));
+        let fees = mined.map(|known| self.fee(known));
         fees.sum::<Option<i128>>().map(Units)
     }
 }

@@ -85,8 +85,8 @@ impl Wallet {
             ("locked", "1 while it needs its passphrase", count(self.custody.is_locked().into())),
             (
                 "search_lag_blocks",
-                "How far the last whole block is behind the wallet's",
-                coverage.tip.and_then(|tip| count(tip.saturating_sub(coverage.whole) as usize)),
+                "How far the last sure block is behind the wallet's",
+                coverage.tip.and_then(|tip| count(tip.saturating_sub(coverage.sure) as usize)),
             ),
             ("tokens", "The KST total", balance.map(|it| it.tokens.total)),
             (

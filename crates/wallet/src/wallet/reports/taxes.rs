@@ -38,8 +38,16 @@ fn day(text: &Option<String>, default: Date) -> Result<Date> {
     day.ok_or_else(|| Error::BadRequest("a day is written as in 2026-12-31".into()))
 }
 
+/// The last day that no block above `height` can be dated on. Each is later than the median of the eleven before it.
+fn last_day_before(ledger: &dyn Ledger, height: u32) -> Option<Date> {
+    let headers = (height.saturating_sub(10)..=height).filter_map(|it| ledger.header(it));
+    let time = jiff::Timestamp::from_second(headers.map(|it| it.time).min()?.into()).ok()?;
+    Offset::UTC.to_datetime(time).date().yesterday().ok()
+}
+
 impl TaxPeriod {
-    /// The mined transactions of those days, oldest first. It is refused as the other CSV is.
+    /// The mined transactions of those days, oldest first. It is refused as the other CSV is, and also
+    /// where that would stop within those days, since it has no place to say so.
     pub fn csv(&self, wallet: &Wallet, ledger: &dyn Ledger) -> Result<String> {
         let (report, days) =
             (wallet.report(), day(&self.from, Date::MIN)?..=day(&self.to, Date::MAX)?);
@@ -47,7 +55,15 @@ impl TaxPeriod {
             return Err(Error::BadRequest("the period ends before it begins".into()));
         }
         (ledger.is_synced() && report.is_at(ledger)).then_some(()).ok_or(Error::Unsynced)?;
-        report.require_whole()?;
+        if let Some(end) = report.export_end()? {
+            let last = last_day_before(ledger, end).ok_or(Error::Rescanning(end))?;
+            if *days.end() > last {
+                return Err(Error::WrongState(format!(
+                    "the history is sure only up to block {end}, since some providers have not vouched \
+                     for later ones; `--to {last}` exports the days before it"
+                )));
+            }
+        }
         let mut rows = Vec::new();
         for item in wallet.items(1..=report.activities.last_id())? {
             let deal = item.txid.filter(|_| matches!(item.state, State::Confirmed | State::Final));

@@ -108,6 +108,13 @@ impl Wallet {
         if !self.graph.txs.contains_key(&txid) {
             self.record(Record::Transaction { tx: transaction.clone(), made: None });
             self.link_version(txid);
+            // Only now can it be told whose the inputs of its children are.
+            for child in Vec::from_iter(self.graph.children(txid)) {
+                if self.graph.txs[&child].block.is_some() {
+                    self.forget_partial_reading(child);
+                    self.note_unreplayed(child);
+                }
+            }
         }
     }
 

@@ -73,6 +73,9 @@ impl Wallet {
         if !is_due || !self.facts().has_entries_at_tip() {
             return;
         }
+        let mut unexplained = std::mem::take(&mut self.graph.unexplained);
+        unexplained.retain(|&txid| self.facts().is_unexplained(txid));
+        self.graph.unexplained = unexplained;
         let gap = self.reader().find_gap();
         self.search.reviewed(gap);
         self.reviewed = subject;

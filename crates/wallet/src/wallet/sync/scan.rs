@@ -322,7 +322,7 @@ impl Subject for Wallet {
     }
 
     fn conclude_with(&mut self, muster: &Muster) -> Option<u32> {
-        let (before, corroborated) = (self.search.front(), self.facts().coverage().corroborated());
+        let (before, sure) = (self.search.front(), self.facts().coverage().sure);
         let lost_below = self.search.lost_below();
         let lead = self.search.advance(muster);
         if self.search.lost_below() != lost_below {
@@ -333,7 +333,7 @@ impl Subject for Wallet {
         self.search.complete(muster.witnesses);
         self.adopt_searched(before, self.search.front());
         // Only now can it be told whose the inputs in these blocks are.
-        self.adopt_searched(corroborated, self.facts().coverage().corroborated().min(before));
+        self.adopt_searched(sure, self.facts().coverage().sure.min(before));
         self.release_history();
         self.search_for_far_entries();
         self.review();

@@ -44,7 +44,9 @@ fn pass(line: &mut Line, world: &World, trader: &mut Trader, heard: &[usize], se
         line.run((world, &shown), &mut trader.wallet, SECOND, |wallet| {
             let coin = wallet.balance(&shown).unwrap().coin;
             let held = truth.holdings(coin.block.height).1;
-            assert!(coin.total.is_none_or(|it| it == held && coin.spendable <= held), "{coin:?}");
+            assert!(coin.total.is_none_or(|it| it == held), "{coin:?}");
+            let most = if coin.found_at == Some(coin.block) { held } else { coin.found };
+            assert!(coin.total.is_none() || coin.spendable <= most, "{coin:?}");
         });
     }
 }
@@ -119,6 +121,12 @@ fn long_past(line: &mut Line) -> (World, Trader) {
 fn is_current(world: &World, trader: &mut Trader) -> bool {
     let coin = trader.balance(world).coin;
     coin.total.is_some() && coin.block == world.shown().block()
+}
+
+/// Whether the figure that is no total is for the tip.
+fn has_found_all(world: &World, trader: &mut Trader) -> bool {
+    let (coin, tip) = (trader.balance(world).coin, world.shown().block());
+    (coin.found_at, coin.found) == (Some(tip), Truth::of(world, trader).holdings(tip.height).1)
 }
 
 /// A wallet that has missed a deposit, or other software's spend of its coin.

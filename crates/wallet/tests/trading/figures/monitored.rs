@@ -2,7 +2,10 @@
 
 use kestrel_index::Root;
 
-use super::{ALL, SECOND, failing, hiding_above, is_current, listen, missed, pass, silent_liar};
+use super::{
+    ALL, SECOND, failing, has_found_all, hiding_above, is_current, listen, missed, pass,
+    silent_liar,
+};
 use crate::providers::{Line, Provider};
 use crate::reach::is_coin_right;
 use crate::trader::Trader;
@@ -125,12 +128,25 @@ fn a_nap_calls_no_provider_and_no_monitor() {
 }
 
 #[test]
-fn monitors_whose_root_is_of_no_use_end_the_wait_for_an_unopened_one_only_after_45_seconds() {
+fn monitors_that_call_a_root_unopened_make_no_total_sure_without_a_root_of_their_own() {
     let (world, mut trader) = missed(false, 1_100);
     let mut line = Line::to([Provider::honest(), Provider::honest(), silent_liar()]).monitored();
     line.false_monitors_root = world.root(1).map(|root| Root { hash: [0; 32], ..root });
     pass(&mut line, &world, &mut trader, ALL, 44);
-    assert!(!is_current(&world, &mut trader));
+    assert!(!has_found_all(&world, &mut trader));
     pass(&mut line, &world, &mut trader, ALL, 10);
-    assert_eq!((is_current(&world, &mut trader), line.whole_blocks()), (true, 0));
+    assert!(has_found_all(&world, &mut trader));
+    assert_eq!((is_current(&world, &mut trader), line.whole_blocks()), (false, 0));
+}
+
+#[test]
+fn liars_hide_nothing_beside_an_honest_provider_that_cannot_open_the_root_that_it_has_lost() {
+    let (world, mut trader) = missed(false, 100);
+    let lost = Provider::indexing(world.height() - 20);
+    let lost = Provider { for_monitors: Some(silent_liar().into()), ..lost };
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), lost]).monitored();
+    pass(&mut line, &world, &mut trader, ALL, 120);
+    line.providers[2] = Provider::honest();
+    pass(&mut line, &world, &mut trader, ALL, 5);
+    assert!(is_current(&world, &mut trader));
 }

@@ -447,10 +447,22 @@ fn no_total_lacks_older_coin_while_the_only_honest_provider_indexes_those_blocks
 }
 
 #[test]
-#[should_panic(expected = "open bug older-blocks-wait-for-monitors")]
-fn without_monitors_a_provider_that_never_indexes_the_older_blocks_holds_no_total_for_ever() {
+fn a_provider_that_never_indexes_the_older_blocks_holds_only_the_total() {
     let (world, mut found) = restored_after(3);
     let mut line = Line::to([Provider::honest(), Provider::honest(), without_older_index()]);
-    pass(&mut line, &world, &mut found, ALL, 3_600);
-    assert!(is_current(&world, &mut found), "open bug older-blocks-wait-for-monitors");
+    pass(&mut line, &world, &mut found, ALL, 10);
+    assert!(super::has_found_all(&world, &mut found));
+    let coin = found.balance(&world).coin;
+    assert!(coin.total.is_none() && coin.spendable > Units(0), "{coin:?}");
+}
+
+#[test]
+fn a_minority_vouches_for_no_older_block_however_long_the_rest_are_away() {
+    let (world, mut found) = restored_after(3);
+    let later = |it: Provider| Provider { signs: without_older_index().signs, ..it };
+    let mut line =
+        Line::to([Provider::hiding(), later(Provider::honest()), later(Provider::honest())]);
+    pass(&mut line, &world, &mut found, ALL, 10);
+    pass(&mut line, &world, &mut found, &[0], 120);
+    assert_eq!(found.balance(&world).coin.total, None);
 }

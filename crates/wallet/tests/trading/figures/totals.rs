@@ -1,6 +1,6 @@
 //! A total claims no more than was searched, whichever providers are slow, failing or away.
 
-use kestrel_wallet::api::{Outputs, Units};
+use kestrel_wallet::api::{Outputs, TaxPeriod, Units};
 use kestrel_wallet::query::Answer;
 use kestrel_wallet::{Action, Archive, Ledger, Origin, backup};
 
@@ -21,7 +21,7 @@ fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
             let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]);
             pass(&mut line, &world, &mut trader, heard, seconds);
             assert!(trader.wallet.history(None, 1, false).incomplete_from.is_some());
-            assert!(trader.wallet.csv().is_err());
+            assert!(trader.wallet.csv().ok().is_none_or(|it| it.contains(",cut,")));
 
             // A restart forgets none of that.
             trader.save();
@@ -228,12 +228,39 @@ fn liars_hide_nothing_while_the_honest_provider_lacks_the_block_and_it_is_not_vi
 }
 
 #[test]
+fn no_figure_is_wrong_while_most_providers_are_unheard() {
+    let (mut world, mut trader, _) = market();
+    let mut line = Line::to([Provider::honest(), Provider::honest(), Provider::honest()]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 2);
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1);
+    trader.skip(&world);
+    let mut line = Line::to([Provider::hiding(), failing(), failing()]);
+    pass(&mut line, &world, &mut trader, &[0], 60);
+    let (coin, tip) = (trader.balance(&world).coin, world.shown().block());
+    assert_eq!(coin.found_at, Some(tip));
+    assert!(coin.block.height < tip.height && trader.wallet.awaited_providers().len() == 2);
+    let history = trader.wallet.history(None, 1, false);
+    assert_eq!(history.incomplete_from, Some(coin.block.height + 1));
+    assert_eq!(line.whole_blocks(), 0);
+
+    let cut = format!(",,cut,,,,,,{},,,,,,,,,,,\n", coin.block.height);
+    assert!(trader.wallet.csv().unwrap().ends_with(&cut));
+    let tax = |to| TaxPeriod { to, ..TaxPeriod::default() }.csv(&trader.wallet, &world.shown());
+    let refusal = tax(None).unwrap_err().to_string();
+    tax(Some(refusal.split_once("--to ").unwrap().1[..10].into())).unwrap();
+    let gauges = trader.wallet.gauges(&world.shown()).unwrap();
+    let gauge = |name| gauges.iter().find(|it| it.0 == name).unwrap().2;
+    assert_eq!((gauge("coin"), gauge("search_lag_blocks")), (coin.total.unwrap().0 as f64, 1.0));
+}
+
+#[test]
 #[should_panic(expected = "open bug hidden-deposit-total-has-no-caveat")]
 fn no_total_is_wrong_while_the_only_honest_provider_is_unheard() {
-    let (world, mut trader) = missed(false, 1);
-    let mut line = Line::to([Provider::hiding(), failing(), failing()]);
+    let (world, mut trader) = missed(false, 20);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), failing()]);
     for _ in 0..60 {
-        line.providers[0].heard_at = Some(line.now);
+        line.providers[..2].iter_mut().for_each(|it| it.heard_at = Some(line.now));
         line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
     }
     let coin = trader.balance(&world).coin;
