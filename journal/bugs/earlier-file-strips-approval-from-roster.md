@@ -11,3 +11,5 @@ Providers with the earlier file followed an approved roster, but a trader with t
 **Fix.** It keeps the one that comes with a roster, if that names the key that it knows and allows the roster, and trusts nothing in it. Anyone can make up such a delegation, so one without approvals no longer makes a node refuse a roster that is sound without it.
 
 A hostile relay that reaches such a host first can still give it a made-up delegation in place of the true one. Nodes with the new file then need a source that has the true one, as they did before.
+
+The case's script fixes the roster's number at 2 after `keys init`. [Its adapted copy](../attempts/earlier-file-strips-approval-from-roster.patch) fails on 0.7.0 and passes now.
