@@ -6,6 +6,7 @@ import { readFile } from "node:fs/promises";
 import { delimiter, join } from "node:path";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
+import { isExplained, noteCall } from "./lapses.js";
 import { eventually, PASSING, PATIENCE_MS } from "./world.js";
 
 const SCREENSHOTS = "out/page";
@@ -24,7 +25,8 @@ export function launch() {
 /**
  * Runs in the page, and makes a node that a busy machine holds up seem merely slow. Such a node is rightly
  * unsynced or silent for a moment, which would fall between any two steps of a test. So this repeats the
- * call, and lengthens the page's time limits. The replies that tests make up have no date, and get through.
+ * call, and lengthens the page's time limits. The tab judges each such lapse. The replies that tests make up
+ * have no date, and get through.
  * @param {string} passing A pattern.
  */
 function outwaitHoldUps(passing) {
@@ -36,13 +38,23 @@ function outwaitHoldUps(passing) {
     for (; ; await new Promise((wake) => later(wake, 200))) {
       const reply = await send(path, options);
       if (document.hidden || !reply.headers.has("Date")) return reply;
-      if (!(await reply.clone().text()).match(heldUp)) return reply;
+      const text = await reply.clone().text();
+      if (!text.match(heldUp)) return reply;
+      Reflect.get(globalThis, "judgeLapse")(String(new URL(String(path), location.href)), text);
     }
   };
 }
 
+/**
+ * The page's own limit for a read. Orders have minutes.
+ * @param {string} url
+ */
+function limitMs(url) {
+  return url.includes("/v1/status") ? 4_000 : 10_000;
+}
+
 export class Tab {
-  /** Uncaught errors, and whatever the content security policy blocked. @type {string[]} */
+  /** Uncaught errors, unexplained lapses, and whatever the content security policy blocked. @type {string[]} */
   faults = [];
 
   /** @param {import("playwright-core").Page} page */
@@ -54,6 +66,22 @@ export class Tab {
     page.on("console", (message) => {
       if (/Content Security Policy|Trusted/.test(message.text())) this.faults.push(message.text());
     });
+    page.on("request", (request) => noteCall(request.method(), request.url()));
+    page.on("requestfinished", (request) => {
+      const { requestStart, responseStart } = request.timing();
+      const took = Math.round(responseStart - requestStart);
+      const isLate =
+        request.method() === "GET" && requestStart >= 0 && took > limitMs(request.url());
+      if (isLate) this.#judgeLapse(request.url(), `took ${took} ms`);
+    });
+  }
+
+  /**
+   * @param {string} url
+   * @param {string} lapse
+   */
+  #judgeLapse(url, lapse) {
+    if (!isExplained(url, lapse)) this.faults.push(`nothing explains ${url}: ${lapse}`);
   }
 
   /**
@@ -64,6 +92,7 @@ export class Tab {
   static async open(browser, link, options = {}) {
     const url = await link;
     const tab = new Tab(await browser.newPage({ viewport: WIDE, ...options }));
+    await tab.page.exposeFunction("judgeLapse", tab.#judgeLapse.bind(tab));
     await tab.page.addInitScript(outwaitHoldUps, PASSING.source);
     await tab.page.goto(url);
     return tab;

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { before, it } from "node:test";
 import { Tab } from "./browser.js";
+import { upset } from "./lapses.js";
 import { eventually } from "./world.js";
 
 const PASSPHRASE = "correct horse";
@@ -273,6 +274,7 @@ export function journey(world, browser) {
     await tab.press("Close");
     await tab.review("frozen");
     await tab.page.evaluate("hasOwnLimits = false");
+    upset(node.origin, "a pause");
     node.process?.kill("SIGCONT");
     await holds(tokens);
 

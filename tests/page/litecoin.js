@@ -4,6 +4,7 @@ import { spawn } from "node:child_process";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { upset } from "./lapses.js";
 import { BINARY, end, eventually, freePort, kestrel, LiteNode } from "./world.js";
 
 /** Regtest enforces relative locks from this height, and by then has coins to spend. */
@@ -40,6 +41,7 @@ export class Litecoin {
     await Promise.all(this.#nodes.map((node) => node.kill()));
     await Promise.all(this.#servers.map((server) => end(server, "SIGKILL")));
     await rm(this.folder, { recursive: true, force: true });
+    this.#nodes.forEach((node) => node.assertNoLapse());
   }
 
   async #startFullNode() {
@@ -87,6 +89,8 @@ export class Litecoin {
    * @param {unknown[]} params
    */
   async rpc(method, ...params) {
+    if (/^generate|^invalidate/.test(method))
+      this.#nodes.forEach(({ origin }) => upset(origin, "new blocks"));
     const reply = await fetch(this.#url, {
       method: "POST",
       headers: { Authorization: `Basic ${btoa("lab:lab")}`, Connection: "close" },

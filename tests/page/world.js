@@ -10,6 +10,7 @@ import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { isExplained, noteCall, upset } from "./lapses.js";
 
 export const BINARY =
   process.env.KESTREL ?? join(process.env.CARGO_TARGET_DIR ?? "target", "debug/kestrel");
@@ -113,6 +114,7 @@ export class World {
     await Promise.all(this.#nodes.map((node) => node.kill()));
     await end(this.#demo, "SIGINT");
     await rm(this.folder, { recursive: true, force: true });
+    this.#nodes.forEach((node) => node.assertNoLapse());
   }
 
   /**
@@ -182,6 +184,8 @@ export class LiteNode {
   origin = "";
   /** @type {import("node:child_process").ChildProcess | undefined} */
   process;
+  /** The first refusal that nothing explains. @type {string | undefined} */
+  #lapse;
 
   /**
    * @param {string} folder
@@ -203,10 +207,16 @@ export class LiteNode {
     const args = ["node", "--data-dir", this.folder, "--network", this.network, "--api", api];
     this.process = spawn(BINARY, args, { stdio: "ignore" });
     this.origin = new URL(await eventually(() => this.link)).origin;
+    upset(this.origin, "a start");
   }
 
   kill() {
+    upset(this.origin, "a kill");
     return end(this.process, "SIGKILL");
+  }
+
+  assertNoLapse() {
+    if (this.#lapse) throw new Error(`nothing explains ${this.#lapse}`);
   }
 
   /**
@@ -259,11 +269,14 @@ export class LiteNode {
       ...(key && { "Idempotency-Key": key }),
     };
     const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
+    noteCall(options.method, this.origin + path);
     for (const end = Date.now() + PATIENCE_MS; ; await sleep(200)) {
       const reply = await fetch(this.origin + path, options);
       if (reply.ok) return reply.json();
       const refusal = await reply.text();
       if (!PASSING.test(refusal) || Date.now() > end) throw new Error(`${path}: ${refusal}`);
+      // Callers that repeat a failed call must not hide this.
+      if (!isExplained(this.origin + path, refusal)) this.#lapse ??= `${path}: ${refusal}`;
     }
   }
 }
