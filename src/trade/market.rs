@@ -229,6 +229,8 @@ impl Deal {
         if consent.dry_run {
             return consent.show(context, &preview?, |preview| (describe(preview), preview.key));
         }
+        let guarded = preview.as_ref().ok().filter(|_| consent.guards_price());
+        order.far_limit = guarded.and_then(|preview| preview.far_limit);
         let mut key = None;
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
             key = preview.key;

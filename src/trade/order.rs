@@ -120,7 +120,8 @@ impl Consent {
         Ok(serde_json::from_value(preview)?)
     }
 
-    fn guards_price(&self) -> bool {
+    /// Whether nothing may be signed at a price that is far from the market's.
+    pub fn guards_price(&self) -> bool {
         self.yes && !self.allow_far_price
     }
 

@@ -282,3 +282,37 @@ fn yes_repeats_a_provisional_preview_and_signs_nothing_on_one() {
     }
     assert_eq!(items(), before);
 }
+
+#[test]
+fn yes_signs_no_far_swap_behind_cheap_ones_or_in_place_of_a_row_that_has_gone() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    let post = |terms: &str| {
+        let line = format!("sell {terms} --live --fee-budget 0 --yes");
+        maker.run::<kestrel_wallet::api::Activity>(&line).id
+    };
+    let cheap = post("480 --for 0.048");
+    post("100 --for 0.1");
+    trader.expect_book(&[(480, 4_800_000), (100, 10_000_000)], &[]);
+    let items = || trader.run::<History>("history").items.len();
+    let before = items();
+    refuses(&mut trader.command("buy 500 --for 0.5 --yes"), "20 KST of this");
+
+    // The cheap row goes between the preview and the order, as it does for the loser of a race.
+    let node = kestrel_node::folder::read_address(&trader.folder()).unwrap();
+    let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let line = format!("buy 100 --for 0.1 --yes --api {}", proxy.local_addr().unwrap());
+    let mut withdrawal = Some(maker.command(&format!("cancel {cheap} --yes")));
+    std::thread::spawn(move || {
+        for mut caller in proxy.incoming().flatten() {
+            let reply = forward(&caller, node);
+            if let Some(mut command) = withdrawal.take_if(|_| reply.contains("\"far_price\"")) {
+                assert!(command.output().unwrap().status.success());
+            }
+            caller.write_all(reply.as_bytes()).unwrap();
+        }
+    });
+    refuses(&mut trader.command(&line), "far from the market's price");
+    assert_eq!(items(), before);
+    trader.text("buy 10 --for 0.01 --yes --allow-far-price").unwrap();
+}

@@ -158,8 +158,11 @@ pub struct Order {
     /// A dry run's `agreed`. The order then trades no more than those swaps, and at no worse a price.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub agreed: Vec<Tranche>,
+    /// A dry run's `far_limit`. Each swap then keeps to that pro rata, as it does to `limit`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub far_limit: Option<Units>,
     /// Makes it a limit order, which leaves in the book what it can't trade at once. It needs `limit`,
-    /// and takes neither `row` nor `agreed`.
+    /// and takes no `row`, `agreed` or `far_limit`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rest: Option<Rest>,
     /// Reply with the fills that the book offers, and sign nothing.
@@ -240,6 +243,10 @@ pub struct Traded {
     /// least that it gets for them.
     #[serde(default)]
     pub bound: Option<Units>,
+    /// In a dry run of a market order, the price for all of its tokens beyond which a swap is far from the
+    /// market's. Pass it with an order that does not pass `agreed`, since that may use other rows.
+    #[serde(default)]
+    pub far_limit: Option<Units>,
     pub fills: Vec<Fill>,
     /// Pass a dry run's with the order, to hold it to those amounts and prices.
     #[serde(default)]
@@ -358,6 +365,7 @@ impl Traded {
             fee_rate,
             limit,
             bound: None,
+            far_limit: None,
             fills,
             agreed,
             key: None,

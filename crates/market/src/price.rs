@@ -5,6 +5,7 @@ use kestrel_wallet::api::{Advice, Units};
 use kestrel_wallet::{Asset, Side};
 
 use crate::BestRows;
+use crate::api::{Fill, Traded};
 use crate::limits::{FAR_PRICE_FACTOR, ODD_PRICE_SHARE};
 
 const UNCOMPARED: &str =
@@ -45,38 +46,81 @@ impl Prices {
             advice.warn(UNCOMPARED.into());
         }
         advice.provisional |= self.extent == Extent::Provisional;
+        self.benchmarks(rows, (side, tokens)).weigh(side, unit_price, advice);
+    }
+
+    /// Weighs each swap of a market order's preview, since cheap ones hide a dear one in the mean. It
+    /// also names the price for all `wanted` tokens beyond which the order's own swaps would be far.
+    pub fn weigh_swaps(
+        &self,
+        rows: &BestRows,
+        (side, wanted): (Side, Units),
+        preview: &mut Traded,
+    ) {
+        let benchmarks = self.benchmarks(rows, (side, Tokens(preview.tokens.0 as u64)));
+        let Some(edge) = benchmarks.edge(side) else { return };
+        let whole = edge * wanted.0 as f64;
+        let whole = if side == Side::Buy { whole.floor() } else { whole.ceil() };
+        preview.far_limit = Some((whole as u64).into());
+        let is_far = |fill: &&Fill| {
+            fill.price.is_some_and(|it| is_beyond(side, it.0 as f64 / fill.tokens.0 as f64, edge))
+        };
+        let far = Units(preview.fills.iter().filter(is_far).map(|fill| fill.tokens.0).sum());
+        if far > Units(0) && !std::mem::replace(&mut preview.advice.far_price, true) {
+            preview.advice.warn(format!(
+                "Check the price: {} of this would trade beyond {} coin per KST, which is far from \
+                 the market's.",
+                far.named(Asset::TOKEN),
+                coins_each(edge)
+            ));
+        }
+    }
+
+    fn benchmarks(&self, rows: &BestRows, (side, tokens): (Side, Tokens)) -> Benchmarks {
         let [at_once, rivals] = [side.opposite(), side].map(|side| rows.unit_price(side, tokens));
-        Benchmarks { swaps: self.latest.clone(), at_once, rivals }.weigh(side, unit_price, advice);
+        Benchmarks::new(self.latest.clone(), at_once, rivals)
     }
 }
 
 /// The prices that a trade is weighed against, in base units for one token.
 struct Benchmarks {
-    /// Those of the latest swaps.
-    pub swaps: Vec<f64>,
-    /// What the book would give for the trade's amount at once.
-    pub at_once: Option<f64>,
-    /// What others list that amount for, on the trade's own side. Anyone can list any price at no risk,
-    /// so it counts only if there is nothing else.
-    pub rivals: Option<f64>,
+    /// That of the latest swaps.
+    median: Option<f64>,
+    book: Option<f64>,
 }
 
 impl Benchmarks {
-    /// Warns of a `unit_price` that is much worse for `side`, and says whether it is far worse.
-    pub fn weigh(mut self, side: Side, unit_price: f64, advice: &mut Advice) {
-        self.swaps.sort_by(f64::total_cmp);
-        let median = self.swaps.get(self.swaps.len() / 2).copied();
-        let book = self.at_once.or(self.rivals.filter(|_| median.is_none()));
-        let is_far = |usual: &f64| match side {
-            Side::Buy => unit_price > usual * FAR_PRICE_FACTOR,
-            Side::Sell => unit_price * FAR_PRICE_FACTOR < *usual,
-        };
-        advice.far_price |= median.iter().chain(&book).any(is_far);
-        let of_swaps = median.and_then(|usual| warning(side, unit_price, usual, "recent swaps"));
-        // A nearer price is warned of if it crosses the book.
-        let of_book = || warning(side, unit_price, book.filter(is_far)?, "the book");
-        of_swaps.into_iter().chain(of_book()).for_each(|text| advice.warn(text));
+    /// The book would give the trade's amount `at_once` for one price, and `rivals` list it on the trade's
+    /// own side for another. Anyone can list any price at no risk, so that counts only if there is nothing else.
+    fn new(mut swaps: Vec<f64>, at_once: Option<f64>, rivals: Option<f64>) -> Self {
+        swaps.sort_by(f64::total_cmp);
+        let median = swaps.get(swaps.len() / 2).copied();
+        Self { median, book: at_once.or(rivals.filter(|_| median.is_none())) }
     }
+
+    /// The worst price for `side` that is far from neither.
+    fn edge(&self, side: Side) -> Option<f64> {
+        let edges = self.median.into_iter().chain(self.book).map(|usual| edge_of(side, usual));
+        edges.reduce(if side == Side::Buy { f64::min } else { f64::max })
+    }
+
+    /// Warns of a `unit_price` that is much worse for `side`, and says whether it is far worse.
+    fn weigh(&self, side: Side, unit_price: f64, advice: &mut Advice) {
+        advice.far_price |= self.edge(side).is_some_and(|edge| is_beyond(side, unit_price, edge));
+        let of_swaps = self.median.and_then(|it| warning(side, unit_price, it, "recent swaps"));
+        // A nearer price is warned of if it crosses the book.
+        let book = self.book.filter(|&usual| is_beyond(side, unit_price, edge_of(side, usual)));
+        let of_book = book.and_then(|usual| warning(side, unit_price, usual, "the book"));
+        of_swaps.into_iter().chain(of_book).for_each(|text| advice.warn(text));
+    }
+}
+
+fn edge_of(side: Side, usual: f64) -> f64 {
+    if side == Side::Buy { usual * FAR_PRICE_FACTOR } else { usual / FAR_PRICE_FACTOR }
+}
+
+fn is_beyond(side: Side, unit_price: f64, edge: f64) -> bool {
+    if side == Side::Buy { unit_price > edge } else { unit_price < edge }
 }
 
 fn warning(side: Side, unit_price: f64, usual: f64, source: &str) -> Option<String> {
@@ -111,7 +155,7 @@ mod tests {
 
     fn weigh(side: Side, price: f64, swaps: &[f64], [at_once, rivals]: [Option<f64>; 2]) -> Advice {
         let mut advice = Advice::default();
-        Benchmarks { swaps: swaps.into(), at_once, rivals }.weigh(side, price, &mut advice);
+        Benchmarks::new(swaps.into(), at_once, rivals).weigh(side, price, &mut advice);
         advice
     }
 

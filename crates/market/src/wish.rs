@@ -24,7 +24,9 @@ pub struct Wish {
     /// Base units for all of the tokens. Every fill must meet it pro rata, so their sum does too.
     limit: Option<u64>,
     agreed: Option<Agreement>,
-    /// Whether the last choice found no row, and only because of `agreed`.
+    /// A second limit, beyond which a price is far from the market's.
+    far_limit: Option<u64>,
+    /// Whether the last choice found no row, and only because of `agreed` or `far_limit`.
     has_worsened: bool,
     only: Option<RowId>,
     /// In base units for 1,000 virtual bytes.
@@ -81,6 +83,9 @@ impl Wish {
         }
         let agreed = Agreement::new(agreed);
         let left = agreed.as_ref().map_or(tokens, |agreed| tokens.min(agreed.tokens()));
+        let far_limit = order.far_limit.map(|it| u64::try_from(it.0)).transpose();
+        let far_limit =
+            far_limit.map_err(|_| Error::BadAmount("`far_limit` is out of range".into()))?;
         let only = order.row.as_deref().map(str::parse).transpose()?;
         let fee_rate = wallet.fee_rate(order.fee_rate)?;
         wallet.ready_to_sign(ledger)?;
@@ -94,6 +99,7 @@ impl Wish {
             tokens,
             limit,
             agreed,
+            far_limit,
             has_worsened: false,
             only,
             fee_rate,
@@ -139,6 +145,7 @@ impl Wish {
         if self.lapses && best.is_some_and(|best| !is_whole(best)) {
             let usable = rows.iter().filter(|row| {
                 self.fee_rate_for(row) <= Some(self.fee_rate)
+                    && self.keeps_to(self.far_limit, row.rate)
                     && self.agreed.as_ref().is_none_or(|it| it.room_at(row.rate) >= row.least)
             });
             let sizes = Sizes::new(usable, self.left, self.most_fills - self.fills);
@@ -288,19 +295,29 @@ impl Wish {
 
     /// Whether a maker's terms keep to the order's limit.
     fn allows(&self, terms: Terms) -> bool {
-        let limit = self.limit.map(|price| Terms { tokens: self.tokens, price, ..terms });
+        self.keeps_to(self.limit, terms)
+    }
+
+    fn keeps_to(&self, limit: Option<u64>, terms: Terms) -> bool {
+        let limit = limit.map(|price| Terms { tokens: self.tokens, price, ..terms });
         limit.is_none_or(|limit| better(terms, limit).is_le())
     }
 
     /// As [`Wish::fit`], trimmed to what the trader has agreed to.
     fn agreed_fit(&self, row: &Row<'_>) -> Option<(Terms, u64)> {
-        let Some(agreed) = &self.agreed else { return self.fit(row, self.left) };
-        self.fit(row, self.left.min(agreed.room_at(row.rate))).filter(|fit| agreed.allows(fit.0))
+        let agreed = self.agreed.as_ref();
+        let room = agreed.map_or(self.left, |agreed| self.left.min(agreed.room_at(row.rate)));
+        self.fit(row, room).filter(|&(terms, _)| {
+            self.keeps_to(self.far_limit, terms) && agreed.is_none_or(|it| it.allows(terms))
+        })
     }
 
-    /// Whether the order ended short because the rows that are left are worse than was agreed.
-    pub fn has_worsened(&self) -> bool {
-        self.has_worsened
+    /// Says so if the order ended short because the rows that are left are worse than its preview allowed.
+    pub fn worsening(&self) -> Option<&'static str> {
+        self.has_worsened.then_some(match self.agreed {
+            Some(_) => "what is left in the book is worse than was agreed",
+            None => "what is left in the book is far from the market's price",
+        })
     }
 
     /// Takes the quote that a maker has named in place of the one in `fill`, to be weighed against
@@ -351,7 +368,9 @@ impl Wish {
     /// The worst terms that the order allows for the tokens of a fill.
     pub fn worst_for(&self, fill: &Fill) -> Terms {
         let whole = |price| Terms { side: self.side, tokens: self.tokens, price };
-        let limit = self.limit.filter(|_| self.agreed.is_none());
+        let tighter = if self.side == Side::Buy { u64::min } else { u64::max };
+        let limit = self.limit.into_iter().chain(self.far_limit).reduce(tighter);
+        let limit = limit.filter(|_| self.agreed.is_none());
         limit.map_or(fill.terms, |price| whole(price).part(fill.terms.tokens))
     }
 

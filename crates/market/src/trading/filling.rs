@@ -20,7 +20,6 @@ use crate::message::Refusal;
 use crate::{BestRows, Fill, RowId, Source, Wish, api};
 
 const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
-const WORSE_BOOK: &str = "what is left in the book is worse than was agreed";
 
 /// Why a row was not traded with.
 #[derive(Debug, thiserror::Error)]
@@ -225,9 +224,9 @@ impl Filling {
         let mut done = self.done.clone();
         let wanted = self.wish.wanted_fee_rate();
         done.skipped.extend(wanted.map(|rate| Failure::FeeRate(rate).to_string()));
-        if self.wish.has_worsened() {
-            done.skipped.push(WORSE_BOOK.into());
-            done.shortfall.get_or_insert(Error::Changed(WORSE_BOOK.into()));
+        if let Some(why) = self.wish.worsening() {
+            done.skipped.push(why.into());
+            done.shortfall.get_or_insert(Error::Changed(why.into()));
         }
         done.limit = self.wish.limit().into();
         done

@@ -52,8 +52,10 @@ pub(super) fn admit(
 ) -> Result<Mandate, Error> {
     let refuse = |why: &str| Err(Error::BadRequest(why.into()));
     let Some(limit) = order.limit else { return refuse("an order with a `rest` needs a `limit`") };
-    if order.row.is_some() || !order.agreed.is_empty() {
-        return refuse("an order with a `rest` keeps to its limit, and takes no `row` or `agreed`");
+    if order.row.is_some() || !order.agreed.is_empty() || order.far_limit.is_some() {
+        return refuse(
+            "an order with a `rest` keeps to its limit, and takes no `row`, `agreed` or `far_limit`",
+        );
     }
     let (terms, time) = (Terms::new(*side, order.tokens, limit)?, turn.time());
     let (lots, ends) = match (side, rest.kind, rest.lots) {

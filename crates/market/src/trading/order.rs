@@ -332,7 +332,13 @@ impl Entry {
             }
             let tokens = traded.tokens.0 + traded.rest.map_or(0, |rest| rest.tokens.0);
             let trade = (self.ticket.side, Tokens(tokens as u64));
-            heard.prices.weigh(&best_rows(turn), trade, &mut traded.advice);
+            let rows = best_rows(turn);
+            heard.prices.weigh(&rows, trade, &mut traded.advice);
+            // A limit order is weighed by its limit, which bounds each of its swaps.
+            if self.ticket.mandate.is_none() {
+                let wanted = (self.ticket.side, self.ticket.order.tokens);
+                heard.prices.weigh_swaps(&rows, wanted, &mut traded);
+            }
         }
         Poll::Ready(Ok(traded))
     }
