@@ -206,3 +206,19 @@ fn a_running_seller_ends_its_offer_before_any_provider_can() {
     floor.mine(1);
     assert!(seller.item(item.id).ran_out);
 }
+
+#[test]
+fn an_offer_leaves_the_book_at_its_end_while_its_seller_is_off() {
+    let floor = Floor::new();
+    let [mut seller, buyer] = floor.traders(["seller", "buyer"]);
+    let sell = json!({"tokens": "100", "price": "100000", "seconds": 2});
+    let ending: Activity = seller.post("/v1/wallet/sell", sell);
+    seller.run::<Activity>("sell 100 --for 0.0011 --yes");
+    floor.await_saved("endings-", &ending);
+    seller.stop();
+    floor.mine(2);
+    floor.await_listings(2);
+    buyer.expect_book(&[(100, 110_000)], &[]);
+    let bought: Value = buyer.run("buy 200 --for 0.0022 --yes");
+    assert_eq!((&bought["tokens"], &bought["price"]), (&json!("100"), &json!("110000")));
+}

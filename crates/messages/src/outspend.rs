@@ -41,7 +41,8 @@ pub enum Outspend {
     Unspent,
     /// It is mined, and its spender is not.
     SpentInMempool,
-    /// The chain has no such output to spend: a block has spent it, or it is not as claimed.
+    /// The chain has no such output to spend: a block has spent it, or it is not as claimed. A provider
+    /// also says this of an offer whose end has passed.
     Gone,
 }
 

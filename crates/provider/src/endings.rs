@@ -1,4 +1,5 @@
 //! Keeps the cancellations with which sellers end their offers, and sends each once its lock time has passed.
+//! Blocks reach that time about 7 blocks after the clock does, so meanwhile it tells buyers that the offer is gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -7,10 +8,13 @@ use bitcoin::OutPoint;
 use itertools::Itertools;
 use kestrel_messages::Ending;
 use kestrel_messages::limits::MAX_PARCEL_TRANSACTIONS;
-use kestrel_node::{Market, Setup, blocking};
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends};
+use kestrel_node::{Handle, Market, Setup, blocking};
+use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::BaseNode;
-use crate::limits::{ENDING_GRACE_BLOCKS, ENDING_TRIED_SECONDS, MAX_ENDINGS};
+use crate::limits::{ENDING_GRACE_BLOCKS, ENDING_TRIED_SECONDS, MAX_ENDINGS, OFFER_CHECK};
 use crate::register::Register;
 
 /// Clones are cheap.
@@ -18,6 +22,8 @@ use crate::register::Register;
 pub struct Endings {
     /// None if the folder can't be read. The provider then takes no ending, and serves all else.
     shelf: Option<Arc<Mutex<Shelf>>>,
+    /// The lots whose ends have passed by the clock. They are apart from the shelf, which waits for the disk.
+    ended: watch::Receiver<BTreeSet<OutPoint>>,
     market: Market,
 }
 
@@ -47,7 +53,9 @@ pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
     let opened = Register::open(setup.disk(), "endings", handle.unix_time())
         .inspect_err(|error| tracing::error!(%error, "cannot keep offers' endings"));
     let shelf = opened.ok().map(|opened| Arc::new(Mutex::new(Shelf::new(opened))));
-    let endings = Endings { shelf, market: setup.market() };
+    let (noted, ended) = watch::channel(BTreeSet::new());
+    let endings = Endings { shelf, ended, market: setup.market() };
+    setup.spawn(endings.clone().pass_over_ended(handle.clone(), noted));
     let sender = endings.clone();
     setup.spawn(async move {
         let mut last = None;
@@ -66,6 +74,32 @@ pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
 }
 
 impl Endings {
+    /// Calls an unspent offer gone if it has ended. A purchase that came in time still shows, since the
+    /// seller leaves that alone.
+    pub fn correct(&self, query: &OutspendQuery, mut answer: Outspends) -> Outspends {
+        let ended = self.ended.borrow();
+        for ((lot, _), state) in query.outputs.iter().zip(&mut answer.outputs) {
+            if *state == Outspend::Unspent && ended.contains(lot) {
+                *state = Outspend::Gone;
+            }
+        }
+        answer
+    }
+
+    /// The book forgets within a few blocks that it was to pass over an offer, so each block repeats that.
+    async fn pass_over_ended(self, handle: Handle, noted: watch::Sender<BTreeSet<OutPoint>>) {
+        let mut last = None;
+        loop {
+            sleep(OFFER_CHECK).await;
+            let (now, block) = (handle.unix_time().as_secs(), Some(handle.view().block()));
+            let ended = self.with(move |shelf| Some(shelf.ended(now))).await.unwrap_or_default();
+            let has_changed = noted.send_replace(ended.clone()) != ended;
+            if (std::mem::replace(&mut last, block) != block || has_changed) && !ended.is_empty() {
+                self.market.pass_over(Vec::from_iter(ended)).await;
+            }
+        }
+    }
+
     /// Keeps endings that their offers' owners have signed, and says of each whether it is on disk.
     pub async fn keep(&self, endings: Vec<Option<Ending>>) -> Option<Vec<bool>> {
         let is_full = self.with(|shelf| Some(shelf.held.len() >= MAX_ENDINGS)).await?;
@@ -160,6 +194,12 @@ impl Shelf {
         let mut shelf = Self { register, median_time: 0, held: BTreeMap::new() };
         shelf.load(&records);
         shelf
+    }
+
+    /// The lots that the ledger still has, and whose endings are all due by a clock that reads `now`.
+    fn ended(&self, now: u64) -> BTreeSet<OutPoint> {
+        let open = self.held.iter().filter(|(_, held)| held.absent_since.is_none());
+        open.filter(|(_, held)| held.last_time() < now).map(|(lot, _)| *lot).collect()
     }
 
     /// Until the ledger has been read, these outrank whatever comes new.

@@ -43,9 +43,9 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         proving::attach(setup);
         let index = index::attach(setup, base.clone(), tips);
         metrics::attach(setup, rpc_metrics, index.signed.clone());
-        offers::attach(setup, base.clone(), index.clone());
-        saved_offers::attach(setup, base.clone());
         let endings = endings::attach(setup, base.clone());
+        offers::attach(setup, base.clone(), index.clone(), endings.clone());
+        saved_offers::attach(setup, base.clone());
         wallets::attach(setup, base.clone(), index.pieces, endings);
         Ok(())
     })

@@ -13,14 +13,17 @@ use kestrel_messages::limits::MAX_QUERY_OUTPUTS;
 use kestrel_node::{Handle, Market, Setup, View, blocking};
 use tokio::time::sleep;
 
+use crate::endings::Endings;
 use crate::index::{Running, Signed, is_on};
 use crate::limits::{OFFER_CHECK, RETRY_PAUSE, WATCHED_BLOCKS};
 use crate::{BaseNode, RpcError};
 
-pub fn attach(setup: &mut Setup, base: BaseNode, index: Running) {
+pub fn attach(setup: &mut Setup, base: BaseNode, index: Running, endings: Endings) {
     let (handle, market) = (setup.handle(), setup.market());
     let full_node = base.clone();
-    market.check_offers_with(Box::new(move |query| full_node.outspends(query).ok()));
+    market.check_offers_with(Box::new(move |query| {
+        Some(endings.correct(query, full_node.outspends(query).ok()?))
+    }));
     let (full_node, mark) = (base.clone(), handle.network().mark);
     market.read_bundles_with(Box::new(move |block| {
         Bundle::from_block(&full_node.raw_block(block.hash).ok()?, mark).ok()

@@ -315,7 +315,9 @@ impl Caller {
             Purpose::Swap { .. } => &self.desk.submitting,
             Purpose::Book => &self.desk.checking,
         };
-        let look_up = move |desk: &Desk| desk.base.outspends(&query);
+        let look_up = move |desk: &Desk| {
+            desk.base.outspends(&query).map(|it| desk.endings.correct(&query, it))
+        };
         self.in_turn(turns, look_up).await.ok().map(Answer::Outspends)
     }
 

@@ -56,7 +56,7 @@ impl Expiry {
                 turn.wallet.item_on_offer(&lot).is_some() && !self.taken.contains_key(&lot);
             if is_open && self.checks.len() < ENDING_CHECKS && !self.checks.contains_key(&lot) {
                 turn.emit(Effect::CompareClocks);
-                self.checks.insert(lot, UnspentCheck::begin(turn, vec![(lot, output)]));
+                self.checks.insert(lot, UnspentCheck::for_buyer(turn, (lot, output)));
                 turn.agenda.wake_now();
             }
         }

@@ -51,6 +51,8 @@ pub(super) struct UnspentCheck {
     surplus: u64,
     /// If any one of the outputs will do, how many providers have each unspent.
     vouchers: Option<Vec<usize>>,
+    /// Whether only a spend in the mempool counts.
+    seeks_buyer: bool,
 }
 
 impl UnspentCheck {
@@ -61,6 +63,11 @@ impl UnspentCheck {
     /// A check that passes if any of the outputs is unspent.
     pub fn of_any(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>) -> Self {
         Self { vouchers: Some(vec![0; outputs.len()]), ..Self::begin(turn, outputs) }
+    }
+
+    /// A check of whether a buyer has come for an offer. Providers call that gone once its end has passed.
+    pub fn for_buyer(turn: &mut Turn, lot: (OutPoint, TxOut)) -> Self {
+        Self { seeks_buyer: true, ..Self::begin(turn, vec![lot]) }
     }
 
     /// The place of the first of those that a provider has unspent.
@@ -74,7 +81,7 @@ impl UnspentCheck {
         let outputs = query.outputs.len();
         let body = query::encode(&Query::Outspends(query));
         let providers = ProviderPoll::begin(turn, Service::Wallet, &body, UNSPENT_TIMEOUT);
-        Self { providers, outputs, surplus, vouchers: None }
+        Self { providers, outputs, surplus, vouchers: None, seeks_buyer: false }
     }
 
     fn collect(&mut self, turn: &mut Turn) {
@@ -83,7 +90,9 @@ impl UnspentCheck {
                 return None;
             };
             let outputs = Some(outputs).filter(|outputs| outputs.len() == self.outputs)?;
-            let mut unspent = outputs.into_iter().map(|state| state == Outspend::Unspent);
+            let mut unspent = outputs.into_iter().map(|state| {
+                state == Outspend::Unspent || self.seeks_buyer && state == Outspend::Gone
+            });
             let passes = match &mut self.vouchers {
                 Some(vouchers) => unspent.position(|is| is).map(|at| vouchers[at] += 1).is_some(),
                 None => unspent.all(|is| is),
