@@ -24,7 +24,7 @@ pub use archive::Archive;
 pub use ending::Ending;
 pub use indexed::Indexed;
 pub use objects::{Route, Wanted};
-pub use submission::{Mempool, RelayedTags, Replaces, Submission};
+pub use submission::{Mempool, RelayedTags, Replaces, Submission, guarded_outputs};
 pub use submitter::{Call, Pace, Submitter};
 pub use tags::Tagged;
 pub use verdict::{Cause, Refusal, Verdict};

@@ -128,6 +128,8 @@ pub(crate) const WAITING_LIGHT: usize = 256;
 pub(crate) const WAITING_BULK: usize = 64;
 /// The wallet's own transactions that one submission may name as those that it replaces.
 pub const MAX_NAMED_RIVALS: usize = 64;
+/// The last outputs of a replaced transaction that a provider looks at. A split has fewer, and only a list more.
+pub const GUARDED_OUTPUTS: usize = 128;
 /// The tags of relayed transactions that a provider remembers. At full load they last about six blocks.
 pub const REMEMBERED_TAGS: usize = 20_000;
 /// Blocks that a provider reads for one answer about an abandoned branch.

@@ -2,14 +2,15 @@
 //!
 //! A full node replaces whatever a transaction outbids. Another copy of the wallet may have paid
 //! someone from the same coin, and that payee would go unpaid. So a submission names what it means to
-//! replace, and a provider relays nothing that conflicts with anything else in its mempool.
+//! replace, and a provider relays nothing that would evict anything else from its mempool, as a rival or
+//! as a rival's descendant.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Sequence, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, REMEMBERED_TAGS};
+use crate::limits::{GUARDED_OUTPUTS, MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, REMEMBERED_TAGS};
 use crate::tags::is_tag;
 use crate::{Refusal, bounded};
 
@@ -26,7 +27,7 @@ pub struct Submission {
 pub struct Replaces {
     /// Whatever spends one of these. They are the coins that other parties can spend.
     pub coins: Vec<OutPoint>,
-    /// The wallet's own earlier transactions. Naming their coins would let a bump or a cancellation of
+    /// The wallet's own earlier transactions, with their descendants. Naming their coins would let a bump or a cancellation of
     /// a refused payment evict the very transaction that it was refused for.
     #[serde(deserialize_with = "bounded::list::<MAX_NAMED_RIVALS, _, _>")]
     pub txids: Vec<Txid>,
@@ -78,6 +79,27 @@ fn spends(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
     tx.input.iter().map(|input| input.previous_output)
 }
 
+/// The outputs of a replaced transaction whose spenders count as replaced too. Change comes last.
+pub fn guarded_outputs(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
+    let txid = tx.compute_txid();
+    let outputs = (0..tx.output.len()).rev().take(GUARDED_OUTPUTS);
+    let spendable = outputs.filter(|&vout| !tx.output[vout].script_pubkey.is_op_return());
+    spendable.map(move |vout| OutPoint::new(txid, vout as u32))
+}
+
+/// Those of the `held` transactions that `tx` would evict.
+fn evicted_by<'a>(tx: &Transaction, held: &'a [(Txid, Transaction)]) -> Vec<&'a Transaction> {
+    let (own, coins) = (tx.compute_txid(), BTreeSet::from_iter(spends(tx)));
+    let mut evicted = BTreeMap::new();
+    while let Some((txid, next)) = held.iter().find(|(txid, it)| {
+        let is_hit = |from: OutPoint| coins.contains(&from) || evicted.contains_key(&from.txid);
+        *txid != own && !evicted.contains_key(txid) && spends(it).any(is_hit)
+    }) {
+        evicted.insert(*txid, next);
+    }
+    evicted.into_values().collect()
+}
+
 impl Submission {
     /// None if one of them is malformed.
     pub fn decode(&self) -> Option<Vec<Transaction>> {
@@ -94,24 +116,47 @@ impl Replaces {
         versions: &[Txid],
         mempool: &impl Mempool,
     ) -> Option<Vec<Option<Refusal>>> {
-        let named = BTreeSet::from_iter(&self.coins);
-        let unnamed = transactions.iter().flat_map(spends).filter(|coin| !named.contains(coin));
-        let taken_of = |coins: BTreeSet<OutPoint>| {
-            let mut taken = BTreeSet::from_iter(mempool.spent(Vec::from_iter(coins))?);
-            if !taken.is_empty() {
-                let own = transactions.iter().filter(|tx| spends(tx).any(|it| taken.contains(&it)));
-                let others = self.txids.iter().chain(versions).copied();
-                let harmless =
-                    BTreeSet::from_iter(own.map(Transaction::compute_txid).chain(others));
-                let held = mempool.held(Vec::from_iter(harmless))?;
-                held.iter().flat_map(spends).for_each(|coin| _ = taken.remove(&coin));
-            }
-            Some(taken)
-        };
         // The mempool may change between two questions, so a refusal takes two rounds that agree.
-        let taken = taken_of(taken_of(unnamed.collect())?)?;
-        let refusal = |tx| spends(tx).any(|coin| taken.contains(&coin)).then(Refusal::taken);
-        Some(transactions.iter().map(refusal).collect())
+        let mut refused = self.would_evict(transactions, versions, mempool)?;
+        if refused.contains(&true) {
+            let again = self.would_evict(transactions, versions, mempool)?;
+            refused.iter_mut().zip(again).for_each(|(first, again)| *first &= again);
+        }
+        Some(refused.into_iter().map(|is_refused| is_refused.then(Refusal::taken)).collect())
+    }
+
+    /// For each of `transactions`, whether it would evict what is not named.
+    fn would_evict(
+        &self,
+        transactions: &[Transaction],
+        versions: &[Txid],
+        mempool: &impl Mempool,
+    ) -> Option<Vec<bool>> {
+        let named = BTreeSet::from_iter(&self.coins);
+        let spent_of = |coins: BTreeSet<OutPoint>| {
+            let unnamed = Vec::from_iter(coins.into_iter().filter(|coin| !named.contains(coin)));
+            let spent = if unnamed.is_empty() { unnamed } else { mempool.spent(unnamed)? };
+            Some(BTreeSet::from_iter(spent))
+        };
+        let mut taken = spent_of(transactions.iter().flat_map(spends).collect())?;
+        if taken.is_empty() {
+            return Some(vec![false; transactions.len()]);
+        }
+        let own = transactions.iter().filter(|tx| spends(tx).any(|it| taken.contains(&it)));
+        let others = self.txids.iter().chain(versions).copied();
+        let harmless = BTreeSet::from_iter(own.map(Transaction::compute_txid).chain(others));
+        let held = mempool.held(Vec::from_iter(harmless))?;
+        let held = Vec::from_iter(held.into_iter().map(|tx| (tx.compute_txid(), tx)));
+        let guarded =
+            Vec::from_iter(transactions.iter().map(|tx| {
+                Vec::from_iter(evicted_by(tx, &held).into_iter().flat_map(guarded_outputs))
+            }));
+        taken.extend(spent_of(guarded.iter().flatten().copied().collect())?);
+        held.iter().flat_map(|(_, tx)| spends(tx)).for_each(|coin| _ = taken.remove(&coin));
+        let evicts = |(tx, guarded): (_, Vec<_>)| {
+            spends(tx).chain(guarded).any(|coin| taken.contains(&coin))
+        };
+        Some(transactions.iter().zip(guarded).map(evicts).collect())
     }
 }
 

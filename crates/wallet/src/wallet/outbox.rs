@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_messages::query::Query;
 use kestrel_messages::tags::is_tag;
-use kestrel_messages::{Pace, Replaces, Submission, Verdict};
+use kestrel_messages::{Pace, Replaces, Submission, Verdict, guarded_outputs};
 
-use crate::base::{MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, is_complete};
+use crate::base::{MAX_NAMED_RIVALS, MAX_PARCEL_TRANSACTIONS, MAX_PAYEES, is_complete};
 use crate::facts::{Graph, Lineage, ancestry, progeny, txid_of};
 use crate::history::View;
 use crate::intents::Role;
@@ -128,12 +128,15 @@ impl Wallet {
     /// What a parcel may evict. On a coin that only this wallet can spend, that is no order of another copy.
     fn replaced_by(&self, transactions: &[Transaction]) -> Replaces {
         let (mut coins, mut rivals) = (BTreeSet::new(), Vec::new());
+        let is_shared = |coin: &OutPoint| {
+            self.facts().own_key(coin).is_none_or(|key| key.branch == Branch::Offer)
+        };
         for tx in transactions {
             let txid = tx.compute_txid();
             let item = self.graph.txs.get(&txid).and_then(|known| known.activity);
             for input in &tx.input {
                 let coin = input.previous_output;
-                if self.facts().own_key(&coin).is_none_or(|key| key.branch == Branch::Offer) {
+                if is_shared(&coin) {
                     coins.insert(coin);
                     continue;
                 }
@@ -151,9 +154,17 @@ impl Wallet {
             }
         }
         let mut txids = BTreeSet::from_iter(rivals.iter().map(|(_, rival)| *rival));
-        if txids.len() > MAX_NAMED_RIVALS {
+        let open = txids.iter().copied().filter(|txid| self.graph.open.contains(txid));
+        let evicted = progeny(&self.graph, Vec::from_iter(open));
+        txids.extend(&evicted);
+        // A payee must not be able to keep a payment from being replaced by spending it.
+        let outputs = evicted.iter().flat_map(|txid| guarded_outputs(&self.graph.txs[txid].tx));
+        let paid = Vec::from_iter(outputs.filter(is_shared));
+        if txids.len() > MAX_NAMED_RIVALS || paid.len() > MAX_PAYEES {
             coins.extend(rivals.iter().map(|(coin, _)| coin));
             txids.clear();
+        } else {
+            coins.extend(paid);
         }
         Replaces { coins: Vec::from_iter(coins), txids: Vec::from_iter(txids) }
     }

@@ -361,3 +361,25 @@ fn an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_se
     let item = seller.backed_up(&world).wallet.activity(id).unwrap();
     assert_eq!((item.state, item.offer.unwrap().open), (State::Reorged, true));
 }
+
+#[test]
+fn a_backup_replaces_no_payment_that_a_later_order_of_the_original_rests_on() {
+    use crate::steps::{attempt, stranger};
+    for (amend, pays_rent) in [Action::Bump as fn(u64) -> Action, Action::Cancel]
+        .map(|it| [(it, true), (it, false)])
+        .concat()
+    {
+        let (mut world, mut payer, _) = market();
+        let first = payer.place(&mut world, send(&stranger(1).0, 9_000));
+        let mut backup = payer.backed_up(&world);
+        if pays_rent {
+            payer.place(&mut world, send(&stranger(2).0, 20_000));
+        }
+        backup.sync(&mut world);
+        attempt(&mut world, &mut backup, crate::replacing::at(20.0, amend(first.id)));
+        assert_eq!(world.base.pending(&first.txid.unwrap()).is_some(), pays_rent);
+        world.mine(1);
+        assert_eq!(world.payments_to(&stranger(2).1), usize::from(pays_rent));
+        backup.audit(&mut world);
+    }
+}
