@@ -268,6 +268,8 @@ pub(crate) const USUAL_TOLERANCE: f64 = 0.5;
 pub(crate) const MAX_TOLERANCE: f64 = 10.0;
 /// The sizes of row that an order tries to plan the rest of its swaps after.
 pub(crate) const PLANNED_SIZES: usize = 128;
+/// The rows that one choice looks at in search of a mix that finishes its order. That takes about a millisecond.
+pub(crate) const PLANNING_STEPS: usize = 50_000;
 /// Swaps that a market order may make.
 pub const MAX_FILLS: usize = 8;
 /// Swaps that a limit order makes before it replies. They form one chain, which must then wait for a block.

@@ -349,3 +349,10 @@ fn with_no_crowd_a_first_draw_stays_among_the_rows_that_peers_give_a_buyer() {
     };
     assert_eq!([0, 1].map(reaches_further), [false, true]);
 }
+
+#[test]
+fn an_order_finds_the_only_lots_that_make_up_its_amount() {
+    let lots = [(45, 45_000), (40, 40_100), (34, 34_100), (33, 33_100), (33, 33_100)];
+    let mut scene = Scene { has_book: true, ..Scene::with(0, &lots, &[]) };
+    assert_eq!(scene.prices(0, &naming(&[])), [100_300]);
+}
