@@ -10,6 +10,9 @@ from kestrel_api import Node, RefusalError
 
 # If the bot dies, its quotes end by themselves after this long.
 QUOTE_SECONDS = 120
+# A quote must be worth an output that full nodes relay. One that is not would have the whole ladder
+# refused. This many base units are enough on Litecoin and on Bitcoin.
+LEAST_PRICE = 3_300
 
 
 def ladder(book: Any, balance: Any, args: argparse.Namespace) -> list[dict[str, str]]:
@@ -28,7 +31,7 @@ def ladder(book: Any, balance: Any, args: argparse.Namespace) -> list[dict[str, 
     return [
         {"side": side, "tokens": str(tokens), "price": str(tokens * price)}
         for side, price, tokens in sizes
-        if tokens > 0
+        if tokens * price >= LEAST_PRICE
     ]
 
 

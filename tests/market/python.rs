@@ -91,3 +91,19 @@ fn the_crediting_program_gives_no_totals_from_a_restored_wallet_that_lacks_its_a
         says_why.then_some(()).ok_or(refusal)
     });
 }
+
+#[test]
+fn the_maker_goes_on_bidding_when_its_tokens_are_worth_too_little_to_quote() {
+    let floor = Floor::new();
+    let [maker, other] = floor.traders(["maker", "other"]);
+    let to = other.run::<kestrel_wallet::api::Addresses>("receive").token_address;
+    maker.run::<Activity>(&format!("send {to} 999 --yes"));
+    floor.mine(1);
+    assert_eq!(maker.holdings().0, 1);
+    let token =
+        maker.token("trade bot --buy-at-most 0.000002 --sell-at-least 0.000003 --daily-fees 0.001");
+    let mut bot =
+        python(&maker, &token, "maker.py --tokens 100 --buy-at-most 200 --sell-at-least 300");
+    let _bot = Running(bot.stdout(Stdio::null()).spawn().unwrap());
+    other.expect_book(&[], &[(100, 20_000)]);
+}
