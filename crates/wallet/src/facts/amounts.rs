@@ -38,6 +38,15 @@ impl Claims {
     }
 }
 
+/// The most that a transfer's inputs can have held, by the transaction that made them.
+#[derive(Default)]
+struct Brought {
+    by_parent: BTreeMap<Txid, u128>,
+    total: u128,
+    /// Those whose parents the wallet lacks, and remainders, which are traced only when they are needed.
+    others: Vec<OutPoint>,
+}
+
 /// Reads each transaction once, however many of its inputs and outputs are the wallet's.
 pub(crate) struct Amounts<'a> {
     facts: Facts<'a>,
@@ -45,16 +54,24 @@ pub(crate) struct Amounts<'a> {
     /// The most that each transfer can have left to its remainder.
     surpluses: BTreeMap<Txid, Option<u128>>,
     proved: BTreeMap<Txid, bool>,
+    /// A sweep is asked about for each of its hundreds of deposits.
+    brought: BTreeMap<Txid, Brought>,
 }
 
 impl<'a> Facts<'a> {
     pub fn amounts(&self) -> Amounts<'a> {
-        let (claims, surpluses, proved) = Default::default();
-        Amounts { facts: *self, claims, surpluses, proved }
+        let (claims, surpluses, proved, brought) = Default::default();
+        Amounts { facts: *self, claims, surpluses, proved, brought }
     }
 }
 
 impl Amounts<'_> {
+    /// Lets it trace as far for another item as it would for a first one.
+    pub fn renew(&mut self) -> &mut Self {
+        self.surpluses.clear();
+        self
+    }
+
     /// The tokens that one of the wallet's outputs is proved to have got.
     pub fn on(&mut self, outpoint: &OutPoint) -> Option<Tokens> {
         let (facts, graph) = (self.facts, self.facts.graph);
@@ -180,32 +197,40 @@ impl Amounts<'_> {
     /// Whether a transaction's payload is proved to have taken effect.
     fn was_valid(&mut self, txid: Txid) -> bool {
         if !self.proved.contains_key(&txid) {
-            let is_proved = self.leads_to_entry(txid);
-            self.proved.insert(txid, is_proved);
+            // All the deposits of one sweep stand or fall with it, so that is traced only once.
+            let traced = match self.dependants(txid).as_deref() {
+                Some(&[child]) => child,
+                _ => txid,
+            };
+            let known = self.proved.get(&traced).copied();
+            let is_proved = known.unwrap_or_else(|| self.leads_to_entry(traced));
+            self.proved.extend([(traced, is_proved), (txid, is_proved)]);
         }
         self.proved[&txid]
     }
 
     fn leads_to_entry(&mut self, txid: Txid) -> bool {
-        let (facts, mut next, mut traced) = (self.facts, vec![txid], BTreeSet::from([txid]));
-        // Each of these can have been valid only if the first was.
+        let (mut next, mut traced) = (vec![txid], BTreeSet::from([txid]));
         while let Some(txid) = next.pop().filter(|_| traced.len() <= MAX_TRACED_TRANSFERS) {
-            let outputs = facts.graph.txs[&txid].outpoints(txid);
-            let own = Vec::from_iter(outputs.filter(|it| facts.own_key(it).is_some()));
-            if facts.network.genesis_txid == Some(txid)
-                || own.iter().any(|output| self.recorded(output) > Some(Tokens::ZERO))
-            {
-                return true;
-            }
-            let children = own.iter().filter_map(|it| Some(facts.graph.mined_spender(it)?.0));
-            for child in BTreeSet::from_iter(children) {
-                if !traced.contains(&child) && self.is_void_without(child, txid) {
-                    traced.insert(child);
-                    next.push(child);
-                }
-            }
+            let Some(children) = self.dependants(txid) else { return true };
+            next.extend(children.into_iter().filter(|child| traced.insert(*child)));
         }
         false
+    }
+
+    /// The transfers that can have been valid only if this one was. None if an output of its own shows that.
+    fn dependants(&mut self, txid: Txid) -> Option<Vec<Txid>> {
+        let facts = self.facts;
+        let outputs = facts.graph.txs[&txid].outpoints(txid);
+        let own = Vec::from_iter(outputs.filter(|it| facts.own_key(it).is_some()));
+        if facts.network.genesis_txid == Some(txid)
+            || own.iter().any(|output| self.recorded(output) > Some(Tokens::ZERO))
+        {
+            return None;
+        }
+        let children = own.iter().filter_map(|it| Some(facts.graph.mined_spender(it)?.0));
+        let children = BTreeSet::from_iter(children).into_iter();
+        Some(children.filter(|&child| self.is_void_without(child, txid)).collect())
     }
 
     /// Whether a transfer's other inputs can't have held what it gave out, if `parent` gave it nothing.
@@ -216,8 +241,29 @@ impl Amounts<'_> {
         let (named, remainder) = (claims.total(), claims.remainder);
         let left = remainder.and_then(|vout| self.recorded(&OutPoint::new(txid, vout)));
         let given = named + u128::from(left.unwrap_or_default().0);
-        let others = self.facts.graph.txs[&txid].spends().filter(|from| from.txid != parent);
-        others.map(|from| self.most_on(&from)).sum::<Option<u128>>().is_some_and(|it| it < given)
+        let Brought { by_parent, total, others } = self.brought(txid);
+        let known = total - by_parent.get(&parent).unwrap_or(&0);
+        let others = Vec::from_iter(others.iter().copied().filter(|from| from.txid != parent));
+        let traced = others.iter().map(|from| self.most_on(from)).sum::<Option<u128>>();
+        traced.is_some_and(|traced| known + traced < given)
+    }
+
+    fn brought(&mut self, txid: Txid) -> &Brought {
+        if !self.brought.contains_key(&txid) {
+            let mut brought = Brought::default();
+            for from in self.facts.graph.txs[&txid].spends() {
+                let is_plain = matches!(self.claim(&from), Some(Claim::Nothing | Claim::Amount(_)));
+                match is_plain.then(|| self.most_on(&from)).flatten() {
+                    Some(most) => {
+                        *brought.by_parent.entry(from.txid).or_default() += most;
+                        brought.total += most;
+                    }
+                    None => brought.others.push(from),
+                }
+            }
+            self.brought.insert(txid, brought);
+        }
+        &self.brought[&txid]
     }
 
     /// The most that an output can have held, whichever transfers were valid.

@@ -5,7 +5,7 @@ use kestrel_chain::{Tx, is_marked};
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::base::{has_payload, is_recovery, paid_outputs, value_of};
-use crate::facts::{Facts, Known};
+use crate::facts::{Amounts, Facts, Known};
 use crate::keys::{Branch, KeyId, spell};
 
 /// Changes to the wallet's holdings. None is unknown.
@@ -88,10 +88,20 @@ impl Facts<'_> {
 
     /// What the inputs and outputs at the chosen indices do to the wallet, fee included.
     pub fn legs(&self, txid: Txid, chosen: impl Fn(usize) -> bool) -> Legs {
+        self.legs_by(&mut self.amounts(), txid, chosen)
+    }
+
+    /// The same for one of many transactions, which share what `amounts` has read.
+    pub fn legs_by(
+        &self,
+        amounts: &mut Amounts,
+        txid: Txid,
+        chosen: impl Fn(usize) -> bool,
+    ) -> Legs {
         let known = &self.graph.txs[&txid];
         let outputs = (0..known.tx.output.len()).map(|at| (at, OutPoint::new(txid, at as u32), 1));
         let inputs = known.spends().enumerate().map(|(at, from)| (at, from, -1));
-        let (mut legs, mut amounts) = (Legs::exact(Some(0), Some(0)), self.amounts());
+        let (mut legs, amounts) = (Legs::exact(Some(0), Some(0)), amounts.renew());
         for (at, outpoint, sign) in inputs.chain(outputs) {
             if chosen(at) && self.own_key(&outpoint).is_some() {
                 let (tokens, likely) = match sign > 0 {

@@ -18,6 +18,7 @@ mod tags;
 mod totals;
 mod verdicts;
 
+pub(crate) use self::amounts::*;
 pub(crate) use self::coverage::*;
 pub(crate) use self::entries::*;
 pub(crate) use self::finality::*;

@@ -263,3 +263,27 @@ fn tracing_the_ancestors_of_many_deposits_costs_each_turn_no_more_than_their_num
         Steps::from([("a turn of the search", longest)])
     });
 }
+
+#[test]
+fn a_restored_desk_reads_each_swept_deposit_once() {
+    assert_linear(25, |deposits| {
+        let (mut world, mut desk, _) = market();
+        crate::desk::open(&mut desk, 1).unwrap();
+        let customers = vec![kestrel_wallet::api::NewCustomer { index: Some(0), label: None }];
+        let new = kestrel_wallet::api::NewCustomers { customers, resume_from: None };
+        let given = kestrel_wallet::Desk(&mut desk.wallet).give(new).unwrap();
+        let script = crate::desk::script(&world, &given.customers[0].token_address);
+        for _ in 0..deposits {
+            world.pay(&script, 1_000, 7);
+            world.mine(1);
+        }
+        wait(&mut world, &mut desk, 7);
+        desk.place(&mut world, Action::SweepDeposits);
+        world.mine(1);
+        let mut words = desk.restored(&mut world, 0);
+        crate::desk::open(&mut words, 1).unwrap();
+        words.sync(&mut world);
+        assert!(words.items().len() as u64 > deposits);
+        Steps::from([("info", count_steps(|| words.wallet.info()).1)])
+    });
+}

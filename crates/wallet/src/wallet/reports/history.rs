@@ -265,14 +265,14 @@ impl Report<'_> {
         gaps.extend(coverage.pruned_below.map(|_| coverage.searching()));
         gaps.extend(self.waits_for_most_providers().map(|(_, why)| why));
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
-        let (mut unpriced, mut unknown) = (0, 0);
+        let (mut unpriced, mut unknown, mut amounts) = (0, 0, self.amounts());
         for activity in items {
             let restored = activity.offers.iter().any(|(_, offer)| offer.is_none());
             unpriced += usize::from(restored && activity.state == Some(State::Signed));
             let unseen =
                 activity.txs.iter().filter(|(txid, _)| self.graph.txs[txid].moved.is_none());
-            unknown +=
-                unseen.filter(|(txid, _)| self.legs(*txid, |_| true).tokens.is_none()).count();
+            let legs = unseen.map(|(txid, _)| self.legs_by(&mut amounts, *txid, |_| true));
+            unknown += legs.filter(|legs| legs.tokens.is_none()).count();
         }
         let entries = self.history_entries().unwrap_or(self.entries).keys();
         let unfound = entries.filter(|outpoint| self.graph.output(outpoint).is_none()).count();
