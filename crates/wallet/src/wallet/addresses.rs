@@ -50,10 +50,15 @@ impl Chooser<'_> {
         unused.ok_or(Error::NoFreshAddress { kind, count: self.size() })
     }
 
-    /// Once a usual address is paid, the original shows the first unused one in its place. So a copy that
-    /// resumes gives that one to no payer.
+    /// Once its usual address is paid or labelled, the original shows the first unused one in its place.
+    /// A copy may not know of the label, so it gives that one to no payer, unless the owner awaits no payment.
+    fn spared(&self) -> Option<u32> {
+        let may_be_shown = self.resumes_from > Some(0) || self.standing().is_none();
+        self.unused(0).ok().filter(|_| self.handouts.awaits_resumption() && may_be_shown)
+    }
+
     fn fresh(&self) -> Result<u32> {
-        self.unused(usize::from(self.handouts.awaits_resumption() && self.standing().is_none()))
+        self.unused(usize::from(self.spared().is_some()))
     }
 
     fn named(&self, index: u32, label: &str) -> Result<u32> {
@@ -122,10 +127,12 @@ impl Wallet {
         let label = read_label(&label.unwrap_or_default()).map_err(Error::BadRequest)?;
         let resumes_from = resume_from.or(self.is_new_to_its_signer().then_some(0));
         let is_asked = |kind| only.is_none_or(|only| only == kind);
+        let mut spared = [None; 2];
         let [token, coin] = KINDS.map(|kind| {
             let (keys, labels, handouts) =
                 (&self.keys, &self.labels, &self.handouts[kind as usize]);
             let chooser = Chooser { kind, keys, labels, handouts, resumes_from };
+            spared[kind as usize] = chooser.spared();
             Ok(match index {
                 _ if !is_asked(kind) => chooser.standing().map(|it| (it, Handout::Usual)),
                 Some(index) => Some((chooser.named(index, &label)?, Handout::Named)),
@@ -136,6 +143,7 @@ impl Wallet {
         let chosen: [Option<(u32, Handout)>; 2] = [token?, coin?];
         for (kind, chosen) in KINDS.into_iter().zip(chosen).filter(|&(kind, _)| is_asked(kind)) {
             if let Some(from) = resumes_from {
+                let from = spared[kind as usize].map_or(from, |spared| from.max(spared + 1));
                 self.record(Record::Resumed { kind, from });
             }
             let (index, handout) = chosen.expect("each kind that was asked for has an address");

@@ -115,7 +115,7 @@ fn every_known_copy_refuses_until_it_is_told_where_to_resume() {
         assert_eq!(resume(copy, 4).unwrap().token_index, Some(4));
         copy.restart(&world);
         let next = fresh(copy, None).unwrap();
-        assert_eq!((next.token_index, next.coin_index), (Some(5), Some(4)));
+        assert_eq!((next.token_index, next.coin_index), (Some(5), Some(5)));
         let mut again = copy.backed_up(&world);
         again.sync(&mut world);
         assert!(matches!(fresh(&mut again, None), Err(Error::ResumeRequired { next: 6, .. })));
@@ -134,8 +134,8 @@ fn a_copy_that_resumes_after_the_last_invoice_gives_no_payer_the_originals_usual
     for mut copy in [shop.restored(&mut world, 0), backup] {
         copy.sync(&mut world);
         let next = ask(&mut copy, Receive { fresh: true, resume_from, ..Receive::default() });
-        // The usual base-coin address is unpaid, so that chain loses no index.
-        assert_eq!(next.map(|it| (it.token_index, it.coin_index)), Ok((Some(3), Some(2))));
+        // The usual base-coin address is unpaid, but the original may have labelled it.
+        assert_eq!(next.map(|it| (it.token_index, it.coin_index)), Ok((Some(3), Some(3))));
     }
 }
 
@@ -279,7 +279,7 @@ fn a_wallet_that_went_round_its_ring_keeps_each_payers_deposits_and_gives_no_add
     assert_eq!(fresh(&mut successor, Some(AddressKind::Token)), refusal);
     resume(&mut successor, 12).unwrap();
     successor.restart(&world);
-    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)).unwrap().token_index, Some(12));
+    assert_eq!(fresh(&mut successor, Some(AddressKind::Token)).unwrap().token_index, Some(13));
     assert_none_left(&mut shop, Some(AddressKind::Token));
     assert!(matches!(ask(&mut shop, Receive::default()), Err(Error::NoFreshAddress { .. })));
     successor.wallet.import_labels(&shop.wallet.export_labels()).unwrap();
@@ -393,5 +393,24 @@ proptest! {
             }
             shop.sync(&mut world);
         }
+    }
+}
+
+#[test]
+fn a_copy_gives_no_payer_the_usual_address_that_followed_a_labelled_one() {
+    for resumes_apart in [false, true] {
+        let mut world = World::new();
+        let mut shop = Trader::new(&mut world, 1);
+        let address = Some(usual(&mut shop).token_address);
+        let last = fresh(&mut shop, None).unwrap().token_index.unwrap();
+        shop.wallet.set_label(Label { address, item: None, label: "Ann".into() }).unwrap();
+        assert_eq!(usual(&mut shop).token_index, Some(last + 1));
+        let mut copy = shop.restored(&mut world, 0);
+        if resumes_apart {
+            resume(&mut copy, last + 1).unwrap();
+            copy.restart(&world);
+        }
+        let request = Receive { fresh: true, resume_from: Some(last + 1), ..Receive::default() };
+        assert_eq!(ask(&mut copy, request).unwrap().token_index, Some(last + 2));
     }
 }
