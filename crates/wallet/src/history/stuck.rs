@@ -5,12 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 use kestrel_messages::Cause;
 
 use crate::api::Remedy;
 use crate::base::{Error, Result, STUCK_BLOCKS};
-use crate::facts::{Known, Made, ancestry};
+use crate::facts::{Known, Made, ancestry, progeny};
 use crate::history::Reader;
 use crate::intents::{Activity, Role};
 
@@ -69,12 +69,48 @@ impl Reader<'_> {
         let is_live_swap =
             role == Role::Deal && self.activities.is(item, |it| it.negotiation.is_some());
         match self.verdicts.cause(root) {
+            None if self.change_for_child(root).is_empty() => {
+                Some(self.remedy_without_change(root).unwrap_or((Remedy::Bump, item)))
+            }
             None => Some((Remedy::Bump, item)),
             // Full nodes lack an input if they have dropped the other side's earlier swap.
             Some(Cause::Policy | Cause::Other) if is_live_swap => Some((Remedy::Cancel, item)),
             Some(Cause::Policy) => Some((Remedy::Bump, item)),
             Some(_) => None,
         }
+    }
+
+    /// A transaction that later items rest on can't be replaced, and here no child can pay for it either.
+    /// But a new version of the last of them pays for all of its ancestors.
+    fn remedy_without_change(&self, txid: Txid) -> Option<(Remedy, u64)> {
+        let later = progeny(self.graph, [txid]).into_iter().filter(|it| *it != txid);
+        let mut last = later.filter(|it| progeny(self.graph, [*it]).len() == 1);
+        last.find_map(|last| {
+            let id = self.graph.txs[&last].activity?;
+            let can_be_replaced = self.version_to_bump(id).is_ok_and(|(its, ..)| its == last)
+                && self.activities.is(id, |item| item.negotiation.is_none());
+            can_be_replaced.then_some((Remedy::Bump, id))
+        })
+    }
+
+    /// The base coin that a transaction or a descendant leaves the wallet, and that providers would let a child spend.
+    pub fn change_for_child(&self, txid: Txid) -> Vec<OutPoint> {
+        let family = progeny(self.graph, [txid]).into_iter().filter(|&txid| {
+            let known = &self.graph.txs[&txid];
+            known.is_complete()
+                && !self.verdicts.is_refused(txid)
+                && !self.view().is_withdrawn(txid)
+        });
+        let outputs = family.flat_map(|txid| self.graph.txs[&txid].outpoints(txid));
+        let change = outputs.filter(|outpoint| {
+            self.own_key(outpoint).is_some_and(|key| key.branch.is_coin())
+                && self.graph.txs[&outpoint.txid].created(outpoint.vout) == Some(Default::default())
+                && self
+                    .graph
+                    .spenders(outpoint)
+                    .all(|(txid, spender)| spender.dead || self.view().is_spurned(txid))
+        });
+        change.collect()
     }
 
     /// Full nodes weigh each transaction alone before they take it, so no descendant can pay for this one.

@@ -240,21 +240,7 @@ impl Planner<'_> {
     /// A payment to this wallet from the base coin that `txid` or a descendant leaves it. Miners
     /// weigh a transaction together with its ancestors, so its fee counts for all of them.
     fn plan_child(&self, id: u64, txid: Txid, why: &str) -> Result<Plan> {
-        let family = progeny(self.graph, [txid]).into_iter().filter(|&txid| {
-            let known = &self.graph.txs[&txid];
-            known.is_complete()
-                && !self.verdicts.is_refused(txid)
-                && !self.view().is_withdrawn(txid)
-        });
-        let outputs = family.flat_map(|txid| self.graph.txs[&txid].outpoints(txid));
-        let change = outputs.filter(|outpoint| {
-            self.own_key(outpoint).is_some_and(|key| key.branch.is_coin())
-                && self.graph.txs[&outpoint.txid].created(outpoint.vout) == Some(Default::default())
-                && self
-                    .graph
-                    .spenders(outpoint)
-                    .all(|(txid, spender)| spender.dead || self.view().is_spurned(txid))
-        });
+        let change = self.change_for_child(txid).into_iter();
         let change = change.filter_map(|outpoint| Some((outpoint, self.graph.output(&outpoint)?)));
         // A child pays only for its ancestors, so it goes below as many parts of a batch as it can.
         let (_, batch) = self.batches.of(id).unwrap_or_default();

@@ -235,3 +235,15 @@ fn the_blocks_of_a_fork_make_nothing_stuck_even_if_the_wallet_first_steps_back()
     skip_block(&mut world, &mut payer);
     assert!(stuck(&payer, id).is_some());
 }
+
+#[test]
+fn a_stuck_payment_whose_change_has_all_been_sent_names_the_bump_that_is_taken() {
+    let (mut world, mut payer, mut payee) = market();
+    (0..7).for_each(|_| skip_block(&mut world, &mut payer));
+    let first = payer.place(&mut world, send(&payee.wallet.receive(false).token_address, 40)).id;
+    let second = payer.place(&mut world, Action::Send { to: stranger(1).0, amount: None }).id;
+    (0..2).for_each(|_| skip_block(&mut world, &mut payer));
+    assert_eq!([first, second].map(|id| stuck(&payer, id)), [Some((2, Remedy::Bump, second)); 2]);
+    payer.place(&mut world, Action::Bump(second));
+    assert_eq!(stuck(&payer, first), None);
+}
