@@ -10,7 +10,7 @@ The first fix signed one cancellation ahead for each coin that the wallet might 
 An offer's output now holds the fee, so its cancellation needs no other input. [The offer's reserve](../offer-reserve.md) has the design and the ways that were rejected.
 Offers that earlier releases signed have no reserve. They keep the first fix. The wallet also signs one cancellation for each of its 32 oldest free token outputs. That joins the two outputs' tokens, and pays the spare carrier as its fee, which is under 2 units a virtual byte.
 
-**What remains.** The offer has no reserve, and the wallet has no other free output that survives. An unlocked wallet could not cancel then either, until it is paid.
+**What remains.** The offer has no reserve, and the wallet has no other free output that survives. [No order takes the last coin](send-all-strands-old-offer.md) any more, so an earlier release or other software must have done that. An unlocked wallet could not cancel then either, until it is paid.
 
 | Option for that | Verdict |
 |---|---|

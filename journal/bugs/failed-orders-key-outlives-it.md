@@ -22,3 +22,9 @@ None of these has been built.
 ## Second reading
 
 The argument holds. Tried: providers that remember failed tags. They may never have seen the order, or may hide it, so that only narrows the case. The order is still carried out at most once.
+
+## Third reading
+
+A key promises only "at most once", so a copy could refuse every key of another run that neither its file nor the chain has, unless the request says to place it anyway.
+That would refuse the retry that the manual asks for after each restore and each restart. The manual's answer to such a refusal is a new preview, which may name another coin. So a program that follows it would pay twice whenever the lost copy's order is still in a mempool, where today it pays once.
+A program that always sets the flag is as exposed as today. It was not built.

@@ -39,7 +39,7 @@ pub fn run(
         return consent.show(context, &preview?, |preview| (describe(preview), preview.key));
     }
     if is_live {
-        require_unlocked(&client)?;
+        require_unlocked(&client, preview.as_ref().ok().map(|it| &it.advice))?;
     }
     let mut key = None;
     if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {

@@ -157,7 +157,11 @@ impl Change {
     }
 }
 
-pub fn require_unlocked(client: &Client) -> anyhow::Result<()> {
+/// A repeat posts nothing, and so passes.
+pub fn require_unlocked(client: &Client, advice: Option<&Advice>) -> anyhow::Result<()> {
+    if advice.is_some_and(|advice| advice.already_placed) {
+        return Ok(());
+    }
     let Info { locked, held, .. } = client.get("/v1/wallet", &[])?;
     if locked || held {
         bail!("a live quote needs the wallet to stay unlocked; run `kestrel wallet unlock` first");
@@ -271,7 +275,7 @@ impl Deal {
             let shown = QuotePreview { quote: &quote, advice: &preview.advice };
             return consent.show(context, &shown, |_| (describe(&preview), preview.key));
         }
-        require_unlocked(&client)?;
+        require_unlocked(&client, preview.as_ref().ok().map(|it| &it.advice))?;
         let mut key = None;
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
             key = preview.key;

@@ -202,8 +202,57 @@ fn so_may_that_of_a_ladder_a_change_or_a_limit_orders_cancellation() {
             post(Some(key), fee, json!(3))["code"].take()
         })
     });
-    // A bare key stands for the whole request.
-    assert_eq!(codes, [(); 3].map(|()| [Value::Null, json!("key_reused")]));
+    assert_eq!(codes, [(); 3].map(|()| [Value::Null, Value::Null]));
+}
+
+#[test]
+fn a_bare_key_shows_its_order_to_the_first_dry_run_whatever_fee_and_limit_that_suggested() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    for (nth, Kind { path, body, .. }) in all_kinds(&maker, &trader).into_iter().enumerate() {
+        let (key, mut dry, mut order) = (format!("key-{nth}"), body.clone(), body);
+        dry["dry_run"] = true.into();
+        if dry.get("rest").is_none() {
+            dry.as_object_mut().unwrap().remove("limit");
+        }
+        order[if path.contains("quotes") { "least_fee_rate" } else { "fee_rate" }] = json!(3);
+        let post = |body| trader.post_with_key::<Value>(&path, Some(&key), body);
+        assert_eq!(post(order)["message"], Value::Null, "{path}");
+        let again = post(dry);
+        assert!(again["warning"].as_str().is_some_and(|it| it.contains("placed")), "{again}");
+    }
+}
+
+#[test]
+fn no_previews_key_places_another_kind_of_order() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    let (kinds, items) = (all_kinds(&maker, &trader), ordered(&trader));
+    for previewed in &kinds {
+        let mut dry = previewed.body.clone();
+        dry["dry_run"] = true.into();
+        let preview = trader.post::<Value>(&previewed.path, dry);
+        for Kind { path, body, command } in
+            kinds.iter().filter(|it| it.command != previewed.command)
+        {
+            let reply: Value = trader.post_with_key(path, preview["key"].as_str(), body.clone());
+            assert_eq!(reply["code"], "key_reused", "{command}, after {}", previewed.command);
+        }
+    }
+    assert_eq!(ordered(&trader), items);
+}
+
+#[test]
+fn a_locked_wallet_gives_the_item_of_every_repeated_command() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    let kinds = all_kinds(&maker, &trader).into_iter().enumerate();
+    let lines = Vec::from_iter(kinds.map(|(nth, it)| format!("{} --yes --key {nth}", it.command)));
+    lines.iter().for_each(|line| _ = trader.run::<Value>(line));
+    let change = json!({"passphrase": "", "new_passphrase": "a long passphrase"});
+    trader.post::<Value>("/v1/wallet/passphrase", change);
+    assert_eq!(trader.post::<Value>("/v1/wallet/lock", json!({}))["locked"], true);
+    lines.iter().for_each(|line| _ = trader.run::<Value>(line));
 }
 
 #[test]

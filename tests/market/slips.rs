@@ -312,7 +312,9 @@ fn yes_signs_no_far_swap_behind_cheap_ones_or_in_place_of_a_row_that_has_gone() 
             caller.write_all(reply.as_bytes()).unwrap();
         }
     });
-    refuses(&mut trader.command(&line), "far from the market's price");
+    // The trader hears of the change from the book or from the maker, whichever is quicker.
+    let said = refuses(&mut trader.command(&line), "error: ");
+    assert!(said.contains("far from the market") || said.contains("maker now quotes"), "{said}");
     assert_eq!(items(), before);
     trader.text("buy 10 --for 0.01 --yes --allow-far-price").unwrap();
 }

@@ -79,7 +79,8 @@ fn buyers_who_come_at_once_each_get_an_offer_and_the_book_drops_those_before_the
     });
     floor.mine(4);
     buyers.iter().for_each(|buyer| drop(buyer.expect_book(&asks, &[])));
-    let mut orders = buyers.each_ref().map(|buyer| buyer.command("buy 100 --for 0.0003 --yes"));
+    let line = "buy 100 --for 0.0003 --yes --allow-far-price";
+    let mut orders = buyers.each_ref().map(|buyer| buyer.command(line));
     for order in orders.each_mut().map(|order| order.stdout(Stdio::piped()).spawn()) {
         assert!(order.unwrap().wait_with_output().unwrap().status.success());
     }

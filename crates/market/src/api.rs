@@ -213,8 +213,8 @@ pub struct Tranche {
 impl Order {
     /// What makes a repeat with the same key the same order. Wallets keep its hash for good, so it
     /// must never change. A dry run has that of its order.
-    pub fn identity(&self) -> impl Serialize {
-        (self.tokens, self.limit, &self.row, self.fee_rate, false)
+    pub fn identity(&self) -> impl Serialize + use<> {
+        (self.tokens, self.limit, self.row.clone(), self.fee_rate, false)
     }
 }
 

@@ -62,13 +62,16 @@ impl Clearance {
         let is_priced = action.is_trade() || listed.is_some();
         // Backing off is often urgent, and so waits for neither a provider nor the book.
         let is_new_price = action.is_trade() || listed.iter().any(|it| !it.added.is_empty());
+        // A resumed quote stays paused until the node is synced, and its price needs no check.
+        let resumes_anyhow = self.allows_crossing
+            && matches!(action, Action::Quote(it) if matches!(**it, Quoting::Resume(_)));
         Ok(Needs {
             clocks: matches!(action, Action::Sell { seconds: Some(_), .. }),
             // A preview warns of a crossing even if that is allowed.
             book: listed.filter(|_| *dry_run || is_new_price && !self.allows_crossing),
             insists: action.offer().is_some() && !dry_run,
             // A view that has just gone stale can only delay a payment, but can misprice a trade.
-            provider: is_new_price && !dry_run,
+            provider: is_new_price && !dry_run && !resumes_anyhow,
             rows: is_priced,
             swaps: is_priced && *dry_run,
         })
@@ -90,7 +93,9 @@ impl Clearance {
         let (is_new, listed) = (!proposal.is_repeat(), proposal.listed());
         if self.order.dry_run {
             let mut preview = proposal.preview()?;
-            self.advise(proposal.wallet(), listed, &mut preview)?;
+            if !preview.advice.already_placed {
+                self.advise(proposal.wallet(), listed, &mut preview)?;
+            }
             return Ok(Outcome::Preview(preview).into());
         }
         if is_new {
@@ -172,7 +177,8 @@ impl Clearance {
             let (rows, prices) = market()?;
             prices.weigh(rows, (side, best.tokens), &mut own);
             preview.advice.far_price |= own.far_price;
-            preview.advice.provisional |= own.provisional;
+            // No swaps that are yet to come could make the old price the better one.
+            preview.advice.provisional |= own.provisional && !listed.added.is_empty();
             own.warnings.into_iter().for_each(|warning| preview.advice.warn(warning));
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! What a limit order does before and after it trades with the book, which it does as any order does.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Activity, Advice};
+use kestrel_wallet::api::{Activity, Advice, Units};
 use kestrel_wallet::limits::{MAX_LOTS, QUOTE_SECONDS};
 use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet};
 
@@ -11,6 +11,11 @@ use super::{OrderError, Turn};
 use crate::api::{Fill, Rest, Resting, RowKind, Traded};
 use crate::limits::{LIVE_VBYTES, MAX_FILLS};
 
+/// What a preview's key is tied to.
+fn subject(side: Side, tokens: Units) -> impl serde::Serialize {
+    ("limit", side, tokens)
+}
+
 /// The order that the ticket's key has already placed, and the swaps in which that was the taker.
 pub(super) fn recall(
     wallet: &Wallet,
@@ -18,10 +23,7 @@ pub(super) fn recall(
 ) -> Result<(Option<Activity>, Vec<Fill>), Error> {
     let key = ticket.key.as_deref();
     let previewed = key.and_then(|key| key.parse::<PreviewKey>().ok());
-    // Any copy would carry out a key that names a coin, and a quote leaves that coin unspent.
-    if previewed.is_some_and(|key| key.names_coin()) {
-        return Err(Error::KeyReused);
-    }
+    wallet.require_key_of_run(key, &subject(ticket.side, ticket.order.tokens))?;
     // A preview's key holds at any limit and fee rate.
     let is_same = |id: &u64| {
         let Some(placed) = wallet.activity(*id).ok().and_then(|item| item.order) else {
@@ -33,7 +35,7 @@ pub(super) fn recall(
     };
     let id = match previewed.and(key).and_then(|key| wallet.item_under(key)).filter(is_same) {
         Some(id) => Some(id),
-        None => wallet.recall(key, &ticket.identity())?,
+        None => wallet.recall(key, &ticket.identity(wallet))?,
     };
     let item = id.map(|id| wallet.activity(id)).transpose()?;
     let parts = item.iter().flat_map(|item| &item.order).flat_map(|order| &order.parts);
@@ -115,7 +117,8 @@ pub(super) fn preview(
     let more_vbytes = MAX_FILLS.saturating_sub(done.fills.len()) as u64 * LIVE_VBYTES;
     let more_fees = turn.wallet.fee_rate(mandate.fee_rate)? * more_vbytes / 1000;
     done.most_fee = done.most_fee.map(|most| most + more_fees + cost.most_fee);
-    done.key = Some(PreviewKey::default());
+    let subject = subject(mandate.terms.side, mandate.terms.tokens.0.into());
+    done.key = Some(turn.wallet.preview_key(None, None, &subject));
     done.rest = Some(Resting {
         kind: if mandate.lots.is_some() { RowKind::Standing } else { RowKind::Live },
         tokens: left.0.into(),
@@ -207,7 +210,7 @@ impl Progress {
             // If the first part is a quote, only its fills can carry the key's tag to the chain.
             let first = item.order.iter().filter_map(|order| order.parts.first());
             for &id in first.chain([&order]) {
-                wallet.remember(ticket.key.as_deref(), &ticket.identity(), id);
+                wallet.remember(ticket.key.as_deref(), &ticket.identity(wallet), id);
             }
         }
         self.order = Some(item);

@@ -76,16 +76,25 @@ impl Ticket {
         Some(kestrel_wallet::key_of_fill(self.key.as_ref()?, fill))
     }
 
-    pub fn identity(&self) -> impl Serialize {
+    /// What makes a repeat the same order. Its fee rate and a market order's limit may come from a preview,
+    /// and so may differ.
+    pub fn identity(&self, wallet: &Wallet) -> impl Serialize + use<> {
         /// Wallets keep its hash, so an order with no rest must encode as it always has.
         #[derive(Serialize)]
         struct Identity<O, R>(Side, O, #[serde(skip_serializing_if = "Option::is_none")] Option<R>);
         let rest = self.order.rest.map(|rest| (rest.kind, rest.seconds, rest.lots));
-        Identity(self.side, self.order.identity(), rest)
+        let [whole, lasting] = [false, true].map(|is_lasting| {
+            let mut order = self.order.clone();
+            if is_lasting {
+                (order.fee_rate, order.limit) = (None, rest.and(order.limit));
+            }
+            Identity(self.side, order.identity(), rest)
+        });
+        wallet.request_under(self.key.as_deref(), whole, lasting)
     }
 
     pub fn remember(&self, wallet: &mut Wallet, fill: usize, id: u64) {
-        wallet.remember(self.key_of(fill).as_deref(), &self.identity(), id);
+        wallet.remember(self.key_of(fill).as_deref(), &self.identity(wallet), id);
     }
 
     /// What a preview's key is tied to. The limit is not part of it, since a preview may name none.
@@ -100,7 +109,7 @@ impl Ticket {
 
     /// The swaps that the key has already made, and what to say of them.
     fn recall(&self, wallet: &Wallet) -> Result<(Vec<api::Fill>, Vec<String>), Error> {
-        let (key, identity) = (self.key.as_deref(), self.identity());
+        let (key, identity) = (self.key.as_deref(), self.identity(wallet));
         wallet.recall(key, &identity)?;
         let elsewhere = wallet.placed_elsewhere(key, &self.subject())?;
         let notes = Vec::from_iter((!elsewhere.is_empty()).then(|| PLACED_ELSEWHERE.into()));
@@ -148,7 +157,9 @@ impl Progress {
         };
         Ok(Self {
             fills,
-            key: order.dry_run.then(|| wallet.preview_key(ticket.key.as_deref(), None, &())),
+            key: order
+                .dry_run
+                .then(|| wallet.preview_key(ticket.key.as_deref(), None, &ticket.subject())),
             block: turn.ledger.block(),
             fee_rate: wallet.fee_rate(order.fee_rate)? as f64 / 1000.0,
             limit: order.limit.unwrap_or_default(),
@@ -276,10 +287,10 @@ impl Orders {
         let at_work = self.open.values().filter(|entry| entry.result.is_none());
         let racing = at_work.clone().filter_map(|entry| entry.filling.as_ref()?.racing_item());
         turn.wallet.set_racing(racing.collect());
-        let keyed = at_work.filter_map(|Entry { ticket, .. }| {
-            Some((ticket.signing_key()?.clone(), ticket.identity()))
-        });
-        turn.wallet.reserve_keys(keyed);
+        let keyed = Vec::from_iter(at_work.filter_map(|Entry { ticket, .. }| {
+            Some((ticket.signing_key()?.clone(), ticket.identity(turn.wallet)))
+        }));
+        turn.wallet.reserve_keys(keyed.into_iter());
     }
 
     /// Gives the results of the orders that are over, as all are if the wallet was not saved.

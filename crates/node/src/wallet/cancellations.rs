@@ -24,9 +24,9 @@ enum CancelledOffers {
     Preview(Box<Preview>),
 }
 
-/// Signs a cancellation of each standing offer that has none, from that offer's reserve alone.
+/// Signs a cancellation of each standing offer that needs one, from that offer's reserve alone.
 ///
-/// It works while the node is unsynced. Any full node can send the reply's transactions.
+/// It works while the node is unsynced, unless the search may yet find an offer. Any full node can send the reply's transactions.
 #[utoipa::path(post, path = "/v1/wallet/cancellations", tag = "wallet", request_body = CancelOffers, security(("token" = [])),
     responses((status = OK, body = CancelledOffers), Refusal))]
 async fn cancel_offers(
@@ -40,7 +40,7 @@ async fn cancel_offers(
             return Ok(CancelledOffers::Preview(proposal.preview()?.into()));
         }
         proposal.place(false)?;
-        Ok(CancelledOffers::Signed(Cancellations::of(wallet)))
+        Ok(CancelledOffers::Signed(Cancellations::of(wallet, ledger)))
     });
     place.await
 }
@@ -49,5 +49,8 @@ async fn cancel_offers(
 #[utoipa::path(get, path = "/v1/wallet/cancellations", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = Cancellations), Refusal))]
 async fn cancellations(State(purse): State<Purse>) -> Reply<Cancellations> {
-    Ok(Json(purse.consult(|wallet, _| Ok(Cancellations::of(wallet))).await?))
+    let node = purse.clone();
+    let read =
+        purse.consult(move |wallet, _| Ok(node.with_ledger(|it| Cancellations::of(wallet, it))));
+    Ok(Json(read.await?))
 }

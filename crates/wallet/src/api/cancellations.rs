@@ -19,8 +19,11 @@ pub struct CancelOffers {
 pub struct Cancellations {
     /// Those that the wallet has not seen mined, in the order in which to send them.
     pub cancellations: Vec<Cancellation>,
-    /// The items of the offers that buyers can take, and that have no cancellation.
+    /// The items of the offers that buyers can take, and that have no cancellation or one that providers refuse.
     pub still_open: Vec<u64>,
+    /// False while the wallet may have offers that its search has not found.
+    #[serde(default)]
+    pub complete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

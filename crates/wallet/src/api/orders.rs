@@ -177,6 +177,9 @@ pub struct Advice {
     /// pays by default. A warning names the rate.
     #[serde(default)]
     pub underpays: bool,
+    /// Whether the order is placed already, so that posting it signs nothing and gives its item.
+    #[serde(default)]
+    pub already_placed: bool,
     /// Show all of these. The most urgent is first.
     pub warnings: Vec<String>,
     /// The same as one text.
@@ -192,6 +195,7 @@ impl Advice {
             far_price: false,
             provisional: false,
             underpays: false,
+            already_placed: false,
             warning: (!warnings.is_empty()).then(|| warnings.join(" ")),
             warnings,
         }
@@ -204,6 +208,7 @@ impl Advice {
         } else {
             format!(", as {}", crate::base::items(ids))
         };
+        self.already_placed = true;
         self.warn(format!("This order is already placed{items}. Nothing more will be signed."));
     }
 

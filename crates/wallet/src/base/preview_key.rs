@@ -19,6 +19,8 @@ const MARK: &str = "kstkey1";
 /// The fewest letters between two marks with which the longest key fits the limit on keys.
 const LETTERS_BETWEEN_MARKS: usize = 13;
 const VERSION: u8 = 2;
+/// That of a key which has a subject and names no coin.
+const SUBJECT_VERSION: u8 = 3;
 /// That of release 0.5.0, whose keys have only their first mark.
 const UNMARKED_VERSION: u8 = 1;
 
@@ -31,6 +33,8 @@ pub type RunId = [u8; 8];
 #[serde(into = "String", try_from = "String")]
 pub struct PreviewKey {
     pub(crate) binding: Option<Binding>,
+    /// What a key that names no coin has in place of [`Binding::subject`]. Those of 0.7.0 and earlier lack it.
+    subject: Option<[u8; 8]>,
     /// The run that gave it out, and a number that tells equal previews apart.
     issue: Option<(RunId, [u8; 8])>,
     /// A key keeps the spelling that it was given out with, since its tag is a hash of that.
@@ -71,6 +75,16 @@ impl PreviewKey {
         Self { binding, ..Self::default() }
     }
 
+    /// Ties a key that names no coin to what is ordered.
+    pub(crate) fn about(self, subject: [u8; 8]) -> Self {
+        Self { subject: self.binding.is_none().then_some(subject), ..self }
+    }
+
+    pub(crate) fn subject_of(key: Option<&str>) -> Option<[u8; 8]> {
+        let key = key?.parse::<Self>().ok()?;
+        key.binding.map(|binding| binding.subject).or(key.subject)
+    }
+
     pub(crate) fn amending(self, amended: Option<[u8; 8]>) -> Self {
         Self { binding: self.binding.map(|binding| Binding { amended, ..binding }), ..self }
     }
@@ -87,7 +101,10 @@ impl PreviewKey {
 impl fmt::Display for PreviewKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let version = if self.is_unmarked { UNMARKED_VERSION } else { VERSION };
-        let bytes = postcard::to_stdvec(&(version, self.binding, self.issue));
+        let bytes = match self.subject {
+            Some(subject) => postcard::to_stdvec(&(SUBJECT_VERSION, subject, self.issue)),
+            None => postcard::to_stdvec(&(version, self.binding, self.issue)),
+        };
         let text = bech32::encode::<Bech32m>(PREFIX, &bytes.map_err(|_| fmt::Error)?);
         let text = text.map_err(|_| fmt::Error)?;
         if self.is_unmarked {
@@ -110,11 +127,21 @@ impl FromStr for PreviewKey {
         let unmarked = format!("{MARK}{letters}");
         let checked = CheckedHrpstring::new::<Bech32m>(&unmarked).map_err(|_| refusal(mistyped))?;
         let bytes = Vec::from_iter(checked.byte_iter());
-        let Some((&version @ (UNMARKED_VERSION | VERSION), bytes)) = bytes.split_first() else {
-            return Err(refusal("of a newer kind: upgrade Kestrel"));
+        let key = match bytes.split_first() {
+            Some((&version @ (UNMARKED_VERSION | VERSION), bytes)) => {
+                let is_unmarked = version == UNMARKED_VERSION;
+                postcard::from_bytes(bytes).map(|(binding, issue)| Self {
+                    binding,
+                    subject: None,
+                    issue,
+                    is_unmarked,
+                })
+            }
+            Some((&SUBJECT_VERSION, bytes)) => postcard::from_bytes(bytes)
+                .map(|(subject, issue)| Self { subject: Some(subject), issue, ..Self::default() }),
+            _ => return Err(refusal("of a newer kind: upgrade Kestrel")),
         };
-        let (binding, issue) = postcard::from_bytes(bytes).map_err(|_| refusal(mistyped))?;
-        let key = Self { binding, issue, is_unmarked: version == UNMARKED_VERSION };
+        let key = key.map_err(|_| refusal(mistyped))?;
         (key.to_string() == text).then_some(key).ok_or(refusal(mistyped))
     }
 }

@@ -16,6 +16,9 @@ use crate::base::{COIN_IS_BUSY, Error, Result, Tagged, has_payload, input, spend
 use crate::facts::{Facts, Known};
 use crate::keys::{Branch, KeyId};
 
+/// No idempotency key has this text.
+const CANCELLATION: &str = "\0cancellation";
+
 /// Gives one key's tags. They differ by the output that is spent, so nobody can copy one.
 pub(crate) struct Tagger([u8; 32]);
 
@@ -112,6 +115,18 @@ impl Facts<'_> {
         let Some(tagged) = order.input.iter().find(is_left_out) else { return };
         let free = kept.iter_mut().find(|(kept, _)| *kept == input(kept.previous_output));
         free.into_iter().for_each(|(kept, _)| kept.sequence = tagged.sequence);
+    }
+
+    /// The cancellation of a merge or a sweep has the form of its order, so a second tag tells the two apart.
+    pub fn mark_cancellation(&self, order: &Known, kept: &mut [(TxIn, TxOut)]) {
+        let free = kept.iter_mut().find(|(kept, _)| *kept == input(kept.previous_output));
+        if let Some((kept, _)) = free.filter(|_| self.only_takes_back(order)) {
+            kept.sequence = self.tagger(CANCELLATION).tag(kept.previous_output);
+        }
+    }
+
+    pub fn is_marked_as_cancellation(&self, known: &Known) -> bool {
+        self.tagger(CANCELLATION).has_tagged(known.tx.compute_txid(), &known.tx)
     }
 
     /// Whether a transaction spends a part's `change` as the next part, or as the cancellation of that.

@@ -5,9 +5,11 @@ use bitcoin::OutPoint;
 use kestrel_ledger::Payload;
 use kestrel_search::{Coverage, Gap};
 
+use crate::base::Ledger;
 use crate::facts::{Known, is_plain_payment};
 use crate::history::Reader;
 use crate::intents::Offer;
+use crate::keys::{Branch, KeyId};
 
 const LACKS_ADDRESSES: &str = "One of the wallet's transactions looks like a sweep of deposit addresses that this \
     copy lacks. Run `kestrel deposits open` with their number, or with 1 if it has had none.";
@@ -42,6 +44,25 @@ impl Reader<'_> {
                         .and_then(|it| it.created(coin.vout))
                         .is_some_and(|it| it.0 > 0)
                 }))
+    }
+
+    /// Whether every offer that was open at the wallet's block has an item. Until the search has ended,
+    /// only the entries on the keys of offers can tell.
+    pub fn knows_every_offer(&self, ledger: &dyn Ledger) -> bool {
+        let has_item = |lot: &OutPoint| {
+            self.graph.txs.get(&lot.txid).is_some_and(|known| known.activity.is_some())
+        };
+        let is_for_offers = |key: KeyId| key.branch == Branch::Offer;
+        if let Some(entries) = self.history_entries() {
+            let lots = entries.iter().filter(|(_, entry)| {
+                self.keys.owner(entry.owner.script()).is_some_and(is_for_offers)
+            });
+            return lots.map(|(lot, _)| lot).all(has_item);
+        }
+        let mut owners = self.keys.owners().filter(|(key, _)| is_for_offers(*key));
+        self.coverage().has_every_transfer()
+            || self.search.tip().is_some_and(|tip| tip.height <= ledger.block().height)
+                && owners.all(|(_, to)| ledger.entries_of(&to).iter().all(|it| has_item(&it.0)))
     }
 
     /// Whether a run's proof has shown a token transaction, whose Merkle branch the search has yet to

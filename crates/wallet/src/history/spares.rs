@@ -6,13 +6,18 @@ use kestrel_messages::Cause;
 use crate::base::{TRACED_FORK_BLOCKS, spends};
 use crate::facts::Known;
 use crate::history::Reader;
-use crate::intents::{Activity, Presigned, Role};
+use crate::intents::{Activity, Offer, Presigned, Role};
 
 impl<'a> Reader<'a> {
     /// The newest spend of an offer's output that this wallet has signed, and that can still be mined.
     pub fn sent_cancellation(&self, lot: &OutPoint) -> Option<(Txid, &Known)> {
         let open = self.graph.spenders(lot).filter(|(txid, _)| self.graph.open.contains(txid));
         open.filter(|(_, known)| known.made.is_some() && known.is_complete()).last()
+    }
+
+    /// Whether the wallet sends a cancellation that providers refuse, by itself or for an ancestor.
+    pub fn is_refused_cancellation(&self, txid: Txid) -> bool {
+        self.view().get(txid).is_some_and(|open| open.rests_on_refusal && !open.is_withdrawn)
     }
 
     /// Providers send it while the ledger has the offer, so it must not outbid the cancellation.
@@ -60,6 +65,18 @@ impl<'a> Reader<'a> {
         let is_covered =
             |lot: &OutPoint| item.presigned.iter().any(|it| it.tx.input[0].previous_output == *lot);
         item.offers.iter().any(|(lot, _)| self.may_reopen(lot) && !is_covered(lot))
+    }
+
+    /// The open offers of releases before 0.5.0. No spare can make their cancellations safe, so their
+    /// owner is asked to remake them.
+    pub fn offers_without_reserve(&self) -> Vec<u64> {
+        let is_bare = |(lot, offer): &(OutPoint, Option<Offer>)| {
+            offer.as_ref().is_some_and(|it| self.network.reserve_in(it.carrier) == 0)
+                && self.entries.contains_key(lot)
+        };
+        let open = self.activities.under_way().filter(|item| !item.has_ended);
+        let lots = open.flat_map(|item| &item.offers).filter(|it| is_bare(it));
+        lots.filter_map(|(lot, _)| self.activities.item_on_offer(lot)).collect()
     }
 
     pub fn offers_that_may_reopen(&self) -> Vec<u64> {

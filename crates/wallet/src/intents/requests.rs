@@ -89,12 +89,6 @@ impl Requests {
     pub fn is_saved_as(&self, key: Option<&str>, request: Fingerprint) -> bool {
         key.and_then(|key| self.done.get(key)).is_some_and(|it| it.0 == request)
     }
-
-    /// Whether `key` stands for the `whole` of a request. A preview's key holds at any fees, but earlier
-    /// releases saved it with them.
-    pub fn holds_fees(&self, key: Option<&str>, whole: Fingerprint) -> bool {
-        key.is_none_or(|key| key.parse::<PreviewKey>().is_err()) || self.is_saved_as(key, whole)
-    }
 }
 
 pub(crate) fn short_hash(bytes: &[u8]) -> Fingerprint {

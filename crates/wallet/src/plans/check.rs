@@ -1,7 +1,7 @@
 //! The one gate before any signature. It takes nothing on trust from whoever built the
 //! transaction, this wallet included: it runs the real token rules and counts what comes back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
@@ -11,9 +11,9 @@ use kestrel_messages::Ending;
 use kestrel_messages::tags::tag_in;
 
 use crate::base::{
-    Error, Ledger, MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER, Net,
-    Result, SIGNATURE_VBYTES, is_recovery, paid_outputs, require, rests_on, spends, tokens_at,
-    value_of,
+    CANCELLATION_VBYTES, Error, Fee, INPUT_VBYTES, Ledger, MAX_COIN, MAX_RELAYED_CHAIN,
+    MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER, Net, Result, SIGNATURE_VBYTES, is_recovery,
+    items, paid_outputs, require, rests_on, spends, tokens_at, value_of,
 };
 use crate::facts::{
     Known, Lineage, Made, Moved, Parent, WithPending, ancestry, cluster, may_tag_lock_time,
@@ -161,7 +161,41 @@ impl<'a> Gate<'a> {
     ) -> Result<Checked> {
         let parents = self.parents(&foreign);
         check_chain(&self.purse, &psbt.unsigned_tx, &parents, &self.earlier)?;
+        self.check_fee_coin_stays(&psbt.unsigned_tx)?;
         self.check_signed(psbt, foreign, may_spend, least)
+    }
+
+    /// Refuses to give away the last coin that no fork can take, while an offer with no reserve is open.
+    /// Its cancellation could otherwise be undone for good.
+    fn check_fee_coin_stays(&self, tx: &Transaction) -> Result<()> {
+        let bare = self.offers_without_reserve();
+        if bare.is_empty() || self.keeps_all(tx) {
+            return Ok(());
+        }
+        let mut coins = self.coins().free_soon().coin;
+        coins.retain(|coin| {
+            let parent = &self.graph.txs[&coin.outpoint.txid];
+            self.is_own(parent) || self.is_final(parent)
+        });
+        let mut left = BTreeMap::from_iter(coins.iter().map(|coin| (coin.outpoint, coin.value)));
+        let mut takes_some = false;
+        for tx in self.earlier.iter().map(|it| &it.psbt.unsigned_tx).chain([tx]) {
+            spends(tx).for_each(|from| takes_some |= left.remove(&from).is_some());
+            let change = (0..).zip(&tx.output).filter(|(_, to)| {
+                self.keys.owner(&to.script_pubkey).is_some_and(|key| key.branch.is_coin())
+            });
+            let txid = tx.compute_txid();
+            left.extend(change.map(|(vout, to)| (OutPoint::new(txid, vout), to.value.to_sat())));
+        }
+        let fee = Fee::at(self.fee_estimate()).of(CANCELLATION_VBYTES + INPUT_VBYTES);
+        if !takes_some || left.values().any(|&value| value >= fee + self.network.dust) {
+            return Ok(());
+        }
+        Err(Error::WrongState(format!(
+            "this would leave no base coin for cancelling {}, which an earlier release offered with \
+             no reserve; first cancel that, or run `kestrel offer remake`",
+            items(&bare)
+        )))
     }
 
     /// The same for a swap that its taker has signed, which passes even if its chain has since been

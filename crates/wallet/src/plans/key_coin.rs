@@ -42,10 +42,8 @@ impl<'a> KeyLine<'a> {
         key: Option<&'a str>,
         subject: &impl Serialize,
     ) -> Result<Option<Self>> {
-        match PreviewKey::binding_of(key) {
-            Some(binding) if binding.subject != purse.hash_subject(subject) => {
-                Err(Error::KeyReused)
-            }
+        match PreviewKey::subject_of(key) {
+            Some(its) if its != purse.hash_subject(subject) => Err(Error::KeyReused),
             _ => Ok(Self::of(purse, key)),
         }
     }

@@ -92,6 +92,16 @@ impl Series {
         Ok(())
     }
 
+    /// Adds a cancellation that rests on no other step, so that full nodes take it alone.
+    pub fn push_apart(&mut self, gate: &Gate, mut plan: Plan) -> Result<()> {
+        let last = plan.funded.psbt.unsigned_tx.output.last().map(|it| &it.script_pubkey);
+        let is_new = last == Some(&gate.keys.next_script(Branch::CoinChange));
+        let change = is_new.then(|| self.free_script(gate, Branch::CoinChange));
+        self.give_own_keys(gate, &mut plan.funded.psbt, change)?;
+        self.0.push(Step { checked: gate.check_plan(&plan)?, plan, listing: None });
+        Ok(())
+    }
+
     fn checked(&self) -> impl Iterator<Item = &Checked> {
         self.0.iter().map(|step| &step.checked)
     }

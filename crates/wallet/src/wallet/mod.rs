@@ -452,7 +452,7 @@ impl Wallet {
             gaps: report.gaps(),
             fee_rate: report.fee_estimate() as f64 / 1000.0,
             descriptors: self.keys.descriptors(self.network.coin_type),
-            offers_without_reserve: self.offers_without_reserve(),
+            offers_without_reserve: report.offers_without_reserve(),
             stuck: self.activities.stuck.iter().flatten().map(|(id, _)| *id).collect(),
             old_descriptors: self.keys.accounts.is_none(),
             deposit_addresses: self.keys.deposit_count(),

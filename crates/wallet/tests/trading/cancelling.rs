@@ -206,3 +206,17 @@ fn a_revived_purchase_says_so_while_a_later_order_races_it() {
     assert_eq!(item.state, State::Reorged);
     assert!(item.paused.unwrap().contains("a later item"));
 }
+
+#[test]
+fn a_limit_order_whose_cancellations_are_refused_is_cancelled_again_at_a_higher_rate() {
+    let (mut world, mut seller, _) = crate::trader::market();
+    let order = crate::steps::two_lots(&mut world, &mut seller);
+    world.fee_floor = 5;
+    for (rate, state) in [(2.0, State::Cancelling), (20.0, State::Cancelled)] {
+        let cancel = crate::replacing::at(rate, Action::Cancel(order));
+        crate::steps::attempt(&mut world, &mut seller, cancel);
+        crate::steps::wait(&mut world, &mut seller, 1);
+        assert_eq!(seller.state(order), state);
+    }
+    crate::steps::assert_all_free(&mut world, &mut seller);
+}

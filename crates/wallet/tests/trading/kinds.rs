@@ -9,7 +9,7 @@ use kestrel_wallet::{Action, Error, Order, Proposal, Signer, read_psbts};
 use crate::cheat::Cheat;
 use crate::preview_keys::RUN;
 use crate::replacing::at;
-use crate::steps::{deposit, fork, stranger, wait};
+use crate::steps::{deposit, fork, stranger, two_lots, wait};
 use crate::trader::{COIN, Trader, sell, send};
 use crate::world::World;
 
@@ -33,6 +33,9 @@ enum Kind {
     Bump,
     Cancel,
     CancelOffer,
+    /// No outside signer is given the next two, which sign for several items.
+    CancelLimitOrder,
+    CancelAll,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -96,6 +99,8 @@ impl Cell {
         if is_outside {
             trader = trader.watched(&mut world);
         }
+        let has_lots = matches!(kind, Kind::CancelLimitOrder | Kind::CancelAll);
+        let limit_order = has_lots.then(|| two_lots(&mut world, &mut trader));
         let mut earlier = |action: Action, blocks| {
             trader.sync(&mut world);
             let id = post(&world, &mut trader, signer.as_ref(), &at(2.0, action)).unwrap();
@@ -123,20 +128,21 @@ impl Cell {
             Kind::Bump => Action::Bump(earlier(send(&to, 5), 0)),
             Kind::Cancel => Action::Cancel(earlier(send(&to, 5), 0)),
             Kind::CancelOffer => Action::Cancel(earlier(sell(100, 9_000), 1)),
+            Kind::CancelLimitOrder => Action::Cancel(limit_order.unwrap()),
+            Kind::CancelAll => {
+                earlier(sell(100, 9_000), 1);
+                Action::CancelOffers
+            }
         };
         // A fork then removes nothing that the order rests on.
         world.mine_only(Vec::new());
         trader.sync(&mut world);
         let order = at(9.0, action);
-        let first = Proposal::new(&mut trader.wallet, &world.shown(), NOW, &dry(&order))
-            .and_then(|mut proposal| proposal.preview())
-            .unwrap();
-        let key = Some(first.key.unwrap().issued(RUN, [1; 8]).to_string());
+        let first = preview(&world, &mut trader, &order);
+        let key = first.key.map(|key| key.issued(RUN, [1; 8]).to_string());
+        assert_eq!(key.is_none(), kind == Kind::CancelAll, "its repeat finds nothing to sign");
         let order = Order { key, agreed: first.agreed, ..order };
-        let Ok(Outcome::Preview(preview)) = trader.wallet.place(&world.shown(), NOW, &dry(&order))
-        else {
-            panic!("no preview")
-        };
+        let preview = preview(&world, &mut trader, &order);
         Self { world, trader, signer, order, preview }
     }
 
@@ -187,6 +193,7 @@ impl Cell {
         self.world.mine(7);
         self.trader.sync(&mut self.world);
         let id = self.post().unwrap();
+        assert_eq!(self.trader.wallet.lost_cancellations(), [0; 0]);
         self.trader.flush(&mut self.world);
         let balance = self.trader.balance(&self.world);
         assert_eq!((balance.coin.pending, balance.tokens.pending), (Units(0), Units(0)));
@@ -204,11 +211,13 @@ impl Cell {
     }
 }
 
-fn dry(order: &Order) -> Order {
-    Order { dry_run: true, ..order.clone() }
+fn preview(world: &World, trader: &mut Trader, order: &Order) -> Preview {
+    let dry = Order { dry_run: true, ..order.clone() };
+    Proposal::new(&mut trader.wallet, &world.shown(), NOW, &dry).unwrap().preview().unwrap()
 }
 
-/// Places an order, by way of the signer if there is one. It saves nothing.
+/// Places an order, by way of the signer if there is one. It saves nothing. It gives the item, or
+/// for an order that has several their number.
 fn post(
     world: &World,
     trader: &mut Trader,
@@ -218,7 +227,7 @@ fn post(
     let shown = world.shown();
     let outcome = match Proposal::new(&mut trader.wallet, &shown, NOW, order)?.place(true)? {
         Placement::Done(outcome) => *outcome,
-        Placement::Quotes(_) => unreachable!("it orders no quotes"),
+        Placement::Quotes(several) => return Ok(several.items.len() as u64),
         Placement::Unsigned(waiting) => {
             let mut psbts = read_psbts(&waiting.psbts.join("\n"))?;
             psbts.iter_mut().try_for_each(|it| signer.unwrap().sign_psbt(&world.network, it))?;
@@ -235,8 +244,7 @@ fn keeps_to_its_preview(kind: Kind, is_outside: bool) {
     let (order, Preview { fee, psbt, .. }) = (cell.order.clone(), cell.preview.clone());
     cell.assert_no_trace(|cell| {
         cell.trader.wallet.lock();
-        let again = cell.trader.wallet.place(&cell.world.shown(), NOW, &dry(&order));
-        assert_eq!(again, Ok(Outcome::Preview(cell.preview.clone())));
+        assert_eq!(preview(&cell.world, &mut cell.trader, &order), cell.preview);
         assert!(is_outside || cell.post() == Err(Error::Locked));
         (!is_outside).then(|| cell.trader.unlock());
         cell.order.agreed = Agreed { fee: Some(Units(fee.0 - 1)), ..order.agreed.clone() };
@@ -247,8 +255,18 @@ fn keeps_to_its_preview(kind: Kind, is_outside: bool) {
     cell.post().unwrap();
     cell.trader.flush(&mut cell.world);
     let sent = &cell.world.sent[before..];
-    let previewed = psbt.unwrap().parse::<Psbt>().unwrap().unsigned_tx.compute_txid();
-    assert_eq!(sent[0].compute_txid(), previewed);
+    let offers = match kind {
+        Kind::CancelLimitOrder => 2,
+        Kind::CancelAll => 3,
+        _ => {
+            let previewed = psbt.unwrap().parse::<Psbt>().unwrap().unsigned_tx.compute_txid();
+            assert_eq!(sent[0].compute_txid(), previewed);
+            0
+        }
+    };
+    if offers > 0 {
+        assert_eq!((sent.len(), cell.trader.wallet.open_endings().len()), (offers, offers));
+    }
     let paid = sent.iter().map(|tx| cell.world.base.mempool_entry(&tx.compute_txid()).unwrap().fee);
     assert_eq!(Units::from(paid.sum::<u64>()), fee);
     let outputs = sent.iter().flat_map(|tx| &tx.output).map(|output| &output.script_pubkey);
@@ -258,7 +276,7 @@ fn keeps_to_its_preview(kind: Kind, is_outside: bool) {
 
 fn keeps_every_rule(kinds: &[Kind]) {
     for (&kind, is_outside) in kinds.iter().flat_map(|kind| [(kind, false), (kind, true)]) {
-        if kind == Kind::LongList && is_outside {
+        if matches!(kind, Kind::LongList | Kind::CancelLimitOrder | Kind::CancelAll) && is_outside {
             continue;
         }
         println!("{kind:?}, outside: {is_outside}");
@@ -295,4 +313,9 @@ fn moves_within_the_wallet_keep_every_rule() {
 #[test]
 fn bumps_and_cancellations_keep_every_rule() {
     keeps_every_rule(&[Kind::Bump, Kind::Cancel, Kind::CancelOffer]);
+}
+
+#[test]
+fn cancellations_of_several_offers_keep_every_rule() {
+    keeps_every_rule(&[Kind::CancelLimitOrder, Kind::CancelAll]);
 }

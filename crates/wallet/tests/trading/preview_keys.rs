@@ -658,3 +658,24 @@ fn an_order_anew_shuts_out_a_failed_transaction_whose_coin_no_key_names() {
         assert!(world.inputs(item.txid.unwrap()).iter().any(|from| from.txid == own));
     }
 }
+
+#[test]
+fn a_cancelled_merge_is_no_merge_to_a_copy() {
+    for (asset, is_cancelled) in
+        [(Holding::Coin, true), (Holding::Tokens, true), (Holding::Coin, false)]
+    {
+        let (mut world, mut owner, _) = market();
+        world.pay(&owner.wallet.receive(true).token_script, 546, 5);
+        deposit(&mut world, &mut owner, COIN);
+        let order = with_key(&world, &mut owner, Action::Merge { asset, outputs: Vec::new() });
+        let id = owner.place(&mut world, order.clone()).id;
+        if is_cancelled {
+            let cancellation = with_key(&world, &mut owner, Action::Cancel(id));
+            owner.place(&mut world, cancellation);
+        }
+        wait(&mut world, &mut owner, 7);
+        let repeat = owner.restored(&mut world, 0).order(&mut world, order);
+        let expected = if is_cancelled { Err("key_used_elsewhere") } else { Ok(State::Final) };
+        assert_eq!(repeat.map(|it| it.state).map_err(|it| it.code()), expected);
+    }
+}

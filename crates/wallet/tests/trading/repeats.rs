@@ -565,5 +565,10 @@ fn a_dry_run_refuses_a_used_bare_key_as_its_order_would() {
     let order = keyed("march", send(&stranger(1).0, 9_000));
     payer.place(&mut world, order.clone());
     let again = Order { fee_rate: Some(7.0), dry_run: true, ..order };
-    assert_eq!(payer.wallet.place(&world.shown(), 0, &again), Err(Error::KeyReused));
+    let shown = payer.wallet.place(&world.shown(), 0, &again);
+    assert!(
+        matches!(shown, Ok(kestrel_wallet::api::Outcome::Preview(it)) if it.advice.already_placed)
+    );
+    let other = Order { action: send(&stranger(1).0, 9_001), ..again };
+    assert_eq!(payer.wallet.place(&world.shown(), 0, &other), Err(Error::KeyReused));
 }

@@ -3,7 +3,7 @@
 use bitcoin::{Address, Network, OutPoint, ScriptBuf, Transaction};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Units};
-use kestrel_wallet::{Action, Error, Order, Posting, Side, Terms};
+use kestrel_wallet::{Action, Error, Mandate, Order, Posting, Side, Terms, Ties};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::preview;
@@ -102,4 +102,15 @@ pub fn swap(world: &mut World, maker: &mut Trader, taker: &mut Trader) -> u64 {
     taker.wallet.complete(id, maker.wallet.accept(&shown, 0, &share, psbt).unwrap()).unwrap();
     taker.flush(world);
     id
+}
+
+/// A limit order that rests as two standing lots. It gives the order's item.
+pub fn two_lots(world: &mut World, seller: &mut Trader) -> u64 {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(400), price: 400_000 };
+    let (fee_rate, max_fee, ends, allow_crossing) = Default::default();
+    let mandate = Mandate { terms, fee_rate, max_fee, lots: Some(2), ends, allow_crossing };
+    let mut ties = Ties::default();
+    seller.wallet.place_rest(&world.shown(), (0, &mut ties), &mandate, terms.tokens).unwrap();
+    wait(world, seller, 1);
+    ties.order.unwrap()
 }

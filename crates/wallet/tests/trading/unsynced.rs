@@ -1,11 +1,14 @@
 //! Cancellations that an unsynced wallet signs, for a full node to send.
 
+use std::collections::BTreeSet;
+
 use bitcoin::Transaction;
 use bitcoin::consensus::encode::deserialize_hex;
-use kestrel_wallet::api::{Agreed, Cancellations, Preview, State, Units};
-use kestrel_wallet::{Action, Error, Order, Proposal};
+use kestrel_wallet::api::{Agreed, Cancellations, Preview, Requote, State, Units};
+use kestrel_wallet::{Action, Error, Order, Proposal, Quoting};
 
-use crate::trader::{TOKENS, Trader, market, offer_of, sell, send};
+use crate::steps::{attempt, deposit, fork, quoted, signed, stranger, wait};
+use crate::trader::{TOKENS, Trader, market, offer_of, quoting, sell, send};
 use crate::world::{Shown, World};
 
 fn unsynced_at(world: &World, height: u32) -> Shown {
@@ -22,7 +25,7 @@ fn sign(trader: &mut Trader, ledger: &Shown, agreed: Agreed) -> Result<Cancellat
     let order = Order { agreed, ..Action::CancelOffers.into() };
     Proposal::new(&mut trader.wallet, ledger, 0, &order)?.place(false)?;
     trader.save();
-    Ok(Cancellations::of(&trader.wallet))
+    Ok(Cancellations::of(&trader.wallet, ledger))
 }
 
 fn read(hex: &str) -> Transaction {
@@ -79,7 +82,7 @@ fn a_printed_cancellation_costs_its_stated_fee_or_nothing_whatever_the_ledger_sh
         };
         let held = seller.audit(&mut world);
         assert_eq!((seller.state(id), held), expected, "{case:?}");
-        assert_eq!(Cancellations::of(&seller.wallet).cancellations, []);
+        assert_eq!(Cancellations::of(&seller.wallet, &world.shown()).cancellations, []);
     }
 }
 
@@ -97,7 +100,7 @@ fn every_offer_is_cancelled_once_and_nothing_else_is_signed_while_unsynced() {
     let stated = preview(&mut seller, &ledger);
     let cheaper = Agreed { fee: Some(Units(stated.fee.0 - 1)), ..Agreed::default() };
     assert!(matches!(sign(&mut seller, &ledger, cheaper), Err(Error::Changed(_))));
-    assert_eq!(Cancellations::of(&seller.wallet).still_open.len(), 2);
+    assert_eq!(Cancellations::of(&seller.wallet, &world.shown()).still_open.len(), 2);
     let signed = sign(&mut seller, &ledger, stated.agreed).unwrap();
     assert_eq!((signed.cancellations.len(), signed.still_open.len()), (3, 0));
     assert_eq!(preview(&mut seller, &ledger).fee, Units(0));
@@ -136,4 +139,95 @@ fn a_locked_wallet_signs_none() {
     let ledger = unsynced_at(&world, world.height());
     assert_eq!(sign(&mut seller, &ledger, Agreed::default()), Err(Error::Locked));
     assert_eq!(seller.state(id), State::Signed);
+}
+
+fn sign_unsynced(world: &World, trader: &mut Trader) -> Result<Cancellations, Error> {
+    sign(trader, &unsynced_at(world, world.height()), Agreed::default())
+}
+
+fn lines(printed: &Cancellations) -> Vec<Transaction> {
+    let all = printed.cancellations.iter();
+    all.flat_map(|it| it.parents.iter().chain([&it.transaction])).map(|hex| read(hex)).collect()
+}
+
+#[test]
+fn each_cancellation_has_keys_of_its_own_and_a_spare_however_many_there_are() {
+    for (offers, is_restored) in [(3, false), (3, true), (30, false)] {
+        let (mut world, mut seller, _) = market();
+        (0..offers).for_each(|_| _ = seller.list(&mut world, 10, 9_000));
+        if is_restored {
+            seller = seller.restored(&mut world, 0);
+        }
+        let sent = lines(&sign_unsynced(&world, &mut seller).unwrap());
+        assert_eq!((sent.len(), seller.wallet.open_endings().len()), (offers, offers));
+        let paid = sent.iter().flat_map(|tx| &tx.output).filter(|it| it.value.to_sat() > 0);
+        let keys = BTreeSet::from_iter(paid.map(|it| &it.script_pubkey));
+        // Each reserve goes to the key of its offer's price, and at most 20 of those are unpaid.
+        assert_eq!(keys.len(), offers + offers.min(20), "two outputs share a key");
+        sent.into_iter().for_each(|tx| world.send(tx).unwrap());
+    }
+}
+
+#[test]
+fn a_restore_that_has_yet_to_find_its_offers_is_refused() {
+    let (mut world, mut seller, _) = market();
+    seller.list(&mut world, 100, 9_000);
+    world.mine(30);
+    let mut restored = seller.restored_unsynced(&world, 0);
+    restored.wallet.follow(&world.shown());
+    restored.save();
+    for _ in 0..2 {
+        assert!(matches!(sign_unsynced(&world, &mut restored), Err(Error::Rescanning(_))));
+        restored.restart(&world);
+    }
+    restored.sync(&mut world);
+    assert_eq!(sign_unsynced(&world, &mut restored).unwrap().cancellations.len(), 1);
+}
+
+#[test]
+fn a_cheap_cancellation_gives_way_to_the_reserve_and_a_refused_one_leaves_its_offer_open() {
+    for (floor, stays_open) in [(5, false), (500, true)] {
+        let (mut world, mut seller, _) = market();
+        let (id, _) = seller.list(&mut world, 100, 9_000);
+        world.fee_floor = floor;
+        attempt(&mut world, &mut seller, Action::Cancel(id));
+        let [tx] = &lines(&sign_unsynced(&world, &mut seller).unwrap())[..] else { panic!() };
+        assert_eq!(world.send(tx.clone()).is_err(), stays_open);
+        seller.sync(&mut world);
+        let again = sign_unsynced(&world, &mut seller).unwrap();
+        assert_eq!(again.still_open, Vec::from_iter(stays_open.then_some(id)));
+    }
+}
+
+#[test]
+fn a_cancelled_payment_under_an_offer_is_never_printed_and_its_cancellation_is() {
+    let (mut world, mut seller, _) = market();
+    let payment = seller.place(&mut world, send(&stranger(1).0, 9_000));
+    seller.place(&mut world, sell(100, 9_000));
+    let cancellation = attempt(&mut world, &mut seller, Action::Cancel(payment.id));
+    let cancellation = signed(&world, &cancellation);
+    deposit(&mut world, &mut seller, 50_000);
+    wait(&mut world, &mut seller, 0);
+    assert_eq!(seller.state(payment.id), State::Cancelled);
+    fork(&mut world, &mut seller, 1, Vec::new());
+    let printed = lines(&sign_unsynced(&world, &mut seller).unwrap());
+    assert!(printed.iter().all(|tx| Some(tx.compute_txid()) != payment.txid));
+    assert_eq!(printed.first(), Some(&cancellation));
+}
+
+#[test]
+fn an_unsynced_maker_may_only_back_off() {
+    let (world, mut maker, _) = market();
+    let (id, _) = quoted(&world, &mut maker);
+    let ledger = unsynced_at(&world, world.height());
+    for (price, refusal) in [(299, Some(Error::Unsynced)), (301, None)] {
+        let change = Requote { price: Units(price), per: Some(Units(1)), ..Requote::default() };
+        let order = quoting(Quoting::Change(id, change), None);
+        let placed = Proposal::new(&mut maker.wallet, &ledger, 0, &order).and_then(|mut it| {
+            it.preview()?;
+            it.place(false)
+        });
+        assert_eq!(placed.err(), refusal);
+    }
+    assert_eq!(maker.wallet.activity(id).unwrap().coin, Some(Units(300 * 301)));
 }

@@ -392,12 +392,21 @@ fn an_offer_with_no_reserve_is_remade_with_one_and_sells_only_once() {
     assert!(seller.balance(&world).offer_reserves.0 > 0);
 }
 
-/// The seller first sends all that it can to each of the `payees`.
+/// The seller first sends all that it can to each of the `payees`. The wallet keeps its last coin, so other
+/// software sends that, as an earlier release did.
 fn lose_cancellation_without_reserve(payees: &[String]) {
     let (mut world, mut seller) = seller_without_reserve();
     for to in payees {
         seller.unlock();
-        seller.place(&mut world, Action::Send { to: to.clone(), amount: None });
+        if seller.order(&mut world, Action::Send { to: to.clone(), amount: None }).is_err() {
+            let outputs = seller.wallet.outputs(&world.shown()).unwrap().outputs;
+            let coins = Vec::from_iter(outputs.iter().filter(|it| it.tokens == Units(0)));
+            let value = coins.iter().map(|it| it.coin.0 as u64).sum::<u64>() - 9_000;
+            let paid = crate::cheat::output(value, &crate::desk::script(&world, to));
+            let inputs = Vec::from_iter(coins.iter().map(|it| it.outpoint));
+            let sweep = Cheat::new(&seller).sign(&world, crate::cheat::build(&inputs, vec![paid]));
+            world.send(sweep).unwrap();
+        }
         wait(&mut world, &mut seller, 8);
     }
     let payer = Cheat::new(&Trader::new(&mut world, 1).restored(&mut world, 0));
@@ -435,4 +444,20 @@ fn a_restore_from_words_knows_the_amounts_of_the_first_releases_transfers() {
         assert!(amounts.clone().any(|it| it < 0), "{name} has spent no tokens");
         assert_eq!(amounts.sum::<i128>(), all_found(&restored.balance(&world)).0.0, "{name}");
     }
+}
+
+#[test]
+fn no_order_takes_the_last_coin_for_cancelling_an_offer_with_no_reserve() {
+    let (mut world, mut seller) = seller_without_reserve();
+    let to = crate::steps::stranger(1).0;
+    let all = Action::Send { to: to.clone(), amount: None };
+    seller.unlock();
+    seller.place(&mut world, crate::trader::send(&to, 9_000));
+    let refusal = seller.order(&mut world, all.clone()).unwrap_err().to_string();
+    assert!(refusal.contains("offer remake"), "{refusal}");
+    for id in seller.wallet.info().offers_without_reserve {
+        seller.place(&mut world, Action::Cancel(id));
+    }
+    wait(&mut world, &mut seller, 1);
+    seller.place(&mut world, all);
 }

@@ -128,7 +128,16 @@ fn a_provider_that_names_swaps_and_withholds_their_proofs_does_not_use_up_the_gr
 }
 
 fn place(floor: &mut Floor, node: usize, action: Action) -> Result<Placement, Error> {
-    floor.nodes[node].trading.clear(1, Clearance::new(action.into(), false, Default::default()));
+    clear(floor, node, action.into(), false)
+}
+
+fn clear(
+    floor: &mut Floor,
+    node: usize,
+    order: kestrel_wallet::Order,
+    allows_crossing: bool,
+) -> Result<Placement, Error> {
+    floor.nodes[node].trading.clear(1, Clearance::new(order, allows_crossing, Default::default()));
     // The maker has no peer to show it the book, and so waits for that.
     floor.run(Duration::from_secs(if node == MAKER { 5 } else { 0 }));
     let clearance = floor.nodes[node].trading.cleared(1).expect("its waits are over");
@@ -168,4 +177,33 @@ fn every_kind_of_listing_needs_a_provider_and_must_not_cross_the_book() {
     };
     assert_eq!(place(&mut floor, MAKER, change(99)), Err(Error::Unsynced));
     place(&mut floor, MAKER, change(101)).expect("backing off needs no provider");
+}
+
+#[test]
+fn a_repeat_in_a_spike_is_not_told_that_it_underpays() {
+    let mut floor = Floor::new();
+    let offer = Action::Sell { tokens: Units(100), price: Units(20_000), seconds: None };
+    let mut post = |key: &str, dry_run| {
+        let order =
+            kestrel_wallet::Order { key: Some(key.into()), dry_run, ..offer.clone().into() };
+        let placement = clear(&mut floor, TAKER, order, false).unwrap();
+        floor.nodes[TAKER].trader.wallet.estimated([9; 32], 150_000);
+        floor.nodes[TAKER].trader.wallet.estimated([8; 32], 150_000);
+        let Placement::Done(outcome) = placement else { panic!("{placement:?}") };
+        matches!(*outcome, kestrel_wallet::api::Outcome::Preview(it) if it.advice.underpays)
+    };
+    post("placed", false);
+    assert_eq!(["placed", "new"].map(|key| post(key, true)), [false, true]);
+}
+
+#[test]
+fn a_resume_that_may_cross_needs_no_synced_node() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trader.save();
+    floor.nodes[MAKER].trader.restart_paused(&floor.world);
+    (floor.nodes[MAKER].is_synced, floor.nodes[MAKER].providers) = (false, vec![Habit::Silent]);
+    let resume = || Action::Quote(Quoting::Resume(None).into()).into();
+    assert_eq!(clear(&mut floor, MAKER, resume(), false), Err(Error::Unsynced));
+    let resumed = clear(&mut floor, MAKER, resume(), true);
+    assert!(matches!(&resumed, Ok(Placement::Quotes(it)) if it.items.len() == 1), "{resumed:?}");
 }

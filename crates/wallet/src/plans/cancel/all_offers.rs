@@ -3,82 +3,94 @@
 //! Each cancellation spends its offer's output and nothing else, and pays only this wallet. So however
 //! stale the wallet's view is, it either costs that offer's reserve or can't be mined at all.
 
+use std::collections::BTreeSet;
+
 use bitcoin::OutPoint;
 
+use super::Recall;
 use crate::api::{Advice, Preview, Units};
-use crate::base::{Error, Ledger, Result, items};
-use crate::intents::{Item, Role};
-use crate::keys::Sign;
-use crate::plans::{Canceller, Pen, Permit, Plan, Purse, Series, Signed};
+use crate::base::{CANCELLATION_VBYTES, Error, Ledger, Result, items};
+use crate::facts::progeny;
+use crate::intents::{Item, Role, Threat};
+use crate::plans::{Canceller, Funded, Plan, Series};
 
-pub(crate) struct AllOffers {
-    /// No cancellation rests on another, so that full nodes take each alone.
-    cancellations: Vec<Series>,
-    /// The offers that it cancels, or that are being cancelled already.
-    pub items: Vec<u64>,
-    pub preview: Preview,
-}
+const PRUNED: &str = "This leaves open the offers from blocks that every provider has pruned, \
+    which the wallet can't find.";
 
 impl Canceller<'_> {
-    pub fn plan_all_offers(&self, ledger: &dyn Ledger) -> Result<AllOffers> {
+    /// It refuses while the search may yet find an offer.
+    pub fn plan_all_offers(&self, ledger: &dyn Ledger) -> Result<Recall> {
         let block = self.history_block().ok_or(Error::Unsynced)?;
-        let (mut cancellations, mut ids, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut series, mut ids, mut warnings) = (Series::default(), Vec::new(), Vec::new());
+        if !self.knows_every_offer(ledger) {
+            self.search.lost_below().ok_or(Error::Rescanning(self.scanned()))?;
+            warnings.push(PRUNED.into());
+        }
         for &id in &self.activities.unsettled {
             let threats = self.activities.get(id)?.threats(self.graph);
-            for lot in threats.into_iter().filter_map(|threat| threat.lot) {
-                let planned = self.sent_cancellation(&lot).is_none();
-                match planned.then(|| self.plan_from_reserve(ledger, id, lot)).transpose() {
-                    Ok(series) => {
-                        cancellations.extend(series);
-                        ids.push(id);
-                    }
+            for (lot, threat) in threats.into_iter().filter_map(|it| Some((it.lot?, it))) {
+                let added = self.plan_from_reserve(ledger, (id, threat), lot).and_then(|funded| {
+                    let plan = funded.map(|it| Plan::of(Item::Old(id), Role::Cancel, it));
+                    plan.map_or(Ok(()), |plan| series.push_apart(&self.gate(ledger), plan))
+                });
+                match added {
+                    Ok(()) => ids.push(id),
                     Err(why) => warnings.push(format!("This leaves item {id} open: {why}.")),
                 }
             }
         }
         ids.dedup();
-        warnings.push(match ids.is_empty() {
-            true => format!("There is nothing to cancel as of block {}.", block.height),
-            false => format!(
+        if !ids.is_empty() {
+            warnings.push(format!(
                 "This cancels {}, as the wallet knew them at block {}. Each new cancellation pays \
                  its offer's whole reserve, or nothing if a buyer is first.",
                 items(&ids),
                 block.height
-            ),
-        });
-        let fee: u64 = cancellations.iter().map(Series::fee).sum();
-        let rate = cancellations.iter().map(|it| it.first().plan.funded.rate).min();
+            ));
+        } else if warnings.is_empty() {
+            warnings.push(format!("There is nothing to cancel as of block {}.", block.height));
+        }
+        let rate = series.steps().iter().map(|it| it.plan.funded.rate).min();
         let preview = Preview {
             fee_rate: rate.unwrap_or(self.fee_estimate()) as f64 / 1000.0,
             advice: Advice::new(None, warnings),
             // A repeat signs nothing more.
             key: None,
-            ..Preview::new(block, Units(0), Units(0), fee.into())
+            ..Preview::new(block, Units(0), Units(0), series.fee().into())
         };
-        Ok(AllOffers { cancellations, items: ids, preview })
+        // A limit order would list its tokens again.
+        let orders = BTreeSet::from_iter(ids.iter().flat_map(|&id| self.limit_orders.order_of(id)));
+        let (orders, series) = (Vec::from_iter(orders), Some(series));
+        Ok(Recall { orders, items: ids, series, rate: None, preview })
     }
 
-    fn plan_from_reserve(&self, ledger: &dyn Ledger, id: u64, lot: OutPoint) -> Result<Series> {
+    /// None if the offer has a cancellation that this could not improve on.
+    fn plan_from_reserve(
+        &self,
+        ledger: &dyn Ledger,
+        (id, threat): (u64, Threat),
+        lot: OutPoint,
+    ) -> Result<Option<Funded>> {
         let refusal = |why: &str| Error::WrongState(why.into());
-        let tokens = ledger.entry(&lot).map(|entry| entry.amount).or_else(|| self.amount_on(&lot));
-        let tokens =
-            tokens.ok_or_else(|| refusal("the wallet can't tell what its output holds"))?;
-        let draft = self.draft_to_self(self.draft_withdrawal(lot).inputs, tokens.0);
-        let funded = self.spend_reserve_by(draft).ok_or_else(|| {
-            refusal("it has no reserve, so only a synced wallet can choose a coin for its fee")
-        })?;
-        Series::of(&self.gate(ledger), Plan::of(Item::Old(id), Role::Cancel, funded), None)
-    }
-}
-
-impl AllOffers {
-    /// The only signatures that need no [`Purse::permit`].
-    pub fn sign(self, purse: &Purse, ledger: &dyn Ledger, signer: &dyn Sign) -> Result<Signed> {
-        if purse.requests.is_closed {
-            return Err(Error::Stopping);
+        let new = self.draft_withdrawal_by(ledger, lot);
+        let new = new.ok_or_else(|| refusal("the wallet can't tell what its output holds"));
+        let new = new.and_then(|draft| {
+            self.spend_reserve_by(draft).ok_or_else(|| {
+                refusal("it has no reserve, so only a synced wallet can choose a coin for its fee")
+            })
+        });
+        let is_lost = self.read(self.activities.get(id)?).unanswered().contains(&threat);
+        let Some((txid, sent)) = self.sent_cancellation(&lot).filter(|_| !is_lost) else {
+            return new.map(Some);
+        };
+        let paid = sent.made.as_ref().map_or(0, |made| made.fee);
+        let dearer = new.ok().filter(|new| new.fee >= paid + CANCELLATION_VBYTES);
+        if self.is_refused_cancellation(txid) {
+            let why = "providers refuse its cancellation, and its reserve would pay no more";
+            return dearer.map(Some).ok_or_else(|| refusal(why));
         }
-        let pen = Pen { _permit: Permit(ledger), facts: purse.facts, signer };
-        let signed = self.cancellations.into_iter().map(|series| Ok(series.sign(&pen)?.0));
-        Ok(Signed(signed.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect()))
+        // With no provider, nothing tells whether full nodes still take its fee, and nothing else can
+        // raise that. But later orders that rest on it must not be stopped.
+        Ok(dearer.filter(|_| !ledger.is_synced() && progeny(self.graph, [txid]).len() == 1))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, TxIn, TxOut, Txid};
 use kestrel_ledger::Tokens;
 
-use crate::base::{Error, Fee, RENEWAL_FEE_FACTOR, Result, items, spends};
+use crate::base::{Error, Fee, Ledger, RENEWAL_FEE_FACTOR, Result, items, spends};
 use crate::facts::{Known, Lineage, ancestry, progeny};
 use crate::intents::Threat;
 use crate::plans::{Canceller, Draft, Funded, Spendable};
@@ -40,6 +40,12 @@ impl Canceller<'_> {
         self.draft_to_self(Vec::from_iter(inputs), held.or_else(made).unwrap_or_default().0)
     }
 
+    /// The same in a wallet that may be behind the ledger or ahead of it. None if neither has the amount.
+    pub(super) fn draft_withdrawal_by(&self, ledger: &dyn Ledger, lot: OutPoint) -> Option<Draft> {
+        let tokens = ledger.entry(&lot).map(|it| it.amount).or_else(|| self.amount_on(&lot))?;
+        Some(self.draft_to_self(self.draft_withdrawal(lot).inputs, tokens.0))
+    }
+
     /// Takes back the inputs of a transaction. It leaves out those that could sink the
     /// cancellation, as far as the others do for all of `threats`.
     pub fn draft_rival(&self, txid: Txid, threats: &[Threat]) -> Result<Draft> {
@@ -56,6 +62,7 @@ impl Canceller<'_> {
             _ => return Err(Error::WrongState(self.why_no_rival(txid))),
         };
         self.carry_tag(&self.graph.txs[&txid].tx, &mut inputs);
+        self.mark_cancellation(&self.graph.txs[&txid], &mut inputs);
         // No replay has shown what a transaction from before a restore spends, but the ledger does. If a
         // fork has removed its parent too, the check before signing replays that to test its claim.
         let mut amounts = self.amounts();

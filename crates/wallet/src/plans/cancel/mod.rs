@@ -10,15 +10,15 @@ mod draft;
 mod fees;
 mod ordered;
 mod parts;
+mod recall;
 mod spares;
 
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 
-pub(crate) use self::all_offers::AllOffers;
 use self::fees::Allowance;
-pub(crate) use self::parts::Recall;
+pub(crate) use self::recall::Recall;
 use crate::base::{Error, Result, rests_on, spends};
 use crate::intents::{Item, Role, Threat};
 use crate::plans::{Draft, Funded, Plan, Purse, Spendable};

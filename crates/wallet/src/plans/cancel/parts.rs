@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
 
+use super::Recall;
 use super::ordered::Opening;
 use crate::api::{Advice, Kind, Preview, Units};
 use crate::base::{Error, Ledger, coin, items, spends};
@@ -20,18 +21,10 @@ const SLOW: &str = "The wallet has no coin to add for {}, so that cancellation p
 const DEAR: &str = "Cancelling {} replaces a transaction, which takes a higher fee rate.";
 const LATE: &str = "Full nodes would take no cancellation of {} that the wallet can pay for now, so \
     others may still complete that. The node keeps trying while it runs.";
+const UNDER_WAY: &str = "The cancellation of {} is under way, and this does not change its fee. \
+    A bump of that item does.";
 const DORMANT: &str = "A reorganisation or a lost race may bring back {}. The wallet then cancels \
     what has not traded, for a fee of its own.";
-
-/// All that the cancellation of a limit order does.
-pub(crate) struct Recall {
-    /// The parts that another trader could still complete, on some chain.
-    pub parts: Vec<u64>,
-    /// None if nothing has to be signed. Otherwise it may be empty, since a lot that may come back gets a spare.
-    pub series: Option<Series>,
-    pub rate: u64,
-    pub preview: Preview,
-}
 
 impl Canceller<'_> {
     /// As for one offer, it replaces the lots' openings only if their chain has no room for children.
@@ -59,7 +52,7 @@ impl Canceller<'_> {
     ) -> (Recall, usize) {
         let parts = Vec::from_iter(self.parts(order).filter(|(_, it)| self.is_to_be_cancelled(it)));
         let (open, others): (Vec<_>, Vec<_>) =
-            parts.iter().partition(|it| self.read(it.1).is_unopposed());
+            parts.iter().partition(|it| self.read(it.1).is_unopposed() || self.is_refused(it.1));
         let (mut series, mut slow, mut dear) = (Series::default(), Vec::new(), Vec::new());
         // Replacements go first, so that no child rests on what they evict.
         for replaces in [true, false] {
@@ -104,8 +97,20 @@ impl Canceller<'_> {
         let dormant = Vec::from_iter(others.iter().filter(may_return).copied());
         let signs = !open.is_empty() || dormant.iter().any(|(_, part)| !part.offers.is_empty());
         let dormant = Vec::from_iter(dormant.iter().filter(|_| signs).map(|it| it.0));
-        let told =
-            [(&stops, STOPS), (&slow, SLOW), (&dear, DEAR), (&late, LATE), (&dormant, DORMANT)];
+        let is_under_way = |it: &&(u64, &Activity)| {
+            self.read(it.1)
+                .open_version(Role::Cancel)
+                .is_some_and(|it| self.view().is_leading(it.0))
+        };
+        let under_way = Vec::from_iter(others.iter().filter(is_under_way).map(|it| it.0));
+        let told = [
+            (&stops, STOPS),
+            (&slow, SLOW),
+            (&dear, DEAR),
+            (&late, LATE),
+            (&under_way, UNDER_WAY),
+            (&dormant, DORMANT),
+        ];
         let told = told.into_iter().filter(|(ids, _)| !ids.is_empty());
         let mut warnings = Vec::from_iter(told.map(|(ids, text)| text.replace("{}", &items(ids))));
         if signs && kept_back > fee {
@@ -119,8 +124,8 @@ impl Canceller<'_> {
         let mut preview = Preview::new(ledger.block(), Units(0), Units(0), fee.into());
         (preview.fee_rate, preview.agreed.stops) = (rate as f64 / 1000.0, stops);
         preview.advice = Advice::new(None, warnings);
-        let parts = parts.into_iter().map(|(id, _)| id).collect();
-        (Recall { parts, series: signs.then_some(series), rate, preview }, late.len())
+        let (items, series) = (parts.iter().map(|it| it.0).collect(), signs.then_some(series));
+        (Recall { orders: vec![order], items, series, rate: Some(rate), preview }, late.len())
     }
 
     /// A part's cancellations, the nearest to `rate` first. A replacement may have to pay more, and a
@@ -132,6 +137,10 @@ impl Canceller<'_> {
         };
         let reserve =
             lot.filter(|lot| self.view().is_sound(lot.txid)).and_then(|it| self.spend_reserve(it));
+        // A cheaper one would take the place of a refused cancellation, and fare no better.
+        let is_refused = self.activities.is(id, |part| self.is_refused(part));
+        let paid = lot.filter(|_| is_refused).map(|lot| self.graph.most_for_spare(&lot));
+        let reserve = reserve.filter(|it| Some(it.fee) > paid);
         plan.into_iter()
             .chain(reserve.map(|it| Plan::of(Item::Old(id), Role::Cancel, it)))
             .collect()
@@ -157,7 +166,18 @@ impl Canceller<'_> {
     /// that rest on it.
     fn stops(&self, part: &Activity) -> bool {
         let is_stopped = |it: Threat| self.shuts_out(it) || self.evicted.contains(&it.txid);
-        self.read(part).unanswered().into_iter().any(is_stopped)
+        let open = match self.is_refused(part) {
+            true => part.threats(self.graph),
+            false => self.read(part).unanswered(),
+        };
+        open.into_iter().any(is_stopped)
+    }
+
+    /// Whether providers refuse a part's cancellation. The wallet signs no dearer one unless it is ordered to.
+    fn is_refused(&self, part: &Activity) -> bool {
+        let cancellation = self.read(part).open_version(Role::Cancel);
+        cancellation.is_some_and(|(txid, _)| self.is_refused_cancellation(txid))
+            && !part.threats(self.graph).is_empty()
     }
 
     /// Whether a part is a lot, or a swap that the order does not count as traded. One that its maker has

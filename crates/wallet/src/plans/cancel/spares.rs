@@ -137,7 +137,9 @@ impl Canceller<'_> {
 
     /// Each is given with whether its last output is change.
     pub fn plan_spares(&self, ledger: &dyn Ledger, lot: OutPoint) -> Vec<(Psbt, bool)> {
-        match self.pay_from_reserve(self.draft_withdrawal(lot), self.graph.most_for_spare(&lot)) {
+        let stale = (!self.is_at(ledger)).then(|| self.draft_withdrawal_by(ledger, lot)).flatten();
+        let withdrawal = stale.unwrap_or_else(|| self.draft_withdrawal(lot));
+        match self.pay_from_reserve(withdrawal, self.graph.most_for_spare(&lot)) {
             Some((psbt, _)) => vec![(self.draft_spare(ledger, psbt.clone()).unwrap_or(psbt), true)],
             None => self.spend_each_coin(lot).into_iter().map(|it| (it.psbt, it.change)).collect(),
         }

@@ -20,9 +20,9 @@ use crate::storage::Record;
 use crate::wallet::Wallet;
 
 impl Wallet {
-    /// Which form of a request `key` stands for.
+    /// Which form of a request `key` stands for. It holds at any fees, but earlier releases saved it with them.
     pub fn request_under<R: Serialize>(&self, key: Option<&str>, whole: R, without_fees: R) -> R {
-        if self.requests.holds_fees(key, fingerprint(&whole)) { whole } else { without_fees }
+        if self.requests.is_saved_as(key, fingerprint(&whole)) { whole } else { without_fees }
     }
 
     /// The item that this file has for an idempotency key.
@@ -135,12 +135,15 @@ impl Wallet {
         subject: &impl Serialize,
     ) -> PreviewKey {
         let given = given.and_then(|key| key.parse().ok()).filter(PreviewKey::names_coin);
-        let binding = coin.map(|coin| Binding {
-            coin,
-            subject: self.facts().hash_subject(subject),
-            amended: None,
-        });
-        given.unwrap_or(PreviewKey::bound(binding))
+        let subject = self.facts().hash_subject(subject);
+        let binding = coin.map(|coin| Binding { coin, subject, amended: None });
+        given.unwrap_or(PreviewKey::bound(binding).about(subject))
+    }
+
+    /// Refuses another order's key for an order of `subject` that may have no transaction. Any copy would
+    /// carry out a key that names a coin, and such an order may leave that coin unspent.
+    pub fn require_key_of_run(&self, key: Option<&str>, subject: &impl Serialize) -> Result<()> {
+        KeyLine::for_subject(&self.purse(), key, subject)?.map_or(Ok(()), |_| Err(Error::KeyReused))
     }
 
     /// The items in which another copy of the wallet has carried out the order of a preview's key. It

@@ -37,8 +37,10 @@ impl Order {
         let Some(line) = KeyLine::for_subject(&purse, key, &action)? else {
             return Ok(own);
         };
-        let is_cancellation =
-            |it: &Known| !action.may_only_take_back() && purse.only_takes_back(it);
+        let is_cancellation = |it: &Known| match action.may_only_take_back() {
+            true => !action.is_amendment() && purse.is_marked_as_cancellation(it),
+            false => purse.only_takes_back(it),
+        };
         let elsewhere = line.items_elsewhere(is_cancellation)?.first().copied();
         if let (Action::SendMany(_), Some(id)) = (&action, elsewhere)
             && wallet.batches.of(id).is_none()

@@ -92,14 +92,6 @@ impl Wallet {
         }
     }
 
-    /// The open offers of releases before 0.5.0. No spare can make their cancellations safe, so their
-    /// owner is asked to remake them.
-    pub(crate) fn offers_without_reserve(&self) -> Vec<u64> {
-        let offers = self.open_offers().into_iter();
-        let bare = offers.filter(|offer| self.network.reserve_in(offer.carrier) == 0);
-        bare.filter_map(|offer| self.item_on_offer(&offer.outpoint)).collect()
-    }
-
     pub fn item_on_offer(&self, lot: &OutPoint) -> Option<u64> {
         self.activities.item_on_offer(lot)
     }

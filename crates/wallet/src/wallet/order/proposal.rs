@@ -1,14 +1,12 @@
 //! The one path of the wallet's orders: look up the key, plan, check, and then preview or sign.
 
-use std::collections::BTreeSet;
-
 use bitcoin::OutPoint;
 
 use crate::api::{Outcome, Placement, Preview, Rungs, Units};
 use crate::base::{Error, Ledger, PreviewKey, Result, Side, Terms};
 use crate::history::Relisting;
 use crate::intents::{Action, Order, Quoting, Role};
-use crate::plans::{AllOffers, Funding, Permit, Recall, Series, Signed};
+use crate::plans::{Funding, Permit, Recall, Series, Signed};
 use crate::wallet::order::preview;
 use crate::wallet::{QuotePlan, Wallet};
 
@@ -32,9 +30,8 @@ enum Work<'a> {
     Waiting(u64, Series),
     /// It ends a live quote, which takes no transaction.
     Withdrawal(u64),
-    /// It cancels a limit order.
-    Stop(u64, Box<Recall>),
-    AllOffers(Box<AllOffers>),
+    /// It cancels a limit order, or every offer.
+    Recall(Box<Recall>),
     /// With the coin that the order's key names, or should.
     New(Series, Option<OutPoint>, Permit<'a>),
     /// It posts or changes live quotes. A repeat has no plan.
@@ -52,10 +49,6 @@ impl<'a> Proposal<'a> {
         let work = match &order.action {
             Action::Quote(quoting) => {
                 Work::Quotes(quoting, quoting.plan(wallet, (ledger, time), order.key.as_deref())?)
-            }
-            Action::CancelOffers => {
-                wallet.vault()?;
-                Work::AllOffers(wallet.canceller().plan_all_offers(ledger)?.into())
             }
             _ => match Work::found_by_key(wallet, ledger, time, order)? {
                 Some(work) => work,
@@ -84,6 +77,15 @@ impl<'a> Proposal<'a> {
     }
 
     pub fn preview(&mut self) -> Result<Preview> {
+        let preview = self.figures()?;
+        let subject = match &self.order.action {
+            Action::Quote(quoting) => self.wallet.facts().hash_subject(&quoting.subject()),
+            action => self.wallet.facts().hash_subject(&action.tidied()),
+        };
+        Ok(Preview { key: preview.key.map(|key| key.about(subject)), ..preview })
+    }
+
+    fn figures(&mut self) -> Result<Preview> {
         let Self { wallet, ledger, time, order, work } = self;
         let (ledger, key, action) = (*ledger, order.key.as_deref(), order.action.tidied());
         let (series, coin) = match &*work {
@@ -93,8 +95,7 @@ impl<'a> Proposal<'a> {
             Work::Withdrawal(_) => {
                 return Ok(Preview::new(ledger.block(), Units(0), Units(0), Units(0)));
             }
-            Work::Stop(_, recall) => return Ok(recall.preview.clone()),
-            Work::AllOffers(all) => return Ok(all.preview.clone()),
+            Work::Recall(recall) => return Ok(recall.preview.clone()),
             Work::Quotes(_, Some(plan)) => return plan.preview(wallet, ledger, *time),
             Work::Quotes(quoting, None) => {
                 let items = quoting.place(wallet, (*time, key), None)?;
@@ -136,29 +137,11 @@ impl<'a> Proposal<'a> {
                 wallet.withdraw(id)?;
                 order.conclude(wallet, id)
             }
-            Work::Stop(id, recall) => {
-                let Recall { parts, series, rate, preview } = *recall;
-                let permit = series.as_ref().map(|_| wallet.purse().permit(ledger)).transpose()?;
-                if let Some((series, permit)) = series.zip(permit) {
-                    let signed = series.sign(&wallet.pen(permit)?)?;
-                    wallet.enter_all(time, signed);
+            Work::Recall(recall) => {
+                match (wallet.enter_recall(ledger, time, *recall)?, &order.action) {
+                    (_, &Action::Cancel(id)) => order.conclude(wallet, id),
+                    (ids, _) => return Ok(Placement::Quotes(Rungs { items: wallet.items(ids)? })),
                 }
-                wallet.leave_to_owner(&preview.agreed.stops);
-                wallet.call_off(id, &parts);
-                permit.map(|permit| wallet.reconcile_with(permit, &parts, Some(rate)));
-                order.conclude(wallet, id)
-            }
-            Work::AllOffers(all) => {
-                let ids = all.items.clone();
-                let signed = all.sign(&wallet.purse(), ledger, wallet.custody.signer()?)?;
-                wallet.enter_all(time, signed);
-                // A limit order would list its tokens again.
-                let orders = ids.iter().filter_map(|&id| wallet.limit_orders.order_of(id));
-                for order in BTreeSet::from_iter(orders) {
-                    wallet.call_off(order, &wallet.canceller().parts_to_cancel(order));
-                }
-                wallet.restate();
-                return Ok(Placement::Quotes(Rungs { items: wallet.items(ids)? }));
             }
             Work::Quotes(quoting, plan) => {
                 let items = quoting.place(wallet, (time, order.key.as_deref()), plan)?;
@@ -184,10 +167,9 @@ impl<'a> Proposal<'a> {
                 let preview = preview::of_series(wallet, *ledger, &order.action.tidied(), series);
                 order.agreed.allows(&preview, is_sweep)
             }
-            Work::Stop(_, recall) if recall.series.is_some() => {
+            Work::Recall(recall) if recall.series.is_some() => {
                 order.agreed.allows(&recall.preview, false)
             }
-            Work::AllOffers(all) => order.agreed.allows(&all.preview, false),
             _ => Ok(()),
         }
     }
@@ -230,10 +212,15 @@ impl<'a> Work<'a> {
         let rate = wallet.fee_rate(order.fee_rate)?;
         match &order.action {
             &Action::Cancel(id) if wallet.limit_orders.contains(id) => {
-                let permit = wallet.permit(ledger);
+                wallet.follow(ledger);
                 let recall = wallet.canceller().plan_recall(ledger, id, rate);
-                recall.series.as_ref().map(|_| permit).transpose()?;
-                return Ok(Self::Stop(id, recall.into()));
+                recall.permit(&wallet.purse(), ledger)?;
+                return Ok(Self::Recall(recall.into()));
+            }
+            Action::CancelOffers => {
+                wallet.vault()?;
+                wallet.follow(ledger);
+                return Ok(Self::Recall(wallet.canceller().plan_all_offers(ledger)?.into()));
             }
             &Action::Cancel(id) if wallet.activities.get(id)?.txs.is_empty() => {
                 return Ok(Self::Withdrawal(id));
@@ -291,6 +278,32 @@ impl Wallet {
             Placement::Unsigned(_) => Err(Error::WatchOnly),
             Placement::Quotes(_) => unreachable!("orders with several items were refused above"),
         }
+    }
+
+    /// Signs and records a cancellation of several items, and gives those.
+    fn enter_recall(&mut self, ledger: &dyn Ledger, time: u64, recall: Recall) -> Result<Vec<u64>> {
+        let permit = recall.permit(&self.purse(), ledger)?;
+        let Recall { orders, items, series, rate, preview } = recall;
+        let parts = Vec::from_iter(orders.iter().map(|&it| self.canceller().parts_to_cancel(it)));
+        let mut signed_for = Vec::new();
+        if let Some((series, permit)) = series.zip(permit) {
+            let signed = series.sign(&self.pen(permit)?)?;
+            signed_for = self.enter_all(time, signed);
+        }
+        self.leave_to_owner(&preview.agreed.stops);
+        orders.into_iter().zip(parts).for_each(|(order, parts)| self.call_off(order, &parts));
+        match permit {
+            Some(permit) if self.purse().permit(ledger).is_ok() => {
+                self.reconcile_with(permit, &items, rate);
+            }
+            // The wallet may be locked again by the time that the node is synced.
+            Some(permit) => {
+                signed_for.iter().for_each(|&id| self.presign_cancellations(permit, id))
+            }
+            None => {}
+        }
+        self.restate();
+        Ok(items)
     }
 
     /// Records all that `order` does, whoever has signed it. It gives the first item.

@@ -161,7 +161,7 @@ impl Wallet {
     }
 
     /// Sees to it that each output of a cancelled offer has a signed cancellation that outlasts the loss of a coin.
-    fn presign_cancellations(&mut self, permit: Permit, id: u64) {
+    pub(super) fn presign_cancellations(&mut self, permit: Permit, id: u64) {
         for lot in self.canceller().lots_without_spare(id) {
             for (psbt, change) in self.canceller().plan_spares(permit.ledger(), lot) {
                 let inputs = Vec::from_iter(spends(&psbt.unsigned_tx));

@@ -116,7 +116,7 @@ impl Wallet {
         id: u64,
         change: &Requote,
     ) -> Result<QuotePlan> {
-        self.ready_to_sign(ledger)?;
+        let ready = self.ready_to_sign(ledger);
         let quote = self.listings().quote_of(id)?;
         let posted = self.postings.posted(quote)?;
         if let Some(order) = self.limit_orders.order_of(quote) {
@@ -166,6 +166,10 @@ impl Wallet {
                  can pay; give a new amount, or withdraw the quote",
                 left.0
             )));
+        }
+        // The quote returns by itself once the node is synced, so a maker must be able to back off before that.
+        if !self.listings().only_backs_off(quote, &settings) {
+            ready?;
         }
         if !is_open {
             self.listings().check_place(time)?;

@@ -1,8 +1,10 @@
 //! The orders that post, change or resume live quotes, as a [`Proposal`](crate::wallet::Proposal) takes them.
 //! They sign nothing, and so have no transaction to plan.
 
+use serde::Serialize;
+
 use crate::api::{Activity, Outcome, Placement, Requote, Rungs};
-use crate::base::{Error, Ledger, PreviewKey, Result};
+use crate::base::{Ledger, Result};
 use crate::history::Relisting;
 use crate::intents::{Fingerprint, Quoting};
 use crate::wallet::{QuotePlan, Scope, Wallet, fingerprint};
@@ -25,10 +27,7 @@ impl Quoting {
         (ledger, time): (&dyn Ledger, u64),
         key: Option<&str>,
     ) -> Result<Option<QuotePlan>> {
-        // Any copy would carry out a key that names a coin, and a quote leaves that coin unspent.
-        if PreviewKey::binding_of(key).is_some() {
-            return Err(Error::KeyReused);
-        }
+        wallet.require_key_of_run(key, &self.subject())?;
         if let Some(request) = self.request(wallet, key)
             && wallet.recall_hashed(key, request)?.is_some()
         {
@@ -49,6 +48,16 @@ impl Quoting {
         }))
     }
 
+    /// What a preview's key is tied to. As for a market order, the price may differ from the preview's.
+    pub(crate) fn subject(&self) -> impl Serialize {
+        match self {
+            Self::Post(quote) => ("quote", Some((quote.side, quote.tokens)), None),
+            Self::Change(id, _) => ("change", None, Some(*id)),
+            Self::Ladder(_) => ("ladder", None, None),
+            Self::Resume(id) => ("resume", None, *id),
+        }
+    }
+
     /// What makes a repeat with `key` the same order. Wallets keep it for good.
     fn request(&self, wallet: &Wallet, key: Option<&str>) -> Option<Fingerprint> {
         let [whole, without_fees] = match self {
@@ -66,9 +75,7 @@ impl Quoting {
             }
             Self::Resume(_) => return None,
         };
-        let is_old =
-            matches!(self, Self::Post(_)) && wallet.requests.is_saved_as(key, without_fees);
-        Some(if !is_old && wallet.requests.holds_fees(key, whole) { whole } else { without_fees })
+        Some(if wallet.requests.is_saved_as(key, whole) { whole } else { without_fees })
     }
 
     /// Gives the items of the order's quotes. Without a plan it changes nothing.
