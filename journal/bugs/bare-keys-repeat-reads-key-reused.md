@@ -8,4 +8,4 @@ A bot ordered with its preview's `fee_rate`, as the manual says. After a lost re
 
 **Cause.** A bare key was saved with a hash of the whole request.
 
-**Fix.** It is saved without fees, as a preview's key is, and for a market order without the limit. A key that an earlier release saved still matches the very request that it was saved with, since a hash does not tell which fee it held.
+**Fix.** It is saved without the fee rate, as a preview's key is, and for a market order without the limit. A quote's fee settings [are among its terms](quote-key-not-refused.md), so its repeat may leave them out but not name others. A key that an earlier release saved still matches the very request that it was saved with, since a hash does not tell which fee it held.

@@ -6,5 +6,3 @@
 
 The hash that is saved with a key left out `least_fee_rate` and `fee_budget`. It now has both. A key that an earlier release saved still matches by
 the shorter hash, so its repeat posts nothing. The case passes, with its trigger and without.
-
-A repeat with other fees [now gives the first quote](bare-keys-repeat-reads-key-reused.md), since a refusal told programs that it had not been placed.

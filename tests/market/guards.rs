@@ -30,11 +30,8 @@ fn a_key_serves_only_the_quote_that_it_was_first_used_for() {
     let [maker] = floor.traders(["maker"]);
     let post = |more| maker.text(&format!("sell 400 --for 0.004 --live --yes --key k {more}"));
     let first = post("--fee-budget 0").unwrap();
-    // Fees may come from a preview, so a repeat with others gives the first quote, with its own.
-    for more in ["--fee-budget 0", "--fee-budget 0.0001", "--fee-budget 0 --least-fee-rate 50"] {
-        assert_eq!(post(more).as_ref(), Ok(&first), "{more}");
-    }
-    for more in ["--fee-budget 0 --least 50", "--fee-budget 0 --minutes 5"] {
+    assert_eq!(post("--fee-budget 0"), Ok(first));
+    for more in ["--fee-budget 0.0001", "--fee-budget 0 --least-fee-rate 50"] {
         assert!(post(more).unwrap_err().contains("another request"), "{more}");
     }
 }

@@ -202,7 +202,9 @@ fn so_may_that_of_a_ladder_a_change_or_a_limit_orders_cancellation() {
             post(Some(key), fee, json!(3))["code"].take()
         })
     });
-    assert_eq!(codes, [(); 3].map(|()| [Value::Null, Value::Null]));
+    // A bare key stands for a quote's fee settings too, but not for what its owner's own transactions pay.
+    let refused = json!("key_reused");
+    assert_eq!(codes, [refused.clone(), refused, Value::Null].map(|bare| [Value::Null, bare]));
 }
 
 #[test]

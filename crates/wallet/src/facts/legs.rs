@@ -104,12 +104,9 @@ impl Facts<'_> {
         let (mut legs, amounts) = (Legs::exact(Some(0), Some(0)), amounts.renew());
         for (at, outpoint, sign) in inputs.chain(outputs) {
             if chosen(at) && self.own_key(&outpoint).is_some() {
-                let (tokens, likely) = match sign > 0 {
-                    true => (amounts.on(&outpoint), amounts.likely_on(&outpoint)),
-                    false => {
-                        (amounts.spent(txid, &outpoint), amounts.likely_spent(txid, &outpoint))
-                    }
-                };
+                let tokens =
+                    if sign > 0 { amounts.on(&outpoint) } else { amounts.spent(txid, &outpoint) };
+                let likely = tokens.or_else(|| amounts.likely_on(&outpoint));
                 let value = self.graph.output(&outpoint).map(|output| output.value.to_sat());
                 let add =
                     |sum: Option<i128>, more: Option<u64>| Some(sum? + sign * i128::from(more?));

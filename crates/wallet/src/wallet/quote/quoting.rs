@@ -7,7 +7,7 @@ use crate::api::{Activity, Outcome, Placement, Requote, Rungs};
 use crate::base::{Ledger, Result};
 use crate::history::Relisting;
 use crate::intents::{Fingerprint, Quoting};
-use crate::wallet::{QuotePlan, Scope, Wallet, fingerprint};
+use crate::wallet::{QuotePlan, Scope, Wallet, fingerprint, is_bare};
 
 impl Quoting {
     /// What it would change among the wallet's listings, or None if `key` has placed it already.
@@ -75,7 +75,28 @@ impl Quoting {
             }
             Self::Resume(_) => return None,
         };
-        Some(if wallet.requests.is_saved_as(key, whole) { whole } else { without_fees })
+        let saved = key.and_then(|key| wallet.requests.done.get(key)).map(|(saved, _)| *saved);
+        // Earlier releases saved one of the two.
+        if let Some(saved) = saved.filter(|saved| [whole, without_fees].contains(saved)) {
+            return Some(saved);
+        } else if !key.is_some_and(is_bare) {
+            return Some(without_fees);
+        }
+        // A quote's fee settings are among its terms, so a bare key refuses others. But they may have come
+        // from a dry run that named none, whose repeat must find the order. So half of the hash is without them.
+        let (mut both, half) = (whole, whole.len() / 2);
+        both[..half].copy_from_slice(&without_fees[..half]);
+        Some(saved.filter(|it| !self.names_fees() && it[..half] == both[..half]).unwrap_or(both))
+    }
+
+    fn names_fees(&self) -> bool {
+        let (rate, budget) = match self {
+            Self::Post(it) => (it.least_fee_rate, it.fee_budget),
+            Self::Change(_, it) => (it.least_fee_rate, it.fee_budget),
+            Self::Ladder(it) => (it.least_fee_rate, it.fee_budget),
+            Self::Resume(_) => (None, None),
+        };
+        rate.is_some() || budget.is_some()
     }
 
     /// Gives the items of the order's quotes. Without a plan it changes nothing.
