@@ -11,3 +11,5 @@ A backup had an unmined payment, from whose change the lost original had paid it
 **Fix.** They also check who spends the outputs of what it replaces. A submission names the descendants that the wallet knows, and the outputs that others may spend, so that no payee can keep a payment from being replaced. The format is the same. A provider looks at the last 128 outputs, where the change is, so that a long list needs no long submission.
 
 Going by tags on the descendants needs no names, but would let a payee pin a payment with a tagged child. Asking providers before a bump would not cover the later resends, and would let a liar stop a cancellation.
+
+Guarding the versions that a provider knows only by their tags was built too. It kept a copy from speeding up a list by its key, since that copy can't name the list's later parts. So a key that is repeated at a higher fee in a copy that never saw the order still evicts what rests on it, as the limits of keys say.

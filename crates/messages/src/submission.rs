@@ -3,7 +3,7 @@
 //! A full node replaces whatever a transaction outbids. Another copy of the wallet may have paid
 //! someone from the same coin, and that payee would go unpaid. So a submission names what it means to
 //! replace, and a provider relays nothing that would evict anything else from its mempool, as a rival or
-//! as a rival's descendant.
+//! as a named rival's descendant.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -88,10 +88,10 @@ pub fn guarded_outputs(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
 }
 
 /// Those of the `held` transactions that `tx` would evict.
-fn evicted_by<'a>(tx: &Transaction, held: &'a [(Txid, Transaction)]) -> Vec<&'a Transaction> {
+fn evicted_by<'a>(tx: &Transaction, held: &[&'a (Txid, Transaction)]) -> Vec<&'a Transaction> {
     let (own, coins) = (tx.compute_txid(), BTreeSet::from_iter(spends(tx)));
     let mut evicted = BTreeMap::new();
-    while let Some((txid, next)) = held.iter().find(|(txid, it)| {
+    while let Some((txid, next)) = held.iter().copied().find(|(txid, it)| {
         let is_hit = |from: OutPoint| coins.contains(&from) || evicted.contains_key(&from.txid);
         *txid != own && !evicted.contains_key(txid) && spends(it).any(is_hit)
     }) {
@@ -147,10 +147,11 @@ impl Replaces {
         let harmless = BTreeSet::from_iter(own.map(Transaction::compute_txid).chain(others));
         let held = mempool.held(Vec::from_iter(harmless))?;
         let held = Vec::from_iter(held.into_iter().map(|tx| (tx.compute_txid(), tx)));
-        let guarded =
-            Vec::from_iter(transactions.iter().map(|tx| {
-                Vec::from_iter(evicted_by(tx, &held).into_iter().flat_map(guarded_outputs))
-            }));
+        // A copy can't name the later parts of a list whose first part it has never seen, and they must go with it.
+        let known = Vec::from_iter(held.iter().filter(|(txid, _)| self.txids.contains(txid)));
+        let guarded = Vec::from_iter(transactions.iter().map(|tx| {
+            Vec::from_iter(evicted_by(tx, &known).into_iter().flat_map(guarded_outputs))
+        }));
         taken.extend(spent_of(guarded.iter().flatten().copied().collect())?);
         held.iter().flat_map(|(_, tx)| spends(tx)).for_each(|coin| _ = taken.remove(&coin));
         let evicts = |(tx, guarded): (_, Vec<_>)| {
@@ -220,6 +221,31 @@ mod tests {
         ] {
             let (sent, mempool) = ([tx], vec![held.clone(), other.clone()]);
             let refusals = replaces.check(&sent, &relayed.versions_of(&sent), &mempool);
+            assert_eq!(refusals, Some(vec![(!passes).then(Refusal::taken)]), "{what}");
+        }
+    }
+
+    #[test]
+    fn a_named_rival_is_replaced_only_with_the_descendants_that_are_named() {
+        let paying = |mut tx: Transaction, from: Option<&Transaction>| {
+            from.inspect(|it| tx.input[0].previous_output = OutPoint::new(it.compute_txid(), 0));
+            Transaction { output: vec![bitcoin::TxOut::NULL], ..tx }
+        };
+        let rival = paying(spending(&[(0, TAG)]), None);
+        let child = paying(spending(&[(9, 0)]), Some(&rival));
+        let mempool = vec![rival, child.clone(), paying(spending(&[(9, 0)]), Some(&child))];
+        let txids = Vec::from_iter(mempool.iter().map(Transaction::compute_txid));
+        let paid = |nth: usize| vec![OutPoint::new(txids[nth], 0)];
+        for (what, named, coins, passes) in [
+            ("the rival", 1, Vec::new(), false),
+            ("its child too", 2, Vec::new(), false),
+            ("all", 3, Vec::new(), true),
+            ("the rival and its payee's output", 1, paid(0), true),
+            ("the child and its payee's output", 2, paid(1), true),
+            ("none, for another version", 0, Vec::new(), true),
+        ] {
+            let replaces = Replaces { coins, txids: txids[..named].into() };
+            let refusals = replaces.check(&[spending(&[(0, TAG)])], &txids[..1], &mempool);
             assert_eq!(refusals, Some(vec![(!passes).then(Refusal::taken)]), "{what}");
         }
     }
