@@ -28,7 +28,7 @@ type Waiter = oneshot::Sender<Vec<u64>>;
 
 /// The orders' slots, the API's connections and the peers' open calls bound how many of these can wait.
 pub(super) enum Input {
-    Order { side: Side, order: Order, key: Option<String>, reply: Reply, place: Place },
+    Order { side: Side, order: Box<Order>, key: Option<String>, reply: Reply, place: Place },
     Clear(Box<Clearance>, oneshot::Sender<Clearance>),
     Drain(Waiter),
     Close(Waiter),
@@ -47,6 +47,7 @@ impl Market {
     ) -> Option<Outcome> {
         let (reply, outcome) = oneshot::channel();
         self.0.purse.attend();
+        let order = Box::new(order);
         self.0.trading.send(Input::Order { side, order, key, reply: (reply, slot), place }).ok()?;
         outcome.await.ok()
     }
@@ -209,7 +210,7 @@ impl Driver {
         let mut trading = lock(&self.trading);
         match input {
             Input::Order { side, order, key, reply, place } => {
-                let order = trading.order_under(side, order, key, Some(Arc::new(place)));
+                let order = trading.order_under(side, *order, key, Some(Arc::new(place)));
                 self.orders.insert(order, reply);
             }
             Input::Delivered(call, sealed) => {
