@@ -249,8 +249,8 @@ impl Handle {
     }
 
     /// Changes whenever the [report](Handle::report) has a new annex, or a provider is stuck, has lapsed or is back.
-    pub fn provider_changes(&self) -> watch::Receiver<()> {
-        self.0.provider_changes.subscribe()
+    pub fn provider_changes(&self) -> crate::ProviderChanges {
+        crate::ProviderChanges::new(self.0.provider_changes.subscribe())
     }
 
     /// The names of the providers that are unheard or stuck, and that the node still waits for.

@@ -12,6 +12,7 @@ mod alarm;
 pub mod api;
 mod blocking;
 mod calls;
+mod changes;
 mod clock;
 mod config;
 mod driver;
@@ -38,6 +39,7 @@ mod wallet;
 
 pub use alarm::Deadline;
 pub use blocking::{blocking, finished};
+pub use changes::ProviderChanges;
 pub use clock::{Clock, SystemClock};
 pub use config::{Config, DEFAULT_PORT, ProverCommand};
 pub use driver::store_options;

@@ -202,6 +202,8 @@ pub const ROSTER_HANDOVER: Duration = Duration::from_secs(2);
 
 /// While a block is on its way, annexes that only repeat one that the search has wait this long for its next turn.
 pub const REPEATED_ANNEX_WAIT: Duration = Duration::from_millis(500);
+/// Changes among the providers wake a service so many times at once, and then once in each such time.
+pub const PROVIDER_CHANGES: (u32, Duration) = (100, Duration::from_millis(50));
 /// How long a call for the wallet's balance or history waits for the search to reach the newest block.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(1_500);
 /// How soon an export that waits for the search looks again.

@@ -50,6 +50,8 @@ pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
 /// The rounds of one poll, and the pause before the next poll if they were not enough.
 pub(crate) const MAX_ROUNDS: usize = 32;
 pub(crate) const ROUNDS_PAUSE: Duration = Duration::from_millis(100);
+/// A root that is so far above the node's best header is left alone, or each poll could have thousands of peaks to read.
+pub(crate) const MAX_ROOT_LEAD_BLOCKS: u32 = 1_000_000;
 /// The steps of one walk down a root's tree.
 pub(crate) const WALK_STEPS: usize = 256;
 /// Once the open tables under one provider's roots take so much memory, only the next of each root goes on.

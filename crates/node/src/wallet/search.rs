@@ -1,10 +1,10 @@
 //! Drives the wallet's [`Searcher`]: it makes the calls, and tells it the time and who is there.
 
 use kestrel_wallet::searcher::{Provider, Searcher, Situation};
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Purse;
+use crate::ProviderChanges;
 use crate::calls::Calls;
 use crate::limits::REPEATED_ANNEX_WAIT;
 
@@ -67,7 +67,7 @@ async fn look(purse: &Purse) -> Option<Situation> {
 ///
 /// Providers sign the same root for a new block, one after another. The first has the search fetch the
 /// block's table. The others can wait for the turn that comes when the block is shown.
-async fn await_providers(purse: &Purse, changes: &mut watch::Receiver<()>, seen: &[Provider]) {
+async fn await_providers(purse: &Purse, changes: &mut ProviderChanges, seen: &[Provider]) {
     let _ = changes.changed().await;
     let repeats = async {
         while let Some(now) = look(purse).await

@@ -84,8 +84,11 @@ impl Fetcher {
         if std::mem::replace(&mut self.verified_at, shown) != shown && turn.is_ready {
             let is_on_chain =
                 |it: BlockId| self.headers.hash_at(it.height, turn.ledger) == Some(it.hash);
-            for (sender, bytes) in self.pool.verify(is_on_chain) {
-                self.allowances.wasted(sender, bytes, turn.now);
+            for ((sender, block), bytes) in self.pool.verify(is_on_chain) {
+                // The ledger has yet to show whether those are invented.
+                if !(turn.tip() + 1..=turn.goal()).contains(&block.height) {
+                    self.allowances.wasted(sender, bytes, turn.now);
+                }
             }
         }
         while let Some((to, purpose, answer)) = self.calls.take_answer() {

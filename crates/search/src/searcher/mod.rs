@@ -37,7 +37,9 @@ use self::reading::Hindrance;
 use self::signer::{Signer, Since};
 use self::turn::Turn;
 use self::whole_blocks::QuickBlocks;
-use crate::limits::{IDLE_LAG_BLOCKS, IDLE_SEARCH, MAX_ROUNDS, ROUNDS_PAUSE, SEARCH_BACKOFF};
+use crate::limits::{
+    IDLE_LAG_BLOCKS, IDLE_SEARCH, MAX_ROOT_LEAD_BLOCKS, MAX_ROUNDS, ROUNDS_PAUSE, SEARCH_BACKOFF,
+};
 use crate::query::{Answer, Request};
 use crate::searched::Side;
 use crate::{Ledger, Provider, ProviderKey, Situation, Subject};
@@ -119,9 +121,11 @@ impl Searcher {
         let turn = Turn::new(wallet, ledger, situation);
         self.fetcher.take_answers(&turn);
         let (is_wanted, mut rounds) = (self.is_wanted(&turn), 0);
+        let highest = turn.goal().saturating_add(MAX_ROOT_LEAD_BLOCKS);
         loop {
             let mut situation = situation.clone();
             for provider in &mut situation.providers {
+                provider.roots.retain(|root| root.block.height <= highest);
                 let signer = self.signers.entry(provider.key).or_default();
                 signer.amend(provider, ledger.block().height);
                 signer.note_first_blocks(provider, situation.now);

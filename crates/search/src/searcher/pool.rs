@@ -83,16 +83,18 @@ impl Pool {
         self.unverified_bytes < MAX_UNVERIFIED_BYTES
     }
 
-    /// Drops all that is not on the chain. Gives the bytes of that, each with its sender.
-    pub fn verify(&mut self, is_on_chain: impl Fn(BlockId) -> bool) -> Vec<(ProviderKey, usize)> {
+    /// Drops all that is not on the chain. Gives the bytes that each provider has sent for each such block.
+    pub fn verify(
+        &mut self,
+        is_on_chain: impl Fn(BlockId) -> bool,
+    ) -> BTreeMap<(ProviderKey, BlockId), usize> {
         self.blocks.retain(|_, block| {
             block.is_verified = is_on_chain(block.id);
             block.is_verified
         });
         self.unverified_bytes = 0;
-        let sent = std::mem::take(&mut self.unverified).into_iter();
-        let invented = sent.filter(|((_, block), _)| !is_on_chain(*block));
-        invented.map(|((sender, _), bytes)| (sender, bytes)).collect()
+        self.unverified.retain(|(_, block), _| !is_on_chain(*block));
+        std::mem::take(&mut self.unverified)
     }
 
     pub fn retain(&mut self, keep: impl Fn(u32) -> bool) {

@@ -127,7 +127,7 @@ fn a_search_that_has_spent_its_allowance_goes_on_at_the_allowed_rate() {
 
 #[test]
 fn false_openings_cost_only_their_senders_who_are_then_not_asked() {
-    let (world, lost) = missed(false, 1_100);
+    let (world, lost) = missed(false, 4_400);
     let junk = Answer::Opening(vec![0; FRAME_BYTES].into());
     let liar = |hidden: u32| {
         // Its merged tables are the true ones.
@@ -197,4 +197,15 @@ fn a_provider_that_has_the_older_blocks_every_other_moment_holds_a_total_only_on
         }
         assert!(current[15..].iter().all(|it| *it), "{says_pruned}: {current:?}");
     }
+}
+
+#[test]
+fn nothing_is_fetched_under_a_root_that_is_millions_of_blocks_too_high() {
+    let (world, mut trader) = missed(false, 1);
+    let mut root = made_up_root(&world, 0);
+    root.block.height = 900_000_000;
+    let mut line = beside_two_honest(Provider::mute().signing(move |_| Some(root)));
+    pass(&mut line, &world, &mut trader, ALL, 3);
+    let mut asked = line.relayed.iter().flat_map(|it| &it.names);
+    assert!(is_current(&world, &mut trader) && !asked.any(|it| *it == Name::Peaks(root)));
 }
