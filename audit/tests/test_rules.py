@@ -633,6 +633,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("served", "certified", hash="00" * 32),
         certify("wallet", UNSHARED),
         certify("status", INVALID),
+        certify("history", UNSHARED),
     ],
     "certified_blocks_have_most_of_the_roster": [
         certify("served", INVALID),
@@ -641,6 +642,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "all_end_certified": [
         certify("last", 12),
+        certify("last history", 12),
         reply("wallet", certified=None),
         item(1, certified=False),
     ],
@@ -792,6 +794,8 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "mined_items_are_in_their_blocks": [
         item(4, depth=7),
+        certify("history", 5),
+        reply("history", certified=None),
         item(4, state="confirmed"),
         item(4, txid="33" * 32),
         item(4, block=None),

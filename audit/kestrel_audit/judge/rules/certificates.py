@@ -12,7 +12,7 @@ _NOTED_S = 5
 
 
 def certified_blocks_are_on_the_shown_chain(case: Case) -> Iterator[Check]:
-    """The `certified` of a status or a balance is its own block, or an ancestor of that."""
+    """The `certified` of a status, a balance or a history is its own block, or an ancestor."""
     for call, reply in _tagged(case):
         if reply.get("certified") and (shown := case.tree.find(reply["block"])):
             link = case.tree.find(reply["certified"])
@@ -36,19 +36,21 @@ def certified_blocks_have_most_of_the_roster(case: Case) -> Iterator[Check]:
 
 
 def all_end_certified(case: Case) -> Iterator[Check]:
-    """When the faults are over, every balance and every mined item is certified."""
+    """When the faults are over, every balance, history and mined item is certified."""
     last = {(c.host, c.route): c for c, _ in case.confirmations() if c.sent >= case.settled}
     for call in last.values():
         yield Check(call.reply.get("certified") == call.reply["block"], call, call.reply)
     for purse in case.last_purses():
-        for view in purse.views[-1:]:
-            for item in view.mined() if view.call.sent >= case.settled else ():
+        for view in (view for view in purse.views[-1:] if view.call.sent >= case.settled):
+            block = view.call.reply["block"]
+            yield Check(view.call.reply.get("certified", block) == block, view.call, block)
+            for item in view.mined():
                 yield Check(item.get("certified") is True, view.call, item)
 
 
 def _tagged(case: Case) -> Iterator[tuple[Call, Json]]:
     for call in case.calls:
-        if call.ok and call.route in ("/v1/status", "/v1/wallet/balance"):
+        if call.ok and call.route in ("/v1/status", "/v1/wallet/balance", "/v1/wallet/history"):
             yield call, call.reply
         elif found := figures(call):
             yield call, found

@@ -10,7 +10,7 @@ from ..rule import Check
 _UNDER_WAY = ("pending", "reorged", "cancelling", "confirmed")
 
 
-def _has_right_finality(view: View, item: Json) -> bool:
+def _has_right_finality(case: Case, view: View, item: Json) -> bool:
     """Earlier releases name no certified block, and go by depth."""
     certified = view.call.reply.get("certified", view.call.reply["block"])
     top = min(certified["height"], view.tip.height) if certified else 0
@@ -18,7 +18,8 @@ def _has_right_finality(view: View, item: Json) -> bool:
     if is_final == (item["block"]["height"] + FINAL_DEPTH <= top):
         return True
     # Items keep their states on a replaced chain, and after an upgrade until a certificate comes.
-    is_kept = certified is None or view.call.reply["incomplete_from"] is not None
+    is_inherited = certified is None and case.upgraded(view.call.host) > 0
+    is_kept = is_inherited or view.call.reply["incomplete_from"] is not None
     return is_kept and is_final == (item["depth"] >= FINAL_DEPTH)
 
 
@@ -36,7 +37,7 @@ def mined_items_are_in_their_blocks(case: Case) -> Iterator[Check]:
                     move is not None
                     and case.tree.find(item["block"]) is move.block
                     and item["depth"] == depth
-                    and (item["state"] not in MINED or _has_right_finality(view, item)),
+                    and (item["state"] not in MINED or _has_right_finality(case, view, item)),
                     view.call,
                     (depth, item),
                 )
@@ -63,7 +64,7 @@ def final_transfers_are_listed(case: Case) -> Iterator[Check]:
 
 
 def final_items_stay(case: Case) -> Iterator[Check]:
-    """A final swap stays, across any restart or rebuild, until its block is replaced."""
+    """A swap that is 6 deep stays, across any restart or rebuild, until its block is replaced."""
     for purse in case.purses:
         finals: dict[str, Json] = {}
         for view in purse.views:
@@ -81,7 +82,7 @@ def final_items_stay(case: Case) -> Iterator[Check]:
             finals |= {
                 item["txid"]: item
                 for item in view.mined()
-                if item["state"] == "final" and item["kind"] in ("buy", "sell")
+                if item["depth"] >= FINAL_DEPTH and item["kind"] in ("buy", "sell")
             }
 
 

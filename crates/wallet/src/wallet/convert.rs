@@ -39,6 +39,8 @@ impl Wallet {
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
         let finals = items.filter(|item| item.state == Some(State::Final));
         let blocks = finals.filter_map(|item| self.graph.txs[&self.reader().assess(item).1?].block);
+        // While the history is on an old chain, a final item may be mined again on one that nobody has certified.
+        let blocks = blocks.filter(|&block| !self.facts().is_past_horizon(block));
         let highest = blocks.map(|block| block.height).max();
         self.finality.inherit(highest);
     }

@@ -140,3 +140,26 @@ fn what_an_earlier_release_called_final_stays_so_until_a_fork_reaches_it() {
     assert_eq!(old.state(id), State::Confirmed);
     old.audit_events();
 }
+
+#[test]
+fn a_restart_on_the_old_chain_makes_nothing_final_on_an_uncertified_new_one() {
+    let (mut world, mut trader, id) = paid();
+    let payment = crate::steps::signed(&world, &trader.wallet.activity(id).unwrap());
+    // The new chain lacks this one, and only the search can tell.
+    deposit(&mut world, &mut trader, 7_000);
+    wait(&mut world, &mut trader, FINAL_DEPTH);
+    world.certify_up_to(0);
+    world.reorganise(FINAL_DEPTH + 2, Vec::new());
+    world.mine_only(vec![payment]);
+    let mined = world.shown();
+    (0..=FINAL_DEPTH).for_each(|_| world.mine_only(Vec::new()));
+    trader.wallet.observe(mined.block(), &mined.at.bundle, &mined.at.delta);
+    trader.skip(&world);
+    trader.wallet.follow(&world.shown());
+    assert_eq!(trader.state(id), State::Final, "the history is still on the old chain");
+    trader.save();
+    trader.restart(&world);
+    trader.sync(&mut world);
+    let item = trader.wallet.activity(id).unwrap();
+    assert_eq!((item.state, item.block), (State::Confirmed, Some(mined.block())));
+}
