@@ -796,6 +796,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         item(4, depth=7),
         certify("history", 5),
         reply("history", certified=None),
+        reply("history", certified=None, incomplete_from=13),
         item(4, state="confirmed"),
         item(4, txid="33" * 32),
         item(4, block=None),

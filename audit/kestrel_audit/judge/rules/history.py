@@ -19,7 +19,11 @@ def _has_right_finality(case: Case, view: View, item: Json) -> bool:
         return True
     # Items keep their states on a replaced chain, and after an upgrade until a certificate comes.
     is_inherited = certified is None and case.upgraded(view.call.host) > 0
-    is_kept = is_inherited or view.call.reply["incomplete_from"] is not None
+    is_replaced = view.call.reply["incomplete_from"] is not None and not all(
+        tip.holds(view.tip) for tip in case.tree.best(view.call.sent, view.call.got)
+    )
+    is_valid = (link := case.tree.find(item["block"])) is not None and link.valid
+    is_kept = is_inherited or (is_replaced and is_valid)
     return is_kept and is_final == (item["depth"] >= FINAL_DEPTH)
 
 

@@ -355,8 +355,8 @@ enum Move {
         skips: bool,
     },
     Restart,
-    Sweep,
-    /// With how many blocks are not certified.
+    /// Each with how many blocks are not certified now, whatever was before.
+    Sweep(u32),
     ReadPage(u32),
 }
 
@@ -368,7 +368,7 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
         2 => (1..10u32).prop_map(Move::Fork),
         4 => any::<bool>().prop_map(|skips| Move::Sync { skips }),
         1 => Just(Move::Restart),
-        1 => Just(Move::Sweep),
+        1 => prop_oneof![Just(0), 0..12u32].prop_map(Move::Sweep),
         5 => (0..12u32).prop_map(Move::ReadPage),
     ];
     prop::collection::vec(any_move, 10..50)
@@ -377,13 +377,22 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
 fn read_beside(moves: Vec<Move>) {
     let ((mut world, mut desk), mut books) = (desk(), Books::default());
     let (first, mut paid) = (world.height(), BTreeSet::new());
-    let mut certified = first;
-    world.certify_up_to(certified);
+    let (mut ever_certified, mut deposits) = (BTreeSet::new(), BTreeSet::new());
+    world.certify_up_to(first);
     for next in moves {
+        if let Move::Sweep(lag) | Move::ReadPage(lag) = next {
+            world.certify_up_to(world.height().saturating_sub(lag));
+        }
+        let certified = first..=world.shown().certified().map_or(0, |block| block.height);
+        ever_certified.extend(certified.map(|height| world.shown_at(height).block()));
+        let is_final = |world: &World, height: u32| {
+            height + FINAL_DEPTH <= world.height()
+                && ever_certified.contains(&world.shown_at(height + FINAL_DEPTH).block())
+        };
         match next {
             Move::Pay(index, is_token) => {
                 paid.insert(index);
-                pay(&mut world, &mut desk, index, 9_000, u64::from(is_token));
+                deposits.insert(pay(&mut world, &mut desk, index, 9_000, u64::from(is_token)));
             }
             Move::Withdraw(index) => {
                 paid.insert(index);
@@ -397,20 +406,30 @@ fn read_beside(moves: Vec<Move>) {
                 desk.sync(&mut world);
             }
             Move::Restart => desk.restart(&world),
-            Move::Sweep => {
-                certified = world.height();
-                world.certify_up_to(certified);
-                _ = desk.order(&mut world, Action::SweepDeposits);
+            Move::Sweep(_) => {
+                let Ok(sweep) = desk.order(&mut world, Action::SweepDeposits) else { continue };
+                for from in
+                    world.inputs(sweep.txid.unwrap()).iter().filter(|it| deposits.contains(it))
+                {
+                    let holds = |height: &u32| {
+                        world
+                            .shown_at(*height)
+                            .at
+                            .transactions
+                            .iter()
+                            .any(|tx| tx.compute_txid() == from.txid)
+                    };
+                    let height = (first..=world.height()).find(holds);
+                    assert!(height.is_some_and(|height| is_final(&world, height)), "{from}");
+                }
             }
-            Move::ReadPage(lag) => {
-                certified = certified.max(world.height().saturating_sub(lag));
-                world.certify_up_to(certified);
+            Move::ReadPage(_) => {
                 desk.wallet.follow(&world.shown());
                 desk.save();
                 for row in books.read_page(&desk, 1).deposits {
                     let is_safe = row.block.is_some_and(|block| {
                         world.shown().contains(block) == Some(true)
-                            && block.height + FINAL_DEPTH <= certified
+                            && is_final(&world, block.height)
                     });
                     assert!(row.state != DepositState::Final || is_safe, "{row:?}");
                 }
@@ -464,5 +483,5 @@ proptest! {
 #[test]
 fn a_deposit_keeps_its_tokens_if_a_fork_puts_its_sweep_into_the_same_block() {
     use Move::*;
-    read_beside(vec![Pay(0, true), Mine(7), Sync { skips: false }, Sweep, Fork(7)]);
+    read_beside(vec![Pay(0, true), Mine(7), Sync { skips: false }, Sweep(0), Fork(7)]);
 }
