@@ -162,6 +162,50 @@ mod real_folders {
     }
 
     #[test]
+    fn a_hard_linked_clone_is_a_copy_and_its_original_never_becomes_one() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = |name| Folder::open(root.path().join(name)).unwrap();
+        let is_copy = |name| open(&folder(name)).unwrap().0.was_put_back();
+        let live = folder("live");
+        run(&live, "ab");
+        // File systems read a coarse clock.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let clone = folder("clone");
+        for file in live.list().unwrap() {
+            fs::hard_link(live.path().join(&file.name), clone.path().join(&file.name)).unwrap();
+        }
+        assert_eq!(["live", "clone"].map(is_copy), [false, true]);
+        run(&live, "c");
+        assert_eq!(["live", "clone"].map(is_copy), [false, true]);
+
+        fs::rename(live.path(), root.path().join("moved")).unwrap();
+        fs::rename(clone.path(), live.path()).unwrap();
+        assert_eq!(["moved", "live"].map(is_copy), [false, true]);
+        run(&live, "x");
+        assert_eq!(["moved", "live"].map(is_copy), [false, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug hard-links-back-in-their-own-folder")]
+    fn hard_links_that_return_to_their_own_folder_are_a_copy() {
+        let root = tempfile::tempdir().unwrap();
+        let [live, saved] = ["live", "saved"].map(|it| Folder::open(root.path().join(it)).unwrap());
+        let link = |from: &Folder, to: &Folder| {
+            for file in from.list().unwrap() {
+                fs::hard_link(from.path().join(&file.name), to.path().join(&file.name)).unwrap();
+            }
+        };
+        run(&live, "ab");
+        link(&live, &saved);
+        run(&live, "c");
+        live.list().unwrap().iter().for_each(|file| live.remove(&file.name).unwrap());
+        link(&saved, &live);
+        let (journal, found) = open(&live).unwrap();
+        assert_eq!(found, "ab");
+        assert!(journal.was_put_back(), "open bug hard-links-back-in-their-own-folder");
+    }
+
+    #[test]
     fn files_that_cannot_be_examined_are_not_taken_for_missing_ones() {
         let root = tempfile::tempdir().unwrap();
         let folder = Folder::open(root.path()).unwrap();

@@ -34,6 +34,7 @@ pub trait Disk: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// The name `.` stands for the folder itself.
     fn origin(&self, name: &str) -> FileOrigin;
 
     /// Renames atomically, replacing any file called `to`.

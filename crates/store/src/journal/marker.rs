@@ -3,6 +3,7 @@
 //! It shows a loss that leaves both copies well formed. A name needs no room, is not shared with a
 //! hard-linked clone, and stays when an older copy is put back over the folder. A copy of the file
 //! is younger than its name says, or has another id, which shows a folder that has gone back as a whole.
+//! A hard link has the original's age and id, so the name also says which folder the file was in.
 
 use std::io;
 use std::time::UNIX_EPOCH;
@@ -17,12 +18,21 @@ pub(super) struct Marker {
     birth: Option<u128>,
     /// Only beside a birth. Earlier releases named none, and their markers go by the birth alone.
     id: Option<u64>,
+    /// The [folder](folder_of) in which it got its name. Only beside a birth, and not from earlier releases.
+    folder: Option<u128>,
     /// Its folder also had a [note of its newest segment](super::newest). Release 0.5.0 wrote none, and a
     /// full disk may have had no room for one.
     pub has_note: bool,
 }
 
 pub(super) const NOTE_SUFFIX: &str = ".2";
+const FOLDER_PREFIX: &str = "-in";
+
+/// What a folder keeps when it is moved, and shares with no other.
+fn folder_of(disk: &dyn Disk) -> Option<u128> {
+    let FileOrigin { birth, id, .. } = disk.origin(".");
+    id.map(u128::from).or(birth)
+}
 
 fn prefix(journal: &str) -> String {
     format!("{journal}-last-")
@@ -33,7 +43,9 @@ impl Marker {
         let birth = self.birth.map(|birth| format!("-{birth}")).unwrap_or_default();
         let id = self.id.map(|id| format!("-{id}")).unwrap_or_default();
         let note = if self.has_note { NOTE_SUFFIX } else { "" };
-        format!("{}{}-{:016x}{birth}{id}{note}", prefix(journal), self.last.number, self.last.sum)
+        let folder = self.folder.map(|it| format!("{FOLDER_PREFIX}{it}")).unwrap_or_default();
+        let BatchId { number, sum } = self.last;
+        format!("{}{number}-{sum:016x}{birth}{id}{folder}{note}", prefix(journal))
     }
 
     /// Copying folders over each other leaves several.
@@ -41,12 +53,14 @@ impl Marker {
         let parse = |file: &str| {
             let (has_note, file) =
                 (file.ends_with(NOTE_SUFFIX), file.trim_end_matches(NOTE_SUFFIX));
-            let mut parts = file.strip_prefix(&prefix(journal))?.splitn(4, '-');
+            let mut halves = file.strip_prefix(&prefix(journal))?.splitn(2, FOLDER_PREFIX);
+            let mut parts = halves.next()?.splitn(4, '-');
+            let folder = halves.next().map(str::parse).transpose().ok()?;
             let (number, sum) = (parts.next()?, parts.next()?);
             let (number, sum) = (number.parse().ok()?, u64::from_str_radix(sum, 16).ok()?);
             let birth = parts.next().map(str::parse).transpose().ok()?;
             let id = parts.next().map(str::parse).transpose().ok()?;
-            Some(Self { last: BatchId { number, sum }, birth, id, has_note })
+            Some(Self { last: BatchId { number, sum }, birth, id, folder, has_note })
         };
         Ok(disk.list()?.iter().filter_map(|file| parse(&file.name)).collect())
     }
@@ -55,6 +69,7 @@ impl Marker {
         let FileOrigin { birth, id, .. } = disk.origin(&self.file_name(journal));
         self.birth.is_some_and(|named| birth != Some(named))
             || self.id.is_some_and(|named| id != Some(named))
+            || self.folder.is_some_and(|named| folder_of(disk) != Some(named))
     }
 
     /// Whether it is known to be the very file that a journal has marked.
@@ -81,7 +96,8 @@ impl Marker {
         let rename = |from: Self| {
             let from = from.file_name(journal);
             let FileOrigin { birth, id, .. } = disk.origin(&from);
-            let marker = Self { last, birth, id: birth.and(id), has_note };
+            let (id, folder) = (birth.and(id), birth.and_then(|_| folder_of(disk)));
+            let marker = Self { last, birth, id, folder, has_note };
             let to = marker.file_name(journal);
             if from == to { Ok(marker) } else { disk.rename(&from, &to).map(|()| marker) }
         };
@@ -90,7 +106,7 @@ impl Marker {
             Some(renamed) => return renamed,
             None => {}
         }
-        let fresh = Self { last, birth: None, id: None, has_note };
+        let fresh = Self { last, birth: None, id: None, folder: None, has_note };
         disk.create(&fresh.file_name(journal))?;
         rename(fresh)
     }
