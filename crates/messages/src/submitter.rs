@@ -447,7 +447,8 @@ mod tests {
     /// The calls while the first providers are `busy`.
     fn due(submitter: &mut Submitter, busy: usize, now: Duration) -> Vec<Call> {
         let (current, busy) = (ProviderSet::all(14), ProviderSet::all(busy));
-        submitter.poll(now, Attendance { current, busy, online_since: START })
+        submitter
+            .poll(now, Attendance { current, busy, online_since: START, ..Attendance::default() })
     }
 
     #[test]

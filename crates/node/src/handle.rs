@@ -218,6 +218,12 @@ impl Handle {
         self.board().wait_shown(self.clock(), |view| marks(view) != marks(seen)).await
     }
 
+    /// The first view with another block or reason than `seen`, or in which a provider has restarted.
+    pub(crate) async fn changed_or_restarted(&self, seen: &View) -> View {
+        let marks = |view: &View| (view.reason, view.block(), view.attendance.boots);
+        self.board().wait_shown(self.clock(), |view| marks(view) != marks(seen)).await
+    }
+
     /// Reads logged bundles and recent views. `None` while the ledger is being reopened.
     pub fn reader(&self) -> Option<Arc<Reader>> {
         self.0.reader.load_full()

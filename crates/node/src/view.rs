@@ -63,7 +63,7 @@ impl Lease {
 /// The driver writes here, and everyone else reads.
 pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
-    /// Marked along with `latest`, unless only the target or the attendance has changed. Those change
+    /// Marked along with `latest`, unless only the target or who attends has changed. Those change
     /// several times for each block, and the API's thread sleeps through that.
     shown: watch::Sender<()>,
     lease: Mutex<Lease>,
@@ -113,6 +113,7 @@ impl Board {
         if [old.reason, old.reason_at(clock.elapsed()), status.reason_at(clock.elapsed())]
             != [status.reason; 3]
             || (old_ledger.block(), old.certified) != (block, status.certified)
+            || old.attendance.boots != status.attendance.boots
         {
             self.shown.send_replace(());
         }
@@ -212,7 +213,7 @@ impl Board {
         self.wait_on(self.latest.subscribe(), clock, accept).await
     }
 
-    /// The same, for a test of only the reason, the shown block and the certified one.
+    /// The same, for a test of only the reason, the shown block, the certified one and the boots.
     pub async fn wait_shown(&self, clock: &dyn Clock, accept: impl Fn(&View) -> bool) -> View {
         self.wait_on(self.shown.subscribe(), clock, accept).await
     }

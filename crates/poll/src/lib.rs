@@ -3,6 +3,7 @@
 //! Every question to all providers is a [`Poll`], and its time runs on a [`Timer`]. Whose word counts is
 //! decided in one place, the protocol's table of providers. Its users get [`Attendance`] and [`Presence`].
 
+mod boots;
 mod poll;
 mod provider_set;
 mod timer;
@@ -10,6 +11,7 @@ mod turns;
 
 use std::time::Duration;
 
+pub use boots::Boots;
 pub use poll::{Poll, Rule};
 pub use provider_set::ProviderSet;
 pub use timer::Timer;
@@ -30,6 +32,7 @@ pub struct Attendance {
     pub busy: ProviderSet,
     /// When the node last started, woke, or came back from an outage of its own.
     pub online_since: Duration,
+    pub boots: Boots,
 }
 
 /// Whether a wallet's figures wait for a provider.

@@ -303,6 +303,7 @@ impl Machine {
             current,
             busy: table::busy(roster, self.out.now),
             online_since: self.check.online_since(),
+            boots: table::boots(roster),
         }
     }
 

@@ -2,6 +2,7 @@
 //! mined, for them to list once it is, and each offer's ending.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU16;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub(super) struct Handover {
 /// What one provider has taken, and has yet to. It refuses a deposit until its full node has the opening.
 #[derive(Default)]
 struct Courier {
+    /// The provider's run that holds all this. Its next one may have lost its files.
+    boot: Option<NonZeroU16>,
     held: BTreeSet<u64>,
     open: BTreeMap<u64, Delivery>,
     /// The calls under way, each with its deposits.
@@ -61,11 +64,13 @@ impl Handover {
         self.couriers.retain(|key, _| situation.roster.contains(key));
         self.is_counted &= self.couriers.len() == before;
         for (provider, key) in situation.providers().zip(&situation.roster) {
-            let courier = self.couriers.entry(*key).or_insert_with(|| {
-                let mut new = Courier::default();
+            let boot = situation.boots.of(provider);
+            if self.couriers.get(key).is_none_or(|known| boot.is_some() && known.boot != boot) {
+                let mut new = Courier { boot, ..Courier::default() };
                 self.deposits.keys().for_each(|&number| new.queue(number, turn.now()));
-                new
-            });
+                self.is_counted &= self.couriers.insert(*key, new).is_none();
+            }
+            let courier = self.couriers.get_mut(key).expect("each provider has one");
             self.is_counted &= !courier.read_answers(turn);
             courier.send(turn, provider, &self.deposits);
         }
@@ -101,7 +106,7 @@ impl Handover {
         self.couriers.values().filter(|courier| courier.held.contains(number)).count()
     }
 
-    /// Each block brings a new round, for the providers that were away or have lost their files.
+    /// Each block brings a new round, for the providers that were away.
     fn read_wallet(&mut self, turn: &Turn) {
         let (block, event) = (turn.ledger.block(), turn.wallet.last_event());
         let last = self.basis.replace((block, event, turn.wallet.spares_signed()));

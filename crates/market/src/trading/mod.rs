@@ -41,6 +41,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_poll::Boots;
 use kestrel_protocol::{Callee, Now, Origin, PeerId, ProviderId, ProviderSet, Service, Target};
 use kestrel_wallet::{Error, Ledger, RunId, Side, Wallet};
 use rand::SeedableRng;
@@ -77,6 +78,7 @@ pub struct Situation {
     pub roster: Vec<[u8; 32]>,
     /// The providers whose word on coins counts.
     pub current: ProviderSet,
+    pub boots: Boots,
     /// The lasting peers that this node dialled. A relay with both IP versions is here once for each.
     pub dialled: Vec<(PeerId, Target)>,
     /// The elapsed time after which the wallet may no longer sign for its quotes, if there is one.

@@ -112,6 +112,7 @@ impl Scene {
         let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
         let mut situation = Situation {
             run: Default::default(),
+            boots: Default::default(),
             current: ProviderSet::all(MAX_PROVIDERS),
             now,
             target: 0,

@@ -169,7 +169,7 @@ pub(super) async fn run(
                     continue;
                 }
             }
-            _ = handle.changed(&view), if purse.exists() => {}
+            _ = handle.changed_or_restarted(&view), if purse.exists() => {}
             _ = progress.changed() => {}
             _ = verdicts.changed() => {}
             _ = unlocked.changed() => {}
@@ -255,6 +255,7 @@ impl Driver {
                 target,
                 roster,
                 current,
+                boots: view.attendance.boots,
                 dialled,
                 locks_at,
             };

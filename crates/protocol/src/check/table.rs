@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
-use kestrel_poll::ProviderSet;
+use kestrel_poll::{Boots, ProviderSet};
 
 use super::roster::Roster;
 use super::watch::Watch;
@@ -26,6 +26,10 @@ pub(super) fn up_to_date(roster: &Roster) -> ProviderSet {
 pub(crate) fn busy(roster: &Roster, now: Duration) -> ProviderSet {
     roster
         .those(|it| it.is_heard(now) && it.latest.as_ref().is_some_and(|latest| latest.claim.busy))
+}
+
+pub(crate) fn boots(roster: &Roster) -> Boots {
+    roster.iter().map(|(_, it)| it.latest.as_ref().map_or(0, |latest| latest.claim.boot)).collect()
 }
 
 pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<ProviderReport> {

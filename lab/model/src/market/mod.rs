@@ -327,6 +327,7 @@ impl Marketplace {
                 target,
                 roster,
                 current,
+                boots: status.attendance.boots,
                 dialled: dialled.collect(),
                 locks_at: None,
             };

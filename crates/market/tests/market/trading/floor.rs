@@ -225,6 +225,7 @@ impl Floor {
         let now = Now { elapsed: self.now, unix: self.now + *lead };
         let situation = Situation {
             run: Default::default(),
+            boots: Default::default(),
             current: *current,
             now,
             target: *target,
