@@ -216,3 +216,43 @@ fn providers_expect_an_offer_whose_opening_has_got_a_higher_fee() {
     floor.mine(1);
     buyer.expect_book(&[(100, 100_000)], &[]);
 }
+
+#[test]
+fn a_provider_that_has_lost_its_files_is_given_the_endings_again() {
+    let floor = Floor::new();
+    let [seller] = floor.traders(["seller"]);
+    let item: Activity = seller.run("sell 100 --for 0.001 --minutes 60 --yes");
+    floor.mine(1);
+    seller.holdings();
+    eventually(|| match seller.item(item.id).offer.unwrap().end_held_by {
+        Some(1) => Ok(()),
+        holders => Err(format!("{holders:?} hold the ending")),
+    });
+    floor.stop_provider();
+    floor.providers_files("endings-").iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    floor.start_provider();
+    floor.await_saved("endings-", &item);
+}
+
+#[cfg(unix)]
+#[test]
+fn a_provider_lists_its_saved_offers_once_it_can_read_them() {
+    let floor = Floor::new();
+    let [mut seller] = floor.traders(["seller"]);
+    let item: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.mine(1);
+    floor.await_saved("offers-", &item);
+    seller.stop();
+    floor.stop_relay();
+    floor.stop_provider();
+    let aside = |file: &std::path::Path| floor.bench.folder.path().join(file.file_name().unwrap());
+    let files = floor.providers_files("offers-");
+    for file in &files {
+        std::fs::rename(file, aside(file)).unwrap();
+        // A link to itself can't be opened.
+        std::os::unix::fs::symlink(file, file).unwrap();
+    }
+    floor.start_provider();
+    files.iter().for_each(|file| std::fs::rename(aside(file), file).unwrap());
+    floor.await_listings(1);
+}

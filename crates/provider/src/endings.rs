@@ -20,8 +20,7 @@ use crate::register::Register;
 /// Clones are cheap.
 #[derive(Clone)]
 pub struct Endings {
-    /// None if the folder can't be read. The provider then takes no ending, and serves all else.
-    shelf: Option<Arc<Mutex<Shelf>>>,
+    shelf: Arc<Mutex<Shelf>>,
     /// The lots whose ends have passed by the clock. They are apart from the shelf, which waits for the disk.
     ended: watch::Receiver<BTreeSet<OutPoint>>,
     market: Market,
@@ -50,9 +49,8 @@ struct Held {
 
 pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
     let handle = setup.handle();
-    let opened = Register::open(setup.disk(), "endings", handle.unix_time())
-        .inspect_err(|error| tracing::error!(%error, "cannot keep offers' endings"));
-    let shelf = opened.ok().map(|opened| Arc::new(Mutex::new(Shelf::new(opened))));
+    let opened = Register::open(setup.disk(), "endings", handle.unix_time());
+    let shelf = Arc::new(Mutex::new(Shelf::new(opened)));
     let (noted, ended) = watch::channel(BTreeSet::new());
     let endings = Endings { shelf, ended, market: setup.market() };
     setup.spawn(endings.clone().pass_over_ended(handle.clone(), noted));
@@ -130,7 +128,7 @@ impl Endings {
         &self,
         work: impl FnOnce(&mut Shelf) -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        let shelf = self.shelf.clone()?;
+        let shelf = self.shelf.clone();
         blocking(move || work(&mut shelf.lock().unwrap_or_else(PoisonError::into_inner))).await
     }
 }
@@ -301,7 +299,7 @@ mod tests {
 
     fn start(disk: &MemoryDisk, second: u64) -> Shelf {
         let time = std::time::Duration::from_secs(second);
-        Shelf::new(Register::open(Arc::new(disk.clone()), "endings", time).unwrap())
+        Shelf::new(Register::open(Arc::new(disk.clone()), "endings", time))
     }
 
     fn shelf_with(endings: u32) -> (Shelf, MemoryDisk) {
@@ -338,7 +336,7 @@ mod tests {
             shelf.add(vec![leaving(20_000 - 200 * nth), Some(ending_at(0, END + nth))]).unwrap();
         }
         let time = std::time::Duration::from_secs(2);
-        assert_eq!(Register::open(Arc::new(disk), "endings", time).unwrap().1.len(), 2);
+        assert_eq!(Register::open(Arc::new(disk), "endings", time).1.len(), 2);
     }
 
     #[test]
@@ -362,7 +360,7 @@ mod tests {
             shelf.add(vec![leaving(sats)]).unwrap();
         }
         let time = std::time::Duration::from_secs(2);
-        let writes = Register::open(Arc::new(disk), "endings", time).unwrap().1.len();
+        let writes = Register::open(Arc::new(disk), "endings", time).1.len();
         assert!(writes <= 12, "{writes}");
     }
 

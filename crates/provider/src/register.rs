@@ -7,61 +7,76 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_store::{Disk, FileInfo, Journal, Result};
+use kestrel_store::{Disk, Error, FileInfo, Journal};
 
 pub struct Register {
     disk: Arc<dyn Disk>,
     kind: &'static str,
     name: String,
-    journal: Journal,
+    /// None until the disk has let it be opened.
+    journal: Option<Journal>,
     /// How many records the journal has.
     length: usize,
-    /// The other journals' files at the last look, and whether they have been read as they are.
-    others: (Vec<FileInfo>, bool),
+    /// The other journals' files at the last look.
+    others: Vec<FileInfo>,
+    /// Those journals that have been read as they are, or found damaged.
+    read: BTreeSet<String>,
 }
 
 impl Register {
-    /// Gives the records of all journals of this kind. `time` is since the Unix epoch.
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        kind: &'static str,
-        time: Duration,
-    ) -> Result<(Self, Vec<Vec<u8>>)> {
+    /// Gives the records of all journals of this kind that can be read now. [`Self::take_in_copies`] gives
+    /// the others later. `time` is since the Unix epoch.
+    pub fn open(disk: Arc<dyn Disk>, kind: &'static str, time: Duration) -> (Self, Vec<Vec<u8>>) {
         let name = format!("{kind}-{:016x}", time.as_nanos());
-        let (journal, mut records) = Journal::open(disk.clone(), &name)?;
-        let (length, others) = (records.len(), Default::default());
-        let mut register = Self { disk, kind, name, journal, length, others };
-        register.others.0 = register.other_files();
-        records.extend(register.take_in_copies());
-        Ok((register, records))
+        let (journal, length, others, read) = Default::default();
+        let mut register = Self { disk, kind, name, journal, length, others, read };
+        register.others = register.other_files();
+        let records = register.take_in_copies();
+        (register, records)
     }
 
-    /// Gives the records of journals that have been copied in. It waits until their files are as they
-    /// were at the last call, since the copying may still go on.
+    /// Gives the records of journals that have been copied in, or that the disk had failed to read. It waits
+    /// until their files are as they were at the last call, since the copying may still go on.
     pub fn take_in_copies(&mut self) -> Vec<Vec<u8>> {
-        let (files, mut all) = (self.other_files(), Vec::new());
-        if files != self.others.0 {
-            self.others = (files, false);
-        } else if !std::mem::replace(&mut self.others.1, true) {
-            for name in BTreeSet::from_iter(files.iter().filter_map(journal_of)) {
-                let Ok((_, records)) = Journal::open(self.disk.clone(), name).inspect_err(|error| {
-                    tracing::error!(%error, "cannot read the `{name}-*` files, and goes on without them")
-                }) else {
-                    continue;
-                };
-                if self.append(&records).is_some() {
-                    self.remove(name);
-                }
-                all.extend(records);
+        let mut all = Vec::new();
+        if self.journal.is_none() {
+            let Ok((journal, own)) = self.open_journal(&self.name) else { return all };
+            (self.journal, self.length, all) = (Some(journal), own.len(), own);
+        }
+        let files = self.other_files();
+        let last = std::mem::replace(&mut self.others, files.clone());
+        for name in BTreeSet::from_iter(files.iter().filter_map(journal_of)) {
+            if !files_of(name, &files).eq(files_of(name, &last)) {
+                self.read.remove(name);
+            } else if !self.read.contains(name) {
+                all.extend(self.take_in(name));
             }
         }
         all
     }
 
+    fn take_in(&mut self, name: &str) -> Vec<Vec<u8>> {
+        let opened = self.open_journal(name);
+        if !matches!(opened, Err(Error::Disk { .. })) {
+            self.read.insert(name.into());
+        }
+        let Ok((_, records)) = opened else { return Vec::new() };
+        if self.append(&records).is_some() {
+            self.remove(name);
+        }
+        records
+    }
+
+    fn open_journal(&self, name: &str) -> Result<(Journal, Vec<Vec<u8>>), Error> {
+        Journal::open(self.disk.clone(), name).inspect_err(|error| {
+            tracing::error!(%error, "cannot read the `{name}-*` files, and goes on without them")
+        })
+    }
+
     /// None unless the records are on disk.
     pub fn append(&mut self, records: &[Vec<u8>]) -> Option<()> {
         if !records.is_empty() {
-            self.journal.append_all(records).ok()?;
+            self.journal.as_mut()?.append_all(records).ok()?;
             self.length += records.len();
         }
         Some(())
@@ -71,7 +86,9 @@ impl Register {
     pub fn compact(&mut self, kept: impl ExactSizeIterator<Item = Vec<u8>>) {
         let count = kept.len();
         // If this fails, the old records are read again at the next start, and dropped again.
-        if self.length > count + count / 4 && self.journal.rewrite(&Vec::from_iter(kept)).is_ok() {
+        if self.length > count + count / 4
+            && self.journal.as_mut().is_some_and(|it| it.rewrite(&Vec::from_iter(kept)).is_ok())
+        {
             self.length = count;
         }
     }
@@ -85,7 +102,7 @@ impl Register {
 
     /// Markers go first, since one that outlives its segments tells of lost records.
     fn remove(&self, journal: &str) {
-        for file in self.other_files().iter().rev().filter(|it| journal_of(it) == Some(journal)) {
+        for file in files_of(journal, &self.other_files()).rev() {
             let _ = self.disk.remove(&file.name);
         }
     }
@@ -95,6 +112,13 @@ fn journal_of(file: &FileInfo) -> Option<&str> {
     Journal::name_in(&file.name)
 }
 
+fn files_of<'a>(
+    journal: &str,
+    files: &'a [FileInfo],
+) -> impl DoubleEndedIterator<Item = &'a FileInfo> {
+    files.iter().filter(move |file| journal_of(file) == Some(journal))
+}
+
 #[cfg(test)]
 mod tests {
     use kestrel_store::MemoryDisk;
@@ -102,8 +126,9 @@ mod tests {
     use super::*;
 
     fn open(disk: &MemoryDisk, second: u64) -> (Register, BTreeSet<Vec<u8>>) {
-        let opened = Register::open(Arc::new(disk.clone()), "notes", Duration::from_secs(second));
-        opened.map(|(register, records)| (register, BTreeSet::from_iter(records))).unwrap()
+        let (register, records) =
+            Register::open(Arc::new(disk.clone()), "notes", Duration::from_secs(second));
+        (register, BTreeSet::from_iter(records))
     }
 
     fn copy(from: &MemoryDisk, to: &MemoryDisk) {
@@ -129,6 +154,27 @@ mod tests {
                 assert_eq!(open(&new, second).1, [vec![1], vec![2]].into());
                 let files = new.list().unwrap();
                 assert_eq!(BTreeSet::from_iter(files.iter().map(journal_of)).len(), 1);
+            }
+        }
+    }
+
+    #[test]
+    fn no_failed_call_at_a_start_keeps_records_out_for_the_run() {
+        const EIO: i32 = 5;
+        let saved = MemoryDisk::new();
+        open(&saved, 1).0.append(&[vec![1]]).unwrap();
+        let sound = saved.fork();
+        open(&sound, 2);
+        for first in 0..sound.calls() - saved.calls() {
+            for count in [1, 2, 4] {
+                let disk = saved.fork();
+                disk.fail_calls(first..first + count, EIO);
+                let (mut register, mut records) = open(&disk, 2);
+                disk.fail_calls(0..0, EIO);
+                (0..2).for_each(|_| records.extend(register.take_in_copies()));
+                assert_eq!(records, [vec![1]].into(), "{count} calls from {first}");
+                register.append(&[vec![2]]).unwrap();
+                assert_eq!(open(&disk, 3).1, [vec![1], vec![2]].into());
             }
         }
     }

@@ -8,10 +8,10 @@ use kestrel_market::Offer;
 use kestrel_node::{Handle, Market, Setup, blocking};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::BaseNode;
-use crate::limits::OFFER_CHECK;
+use crate::limits::{OFFER_CHECK, SAVED_OFFERS_LOOK};
 use crate::offers::sort;
 use crate::register::Register;
 
@@ -35,13 +35,10 @@ enum Record {
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let (handle, market) = (setup.handle(), setup.market());
-    match Register::open(setup.disk(), "offers", handle.unix_time()) {
-        Ok((register, records)) => {
-            let requests = market.keep_offers();
-            setup.spawn(run(handle, market, base, register, read(&records), requests))
-        }
-        Err(error) => tracing::error!(%error, "cannot keep the book's offers"),
-    }
+    let (register, records) = Register::open(setup.disk(), "offers", handle.unix_time());
+    let (mut saved, requests) = (Saved::default(), market.keep_offers());
+    saved.read(&records);
+    setup.spawn(run(handle, market, base, register, saved, requests));
 }
 
 async fn run(
@@ -54,8 +51,20 @@ async fn run(
 ) {
     // These have yet to be listed in this run. Some have openings that are not mined.
     let (mut unlisted, mut tried_at) = (saved.offers.clone(), None);
-    let mut waiting = Vec::<oneshot::Sender<()>>::new();
+    let (mut waiting, mut looked_at) = (Vec::<oneshot::Sender<()>>::new(), None);
     loop {
+        let mut records = Vec::new();
+        if looked_at.is_none_or(|at: Instant| at.elapsed() >= SAVED_OFFERS_LOOK) {
+            (records, register) = blocking(move || (register.take_in_copies(), register)).await;
+            looked_at = Some(Instant::now());
+        }
+        if !records.is_empty() {
+            let before = saved.offers.clone();
+            saved.read(&records);
+            let found = saved.offers.iter().filter(|(lot, _)| !before.contains_key(lot));
+            unlisted.extend(found.map(|(lot, listed)| (*lot, listed.clone())));
+            tried_at = None;
+        }
         let view = handle.view();
         if view.is_synced() && tried_at.replace(view.block()) != tried_at && !unlisted.is_empty() {
             market.relist(unlisted.values().cloned().collect()).await;
@@ -100,18 +109,18 @@ fn forget(offers: &mut Offers, gone: &BTreeSet<OutPoint>) {
     offers.retain(|_, (offer, _)| standing.contains(&terms(offer)));
 }
 
-fn read(records: &[Vec<u8>]) -> Saved {
-    let mut saved = Saved::default();
-    for record in records.iter().filter_map(|raw| postcard::from_bytes(raw).ok()) {
-        match record {
-            Record::Listed(offer, until) => {
-                _ = saved.offers.insert(offer.outpoint, (*offer, until))
+impl Saved {
+    fn read(&mut self, records: &[Vec<u8>]) {
+        for record in records.iter().filter_map(|raw| postcard::from_bytes(raw).ok()) {
+            match record {
+                Record::Listed(offer, until) => {
+                    _ = self.offers.insert(offer.outpoint, (*offer, until))
+                }
+                Record::Gone(lot) => _ = self.offers.remove(&lot),
+                Record::Height(height) => self.height = self.height.max(height),
             }
-            Record::Gone(lot) => _ = saved.offers.remove(&lot),
-            Record::Height(height) => saved.height = saved.height.max(height),
         }
     }
-    saved
 }
 
 fn save(register: &mut Register, saved: &Saved, all: &Saved) -> Option<()> {

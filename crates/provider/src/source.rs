@@ -12,9 +12,9 @@ use kestrel_protocol::limits::{MAX_HEADERS, SOURCE_POLL};
 use tokio::sync::mpsc::Sender;
 use tokio::sync::{Notify, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::limits::PARALLEL_FETCHES;
+use crate::limits::{PARALLEL_FETCHES, UNLISTED_TIP_POLL};
 use crate::{BaseNode, RpcError, Unready};
 
 /// Gives the full node's tip, as soon as it has named one.
@@ -23,8 +23,14 @@ pub fn attach(setup: &mut Setup, base: BaseNode) -> watch::Receiver<Option<Block
     let (tips, followed) = watch::channel(None);
     setup.spawn(async move {
         let mut log = Log::default();
-        while let Some(link) = dials.recv().await {
-            if let Err(cause) = follow(&handle, &base, link, &tips, &mut log).await {
+        loop {
+            let outcome = match timeout(UNLISTED_TIP_POLL, dials.recv()).await {
+                Ok(Some(link)) => follow(&handle, &base, link, &tips, &mut log).await,
+                Ok(None) => return,
+                // A machine that waits for its place in the roster never dials, and its index must be ready.
+                Err(_) => ready_tip(&handle, &base).await.map(|tip| pass_on(&tips, tip)),
+            };
+            if let Err(cause) = outcome {
                 log.down(&cause);
             }
         }
@@ -53,6 +59,15 @@ impl Log {
     }
 }
 
+async fn ready_tip(handle: &Handle, base: &BaseNode) -> Result<BlockId, Unready> {
+    let (node, network) = (base.clone(), handle.config().network.clone());
+    Ok(blocking(move || node.ready(&network)).await?.tip())
+}
+
+fn pass_on(tips: &watch::Sender<Option<BlockId>>, tip: BlockId) {
+    tips.send_if_modified(|last| last.replace(tip) != Some(tip));
+}
+
 async fn follow(
     handle: &Handle,
     base: &BaseNode,
@@ -60,8 +75,7 @@ async fn follow(
     tips: &watch::Sender<Option<BlockId>>,
     log: &mut Log,
 ) -> Result<(), Unready> {
-    let (node, network) = (base.clone(), handle.config().network.clone());
-    let tip = blocking(move || node.ready(&network)).await?.tip();
+    let tip = ready_tip(handle, base).await?;
     log.up(tip);
     let (announcer, pinged) = (link.outgoing.clone(), Notify::new());
     tokio::select! {
@@ -87,7 +101,7 @@ async fn announce(
     let (mut poll, mut headers) = (long_poll(tip.height), Vec::new());
     let (mut read_at, mut pong) = (Instant::now(), None);
     loop {
-        tips.send_if_modified(|last| last.replace(tip) != Some(tip));
+        pass_on(tips, tip);
         if headers.is_empty() {
             let node = base.clone();
             headers = blocking(move || node.headers([tip.hash])).await?;

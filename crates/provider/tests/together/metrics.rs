@@ -43,6 +43,17 @@ fn a_provider_gives_its_version_its_index_and_word_of_a_release() {
 }
 
 #[test]
+fn a_provider_that_waits_for_its_place_builds_its_index_and_keeps_it_up() {
+    let bench = Bench::new(1);
+    let (_listed, waiting) = (bench.provider(0), bench.provider(1));
+    for _ in 0..2 {
+        bench.mine(Order::extend(2, LOAD));
+        let blocks = bench.tip().height - bench.network.genesis.block.height + 1;
+        expect(&waiting, "index_blocks", |it| it == blocks);
+    }
+}
+
+#[test]
 fn a_wrong_password_shows_in_the_errors_and_the_index() {
     let bench = Bench::new(1);
     let login = Login::Password { user: "lab".into(), password: "wrong".into() };
