@@ -60,6 +60,8 @@ pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
     let started = !stays_running(&folder)?;
     if !started {
         check_running(args, context, &folder)?;
+    } else if let Some(Server(kind)) = Server::of_folder(&folder) {
+        bail!("{} is a {kind}'s folder; start that with `kestrel {kind} run`", folder.display());
     }
     if args.proxy.is_some() {
         // A shortcut has no flags, so its next click would otherwise connect directly.
@@ -170,9 +172,6 @@ fn stays_running(folder: &Path) -> anyhow::Result<bool> {
 
 /// Returns once the node serves its API.
 fn launch(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
-    if let Some(Server(kind)) = Server::of_folder(folder) {
-        bail!("{} is a {kind}'s folder; start that with `kestrel {kind} run`", folder.display());
-    }
     let log = folder.join(LOG_FILE);
     if fs::metadata(&log).is_ok_and(|log| log.len() > LOG_BYTES) {
         let _open_elsewhere = file::rename(&log, &folder.join(OLD_LOG_FILE));

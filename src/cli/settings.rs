@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use clap::builder::BoolishValueParser;
-use clap::{Args as _, FromArgMatches as _};
+use clap::{Args, FromArgMatches};
 use kestrel_network::{Endpoint, Network, check_addresses, read_toml, write_private};
 use kestrel_node::api::TlsApi;
 use kestrel_node::folder::NETWORK_FILE;
@@ -157,6 +157,11 @@ settings! {
 }
 
 impl ProviderSettings {
+    /// For a command that has no flags for them.
+    pub fn from_environment() -> anyhow::Result<Self> {
+        from_environment()
+    }
+
     /// The keys of the way to log in that these settings replace.
     fn other_login(&self) -> &'static [&'static str] {
         match (&self.rpc_cookie, &self.rpc_user) {
@@ -178,6 +183,11 @@ fn set_values(file: &mut dyn TableLike, given: &toml_edit::Table) {
     }
 }
 
+fn from_environment<T: Args + FromArgMatches>() -> anyhow::Result<T> {
+    let command = T::augment_args(clap::Command::new("kestrel"));
+    Ok(T::from_arg_matches(&command.try_get_matches_from(["kestrel"])?)?)
+}
+
 /// A dangling link, or a file that can't be examined, may hold a proxy.
 fn may_exist(path: &Path) -> bool {
     use std::io::ErrorKind::{NotADirectory, NotFound};
@@ -185,10 +195,9 @@ fn may_exist(path: &Path) -> bool {
 }
 
 impl Settings {
-    /// For a command that has no flags for the settings.
+    /// For a command that has no flags for the settings. It leaves out a provider's.
     pub fn from_environment() -> anyhow::Result<Self> {
-        let command = Self::augment_args(clap::Command::new("kestrel"));
-        Ok(Self::from_arg_matches(&command.try_get_matches_from(["kestrel"])?)?)
+        from_environment()
     }
 
     pub fn file(&self, context: &Context) -> anyhow::Result<PathBuf> {

@@ -45,13 +45,13 @@ pub fn lack(network: &Network) -> Option<String> {
 /// Builds the pinned root anew from a full node, in a folder that goes once that is done.
 pub fn reproduce(network: &Network, settings: &Settings, context: &Context) -> anyhow::Result<()> {
     let Some(pinned) = network.index_pin().map(|pin| pin.root) else { return Ok(()) };
-    let base = match rpc(&settings.provider) {
-        Ok(rpc) => BaseNode::new(rpc),
-        Err(cause) => {
-            eprintln!("warning: the release's pin of the wallets' index is not checked: {cause:#}");
-            return Ok(());
-        }
-    };
+    if settings.provider.rpc_url.is_none() {
+        eprintln!(
+            "warning: the release's pin of the wallets' index is not checked, since neither KESTREL_RPC_URL nor the settings file names a full node"
+        );
+        return Ok(());
+    }
+    let base = BaseNode::new(rpc(&settings.provider)?);
     let folder = context.folder()?.join(format!("reproduce-index-{}", pinned.block.hash));
     let index =
         OfflineIndex::open(Arc::new(Folder::open(&folder)?), network)?.starting_at(pinned.first);

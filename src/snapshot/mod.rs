@@ -17,7 +17,7 @@ use kestrel_network::{Network, Revoked};
 use kestrel_store::{Pin, Release};
 use serde::Serialize;
 
-use crate::cli::{Context, Settings};
+use crate::cli::{Context, ProviderSettings, Settings};
 pub use attest::attest;
 use verify::{reproduce_from_genesis, verify, verify_pinned, verify_undo};
 
@@ -82,7 +82,8 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Gather(args) => gather::gather(args, context),
         Command::Verify { file, network, pin, reproduce } => {
             let settings = || {
-                Settings { network: network.clone(), ..Settings::from_environment()? }
+                let provider = ProviderSettings::from_environment()?;
+                Settings { network: network.clone(), provider, ..Settings::from_environment()? }
                     .complete(context)
             };
             let network = || settings()?.read_network(context);

@@ -4,7 +4,7 @@ use std::fs;
 
 use kestrel_network::{Attestation, Network, read_key};
 
-use crate::{Load, Order, Site, eventually, kestrel};
+use crate::{Load, Order, Site, eventually, kestrel, refuses};
 
 fn index_line(site: &Site) -> (bool, String) {
     let output = site.command("provider check --data-dir p").output().unwrap();
@@ -69,6 +69,9 @@ fn a_release_pins_the_index_that_its_providers_sign_and_a_false_pin_is_found() {
     assert_eq!(gather(&forged.to_string()), true);
     let refusal = kestrel(site.folder.path(), reproduce).unwrap_err();
     assert!(refusal.contains("the release is false"), "{refusal}");
+    let mut auditor = site.command(&reproduce.replace("--data-dir p", "--data-dir audit"));
+    auditor.env("KESTREL_RPC_URL", site.base.address().to_string());
+    refuses(auditor.env("KESTREL_RPC_COOKIE", "cookie"), "the release is false");
     drop(provider);
     let _provider = site.start("provider run --data-dir p --network network.toml", "provider.log");
     eventually(|| {

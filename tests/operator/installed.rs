@@ -485,6 +485,15 @@ fn a_start_closes_secrets_that_a_copy_has_opened_to_everyone() {
 }
 
 #[test]
+fn a_start_that_is_refused_in_a_providers_folder_saves_no_proxy() {
+    let site = Site::new();
+    let settings = || fs::read_to_string(site.path("p/kestrel.toml")).unwrap();
+    let before = settings();
+    refuses(&mut site.command("start --data-dir p --proxy 127.0.0.1:1"), "a provider's folder");
+    assert_eq!(settings(), before);
+}
+
+#[test]
 fn the_status_names_the_proxy() {
     let laptop = Laptop::new(&Site::new().network);
     json(laptop.command("start").env("KESTREL_PROXY", "127.0.0.1:1").output().unwrap()).unwrap();
