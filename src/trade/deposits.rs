@@ -93,12 +93,12 @@ fn describe(feed: &Deposits) -> String {
     };
     let heading = ["index", "state", "output", "deposit"].map(String::from);
     let rows = match feed.deposits.is_empty() {
-        true => "No deposit is new.\n".into(),
+        true => "No deposit is new.".into(),
         false => table([heading].into_iter().chain(feed.deposits.iter().map(row))),
     };
     let restarted = "That cursor is not from this wallet as it is now, so the list begins again.\n";
     format!(
-        "{}{rows}{}For later changes: --after {}",
+        "{}{rows}\n{}For later changes: --after {}",
         if feed.restarted { restarted } else { "" },
         feed.incomplete.as_ref().map(|why| format!("{why}\n")).unwrap_or_default(),
         feed.cursor

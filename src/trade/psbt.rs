@@ -123,7 +123,8 @@ fn describe(order: &UnsignedOrder) -> String {
         ("to", order.to.clone()),
         ("stale", order.stale.clone()),
     ]);
-    format!("unsigned order {}: {}\n{lines}", order.unsigned, order.title)
+    let payees = text::payees(&order.payees);
+    format!("unsigned order {}: {}\n{payees}{lines}", order.unsigned, order.title)
 }
 
 fn describe_all(UnsignedOrders { orders }: &UnsignedOrders) -> String {

@@ -26,6 +26,9 @@ pub struct UnsignedOrder {
     pub carriers: Units,
     pub fee: Units,
     pub to: Option<String>,
+    /// Whom it pays, if it pays a list.
+    #[serde(default)]
+    pub payees: Vec<super::Payee>,
     /// In base64: the transaction, then for an offer the offer itself, and then its ending if it has one.
     pub psbts: Vec<String>,
     /// Why the node would now refuse them, if it would.

@@ -3,7 +3,7 @@
 use bitcoin::{Psbt, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Units, UnsignedOrder};
+use crate::api::{Payee, Units, UnsignedOrder};
 use crate::base::{Net, Network, PreviewKey};
 use crate::intents::{Action, Item, Offer, Order, Role, short_hash};
 use crate::plans::{Footing, Funded, Plan, Step};
@@ -105,6 +105,15 @@ impl Prepared {
         [self.psbt.0.clone()].into_iter().chain(offer).chain(self.ending()).collect()
     }
 
+    /// Whom it pays. A payment of all that can be spent has the amount 0.
+    pub fn payees(&self) -> Vec<Payee> {
+        match self.action.0.tidied() {
+            Action::Send { to, amount } => vec![Payee { to, amount: amount.unwrap_or(Units(0)) }],
+            Action::SendMany(payees) => payees,
+            _ => Vec::new(),
+        }
+    }
+
     pub fn describe(
         &self,
         unsigned: u64,
@@ -141,6 +150,7 @@ impl Prepared {
             coin,
             carriers,
             fee,
+            payees: if to.is_none() { self.payees() } else { Vec::new() },
             to,
             psbts,
             stale,

@@ -417,6 +417,16 @@ fn a_decimal_comma_is_never_taken_for_a_separator() {
 }
 
 #[test]
+fn a_unit_or_a_colon_in_a_list_is_named_as_what_is_wrong() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).token_address;
+    for (rest, cause) in [(" 10 KST", "no unit"), (": 10", "no colon")] {
+        let refusal = world.network.read_payees(&format!("{to}{rest}")).unwrap_err();
+        assert!(refusal.to_string().contains(cause), "{refusal}");
+    }
+}
+
+#[test]
 fn an_empty_cell_never_turns_an_amount_into_decimals() {
     let (world, mut payer) = exchange();
     let to = payer.wallet.receive(false).coin_address;

@@ -64,6 +64,10 @@ impl Network {
             Error::BadRequest("write an address and an amount, and nothing more but in columns with a heading such as `name` or `note`".into())
         };
         let (to, rest) = line.split_at(line.find(SEPARATORS).ok_or_else(bad)?);
+        if to.ends_with(':') && self.holds_address(to) {
+            let cause = "put a space, a comma or a tab after the address, and no colon";
+            return Err(Error::BadRequest(cause.into()));
+        }
         let asset = self.destination(to)?.asset();
         heading.require_unit(asset)?;
         let unpadded = rest.trim_start_matches(' ');
@@ -71,6 +75,10 @@ impl Network {
         let text = unpadded.strip_prefix(separator).unwrap_or(unpadded).trim_start_matches(' ');
         let cells = split(text, separator);
         let (amount, others) = cells.split_first().ok_or_else(bad)?;
+        if separator == ' ' && matches!(others, [unit] if unit.eq_ignore_ascii_case("KST")) {
+            let cause = "write the amount with no unit, since the address says what is paid";
+            return Err(Error::BadRequest(cause.into()));
+        }
         let mut others = others.iter().enumerate().filter(|(_, cell)| !cell.is_empty()).peekable();
         let may_go_on = matches!(separator, ',' | ' ')
             && text.starts_with(amount.as_str())

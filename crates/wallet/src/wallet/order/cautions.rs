@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::Transaction;
 
-use crate::api::{Label, PaymentLink, State, Units};
+use crate::api::{Label, PaymentLink, State};
 use crate::base::{Result, spends};
 use crate::intents::{Action, Item};
 use crate::plans::Series;
@@ -33,7 +33,7 @@ impl Wallet {
                  {order} to end them all."
             )),
         ];
-        all.into_iter().flatten().collect()
+        all.into_iter().flatten().chain(self.cautions_for_list(action, own)).collect()
     }
 
     /// Either version may be mined, so the change of a replacement waits.
@@ -64,19 +64,6 @@ impl Wallet {
         others
             .any(|(_, it)| it.state == Some(State::Signed) && !it.offers.is_empty())
             .then_some(order)
-    }
-
-    /// A link is one request, so a second payment of it is likely a slip.
-    pub fn caution_for_link(&self, link: &PaymentLink) -> Option<String> {
-        let has_payee =
-            |id: &u64| self.activities.is(*id, |it| it.to.as_ref() == Some(&link.address));
-        let items = (1..=self.activities.last_id()).rev().filter(has_payee);
-        let mut items = items.filter_map(|id| self.activity(id).ok());
-        let paid = items.find(|it| !matches!(it.state, State::Cancelled | State::Conflicted))?;
-        let is_same =
-            |leg: Option<Units>| leg.zip(link.amount).is_some_and(|(leg, sum)| leg.0 == -sum.0);
-        let what = if is_same(paid.tokens) || is_same(paid.coin) { "this amount to " } else { "" };
-        Some(format!("Item {} has already paid {what}this link's address.", paid.id))
     }
 
     /// Keeps what a link says as the label of its payment, unless that has one. It gives the label.

@@ -8,6 +8,7 @@ mod preview;
 mod proposal;
 mod reconcile;
 mod rehearsal;
+mod repeats;
 mod swap;
 mod ties;
 
