@@ -11,6 +11,7 @@ import { news } from "./news.js";
 import { oddReplies } from "./odd-replies.js";
 import { pausedQuotes } from "./paused-quotes.js";
 import { prices } from "./prices.js";
+import { secondLooks } from "./second-looks.js";
 import { secrets } from "./secrets.js";
 import { shops } from "./shops.js";
 import { slips } from "./slips.js";
@@ -38,5 +39,6 @@ describe("the page", { concurrency }, () => {
   describe("charts the price", inOrder, () => prices(world, browser));
   describe("tells the news", inOrder, () => news(world, browser));
   describe("serves a shop", inOrder, () => shops(world, browser));
+  describe("shows what must be seen first", inOrder, () => secondLooks(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

@@ -104,9 +104,10 @@ export function phone(test) {
     assert.deepEqual(forbidden, []);
 
     await tab.fill({ Amount: "100", Price: "0.00001" });
+    await tab.press("Preview");
+    await tab.sees(/token can.t sell 100.KST for under 0.002/, tab.region("Order"));
+    await tab.fill({ Price: "0.00004" });
     await tab.preview();
-    await tab.press("Confirm and sign");
-    await tab.sees(/The order was not placed. This token can.t sell at under/, tab.dialog);
 
     // Trading goes off once the page has seen the revocation, so that comes after the press.
     await page.route("**/v1/market/quotes", async (route) => {
@@ -119,6 +120,7 @@ export function phone(test) {
     // The dialog must outlast the redrawing that those refusals bring.
     for (let round = 0; round < 3; round++) await refusalOf("/v1/status");
     await tab.sees("The node no longer takes this device’s token.", tab.dialog);
+    await tab.sees("Trading is off until this device is paired again.", tab.dialog);
     await tab.press("Close", tab.dialog);
     await tab.sees("Pair this device");
     await tab.close();

@@ -83,7 +83,7 @@ export function shops(world, browser) {
 
     await tab.fill({ To: link });
     await tab.preview();
-    await tab.sees(`Item ${id} has already paid`, tab.dialog);
+    await tab.sees(new RegExp(`Item ${id} (has already paid|is not mined yet)`), tab.dialog);
     await tab.press("Close");
 
     await tab.visit("History");

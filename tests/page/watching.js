@@ -61,6 +61,19 @@ export function watching(world, browser) {
     await tab.misses("An order is in doubt");
     await tab.sees("No order waits");
     assert.equal((await node.call("/v1/wallet/history")).items[0].to, own);
+
+    await node.settled();
+    await tab.fill({ Payees: `${own},0.0003\n${own},0.0004` });
+    await tab.press("Preview the payments");
+    await tab.press("Confirm and get the PSBT");
+    await tab.sees("Nothing is placed yet", tab.dialog);
+    await tab.sees("2 payees", tab.dialog);
+    await tab.press("Close");
+    const { link } = await node.call("/v1/wallet/link", { to: own, amount: "40000" });
+    await tab.visit("Trade");
+    await tab.fill({ To: link });
+    await tab.preview();
+    await tab.sees("Unsigned order 2 is not placed yet, but may still pay this amount", tab.dialog);
     await tab.close();
   });
 }

@@ -30,6 +30,8 @@ export function openDialog(title, content, feeds = []) {
   drawDialog();
   settle();
   element.showModal();
+  // The browser scrolls to a field that takes the focus, and so past the terms above it.
+  element.scrollTop = 0;
 }
 
 export function closeDialog() {

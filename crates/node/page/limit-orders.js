@@ -4,6 +4,7 @@ import { post, Refusal } from "./api.js";
 import { h } from "./dom.js";
 import { amount, count } from "./format.js";
 import { crossing, feeRate, lifetime, UNDER_WAY, walletOrder } from "./orders.js";
+import { requireAllowed } from "./pairing.js";
 import { leftOut, limitReceipt } from "./receipts.js";
 import { priceTerm, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
@@ -16,6 +17,7 @@ import { blockTag } from "./widgets.js";
  */
 export function limitOrder(side, order) {
   return async () => {
+    requireAllowed(side, { tokens: order.tokens, price: order.limit });
     const path = `/v1/market/${side}`;
     const { plan, crosses, body } = await preview(path, order);
     const { rest } = plan;

@@ -105,6 +105,8 @@ function route() {
   if (isPairing) void followPairingLink(location.hash);
   if (isPairing || openLink(location.hash)) history.replaceState(null, "", "/");
   const name = location.hash.slice(1);
+  // An older page or a filter would hide a new payment from a trader who comes to look for it.
+  if (state.view === "history") Object.assign(state, { historyTrail: [], historyOpenOnly: false });
   state.view = Object.hasOwn(VIEWS, name) ? name : "trade";
   state.visit++;
   closeDialog();

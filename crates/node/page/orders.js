@@ -3,12 +3,15 @@
 import { get, post } from "./api.js";
 import { h } from "./dom.js";
 import { amount, change, dateTime, duration } from "./format.js";
-import { isRemote, worstAllowed } from "./pairing.js";
+import { isRemote, requireAllowed, worstAllowed } from "./pairing.js";
 import { leftOut, tradeReceipt, walletReceipt, withdrawalReceipt } from "./receipts.js";
 import { isInternal, legs, priceTerm, sideLegs, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
 
 /** @typedef {import("./review.js").Order} Order */
+
+/** The wallet's own orders that trade. @type {Record<string, Side>} */
+const SIDES = { "/v1/wallet/take": "buy", "/v1/wallet/sell": "sell" };
 
 export const UNDER_WAY =
   "A swap that is under way may still complete at the old price, within 15 seconds.";
@@ -25,6 +28,9 @@ export function walletOrder(title, path, body, moved = []) {
   return async () => {
     /** @type {Preview} */
     const preview = await post(path, { ...body, dry_run: true });
+    const side = SIDES[path];
+    const size = (/** @type {Units} */ leg) => leg.replace("-", "");
+    if (side) requireAllowed(side, { tokens: size(preview.tokens), price: size(preview.coin) });
     /** @type {[string, Child][]} */
     const internal = [...moved, ["Leaves your wallet", "only the fee"]];
     return {
@@ -141,6 +147,7 @@ export function marketOrder(side, wish, choice) {
     const path = `/v1/market/${side}`;
     const order = isRenewal ? wish : { ...wish, ...choice };
     const plan = await previewWithinBounds(side, order);
+    requireAllowed(side, plan);
     const [planned, asked] = [BigInt(plan.tokens), BigInt(order.tokens)];
     const roundUp = side === "buy" ? asked - 1n : 0n;
     const limit = (BigInt(plan.limit) * planned + roundUp) / asked;
@@ -210,6 +217,7 @@ export function anyRowOrder(side, wish) {
  */
 export function liveQuote(quote) {
   return async () => {
+    requireAllowed(quote.side, quote);
     const path = "/v1/market/quotes";
     /** @type {Preview} */
     const preview = await post(path, { ...quote, dry_run: true });
@@ -238,6 +246,8 @@ export function liveQuote(quote) {
  */
 export function quoteChange(quote, subject, lot) {
   return async () => {
+    const tokens = "per" in lot ? lot.per : lot.tokens;
+    requireAllowed(quote.kind === "buy" ? "buy" : "sell", { tokens, price: lot.price });
     const path = `/v1/market/quotes/${quote.id}/change`;
     /** @type {Preview} */
     const preview = await post(path, { ...lot, dry_run: true });

@@ -1,5 +1,7 @@
 // What a page on the node's TLS address has in place of the owner's token: a scoped one, from a pairing.
 
+import { amount } from "./format.js";
+
 /** Loopback has no TLS. */
 export const isRemote = location.protocol === "https:";
 
@@ -55,4 +57,19 @@ export function worstAllowed(side, tokens) {
   if (!price) return undefined;
   const per = BigInt(bounds?.per ?? 1);
   return (BigInt(price) * BigInt(tokens) + (side === "buy" ? 0n : per - 1n)) / per;
+}
+
+/**
+ * Ends a preview whose order the page's token can't place for its price. The node previews for any token.
+ * @param {Side} side
+ * @param {{ tokens: Units, price: Units }} lot
+ */
+export function requireAllowed(side, { tokens, price }) {
+  if (!isRemote || BigInt(tokens) === 0n) return;
+  const worst = worstAllowed(side, tokens);
+  if (worst === undefined) throw new Error(`This device’s token can’t ${side}.`);
+  if (side === "buy" ? BigInt(price) > worst : BigInt(price) < worst) {
+    const bound = `${side === "buy" ? "over" : "under"} ${amount(worst, "coin")}`;
+    throw new Error(`This device’s token can’t ${side} ${amount(tokens, "token")} for ${bound}.`);
+  }
 }

@@ -8,6 +8,8 @@ import { Feed, itemFeed } from "./state.js";
 import { describeState, legs, movedLegs, sideLegs, titleOf } from "./views/states.js";
 import { badge, button, facts, note, unknown } from "./widgets.js";
 
+const GONE = "The rest was no longer to be had on the terms that you confirmed.";
+
 /**
  * @typedef {object} Receipt
  * @property {string | ((items: Activity[]) => string)} title
@@ -143,11 +145,12 @@ export function tradeReceipt(side, planned, { fills, skipped }) {
       const sent = items.filter((item) => SENT.includes(stateOf(item)));
       const isOvertaken = (/** @type {string} */ cause) =>
         sent.some(({ id }) => new RegExp(`\\bitem ${id}\\b`).test(cause));
+      const causes = skipped.filter((cause) => !isOvertaken(cause)).map(leftOut);
       return [
         undecided > 0n
           ? `The swap for ${amount(undecided, "token")} may still go through. Order it again only once it reads Cancelled or Conflicted.`
           : `Only ${amount(traded, "token")} of ${amount(planned, "token")} was traded.`,
-        ...skipped.filter((cause) => !isOvertaken(cause)).map(sentence),
+        ...(causes.length > 0 || sent.length < items.length ? causes : [GONE]),
       ];
     },
   };

@@ -4,7 +4,7 @@ import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { duration } from "./format.js";
-import { isRemote } from "./pairing.js";
+import { isRemote, needsPairing } from "./pairing.js";
 import { progress, showReceipt } from "./receipts.js";
 import { canTrade, feeds, isWatchOnly } from "./state.js";
 import { explain, problem, Task } from "./task.js";
@@ -38,6 +38,7 @@ const RESUMES =
   "Unlocking also resumes the quotes that the lock has paused, at their present prices.";
 const CONTINUES = "Unlocking also lets your paused limit orders trade again, within their limits.";
 const LOCKED = "The wallet is locked. Unlock it on the node’s computer first.";
+const UNPAIRED = "Trading is off until this device is paired again.";
 const UNSIGNED = isRemote ? "Confirm for the signer" : "Confirm and get the PSBT";
 const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
 
@@ -212,7 +213,7 @@ function consent(task, label, neededS = 0) {
       h(
         "p.note.bad",
         { role: "alert" },
-        "Trading is off until the node and the wallet are up to date.",
+        needsPairing() ? UNPAIRED : "Trading is off until the node and the wallet are up to date.",
       ),
     submitButton(isWatchOnly() ? UNSIGNED : "Confirm and sign", task, canTrade()),
   ];

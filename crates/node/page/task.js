@@ -76,6 +76,11 @@ function groundsOf(code) {
 /** @param {unknown} cause */
 export function explain(cause) {
   const message = cause instanceof Error ? cause.message : String(cause);
+  const first = /addresses from index (\d+) on/.exec(message)?.[1];
+  // The node's advice names that index, which is safe only for one who awaits no payment.
+  if (cause instanceof Refusal && cause.code === "resume_required" && first) {
+    return `This wallet was restored or copied, so it can’t tell which addresses payers have been given. An unpaid link or invoice may have any index from ${first} on. Each was shown with its index, so name one above the highest of them.`;
+  }
   // The page asks for that consent with a box of its own.
   return sentence(message.replace(/[;,] (to|or) list [^;]*--allow-crossing.*/, ""));
 }

@@ -61,6 +61,7 @@ interface UnsignedOrder {
   carriers: Units;
   fee: Units;
   to: string | null;
+  payees: Payee[];
   psbts: string[];
   stale: string | null;
 }
@@ -122,6 +123,8 @@ interface Balance {
 interface Addresses {
   token_address: string;
   coin_address: string;
+  token_index: number | null;
+  coin_index: number | null;
   token_reused: boolean;
   coin_reused: boolean;
 }

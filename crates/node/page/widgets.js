@@ -91,7 +91,7 @@ export function choice(label, name, options, { chosen, ...attributes } = {}) {
 
 /**
  * @param {string} label
- * @param {() => unknown} onclick
+ * @param {(event: any) => unknown} onclick
  * @param {Attributes} attributes
  */
 export function button(label, onclick, attributes = {}) {

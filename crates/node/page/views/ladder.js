@@ -5,6 +5,7 @@ import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { amount, duration } from "../format.js";
 import { crossing, feeBudget, UNDER_WAY } from "../orders.js";
+import { requireAllowed } from "../pairing.js";
 import { review } from "../review.js";
 import { canTrade } from "../state.js";
 import { Task } from "../task.js";
@@ -50,6 +51,7 @@ async function readRungs({ ask, bid, step, count, size }) {
   if (!/^[1-9]\d?$/.test(count.trim()))
     throw new Error("The number of quotes must be a whole number from 1 to 64.");
   const [tokens, gap] = [await readAmount(size, "token"), BigInt(await readAmount(step, "coin"))];
+  if (gap === 0n && Number(count) > 1) throw new Error("The step must be above zero.");
   /** @type {[Side, string, bigint][]} */
   const sides = [
     ["sell", ask, gap],
@@ -76,6 +78,7 @@ async function readRungs({ ask, bid, step, count, size }) {
  */
 function ladderOrder(quotes, seconds) {
   return async () => {
+    for (const rung of quotes) requireAllowed(rung.side, rung);
     /** @type {Preview} */
     const preview = await post(PATH, { quotes, seconds, dry_run: true });
     const onTop = "These amounts come on top of all that your ladders have traded so far.";

@@ -8,7 +8,10 @@ import { button, choice, copyable, field, form, note, submitButton } from "../wi
 import { resumeForm } from "./resume.js";
 
 const task = new Task();
-/** The newest link of each wallet that has answered at this page's address. @type {Map<string, PaymentLink>} */
+/**
+ * The newest link of each wallet that has answered at this page's address, with what it was made from.
+ * @type {Map<string, PaymentLink & { index: number, values: Record<string, string> }>}
+ */
 const byWallet = new Map();
 
 /** @param {string} text */
@@ -52,11 +55,20 @@ export function requestForm(wallet) {
     // A link that the node refuses must not use up an address, so it is tried on the usual one, if there is one.
     await post("/v1/wallet/receive", {}).then(linkTo, () => {});
     const fresh = await post("/v1/wallet/receive", { fresh: true, only, label: values.payer });
-    byWallet.set(wallet, await linkTo(fresh));
+    byWallet.set(wallet, { ...(await linkTo(fresh)), index: fresh[`${only}_index`], values });
   };
   const made = byWallet.get(wallet);
   // A link stands only beside the values that it was made from. While it does, the form makes no other.
-  const forget = () => byWallet.delete(wallet) && redraw();
+  const forget = (/** @type {{ target: HTMLInputElement }} */ { target }) => {
+    if (!byWallet.delete(wallet)) return;
+    // A value that is set outlasts the attribute from which it came.
+    for (const control of target.form?.elements ?? []) {
+      if (control.matches("input, select"))
+        Reflect.set(control, "value", Reflect.get(control, "value"));
+    }
+    redraw();
+  };
+  const optional = (/** @type {string} */ name) => ({ required: false, value: made?.values[name] });
   return h(
     "details",
     { key: "request", oninput: forget },
@@ -65,10 +77,18 @@ export function requestForm(wallet) {
       "request",
       task,
       make,
-      choice("To be paid in", "asset", { token: "KST", coin: "Base coin" }),
-      field("Amount to ask for (optional)", "asked", { inputmode: "decimal", required: false }),
-      field("Message to the payer (optional)", "message", { required: false }),
-      field("Your own label (optional)", "payer", { required: false }),
+      choice(
+        "To be paid in",
+        "asset",
+        { token: "KST", coin: "Base coin" },
+        { chosen: made?.values.asset },
+      ),
+      field("Amount to ask for (optional)", "asked", {
+        inputmode: "decimal",
+        ...optional("asked"),
+      }),
+      field("Message to the payer (optional)", "message", optional("message")),
+      field("Your own label (optional)", "payer", optional("payer")),
       task.problem(),
       !made && submitButton("Make a link", task),
       made && [
@@ -76,6 +96,11 @@ export function requestForm(wallet) {
           ? qrCode(made.qr, "QR code of the payment link")
           : note("This link is too long for a QR code."),
         copyable("payment link", made.link),
+        h(
+          "p.hint",
+          {},
+          `This link’s address has index ${made.index}. Keep that with your invoice.`,
+        ),
         button("Ask for another payment", forget),
       ],
     ),

@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 import { dateTime } from "../format.js";
 import { isRemote } from "../pairing.js";
 import { Setting } from "../setting.js";
-import { feeds, state } from "../state.js";
+import { feeds, redraw, state } from "../state.js";
 import { Task } from "../task.js";
 import { badge, button, card } from "../widgets.js";
 import { inspect } from "./item.js";
@@ -15,6 +15,8 @@ import { timeOf } from "./states.js";
 const BANNER_LINES = 4;
 /** @type {Notice["what"][]} */
 const SETBACKS = ["spent", "undone", "failed", "stuck"];
+/** The notices whose item's time is not that of the news, and what it is instead. @type {Record<string, string>} */
+const EARLIER = { ran_out: "Listed ", undone: "From ", failed: "From ", stuck: "From " };
 
 /** @type {Setting<boolean>} */
 const isWanted = new Setting("notify", (it) => it === true);
@@ -23,6 +25,8 @@ const dismissedHere = new Setting("dismissed", (it) => isRemote && Array.isArray
 const [dismissing, allowing] = [new Task(), new Task()];
 /** The notices of the last reply. There are none before the first. @type {Set<string> | undefined} */
 let known;
+/** Whether the banner has more than its first lines. */
+let isUnfolded = false;
 
 const tag = (/** @type {Notice} */ { item, what }) => `${item.id} ${what}`;
 
@@ -32,6 +36,7 @@ function unseen() {
 
 export function newsBanner() {
   const [news, notices] = [feeds.news.value, unseen()];
+  if (news && notices.length === 0) isUnfolded = false;
   if (!news || notices.length === 0 || state.unreachable) return null;
   const { cursor, more, incomplete } = news;
   const dismiss = () =>
@@ -48,18 +53,28 @@ export function newsBanner() {
         button(text, () => inspect(item), { class: "link" }),
         caption(item),
       ),
-      h("span.hint", {}, dateTime(timeOf(item))),
+      h("span.hint", {}, EARLIER[what], dateTime(timeOf(item))),
     );
-  const others = notices.length - BANNER_LINES;
+  const setbacks = notices.filter(({ what }) => SETBACKS.includes(what));
+  const all = [...setbacks, ...notices.filter((it) => !setbacks.includes(it))];
+  const shown = isUnfolded ? all : all.slice(0, Math.max(BANNER_LINES, setbacks.length));
+  const unfold = () => {
+    isUnfolded = true;
+    redraw();
+  };
+  const dismissButton = button("Dismiss", dismiss, { class: "small" });
   return h(
     "div.news",
     {},
     card(
       "While you were away",
-      button("Dismiss", dismiss, { class: "small" }),
-      h("div", { role: "log" }, notices.slice(0, BANNER_LINES).map(line)),
-      others > 0 &&
-        h("a.hint", { href: "#history" }, `${more ? "Over " : ""}${others} more in the history`),
+      // Dismissing clears all notices, so it waits until all are in sight, and no double click reaches it.
+      shown.length < all.length
+        ? button(`Show all ${all.length}`, unfold, { class: "small", key: "unfold" })
+        : !isUnfolded && dismissButton,
+      h("div", { role: "log" }, shown.map(line)),
+      more && h("p.hint", {}, "There is older news too. Look for it in the history."),
+      isUnfolded && h("div.actions", {}, dismissButton),
       incomplete && h("p.hint", {}, `There may be more. ${incomplete}`),
       dismissing.problem(),
     ),

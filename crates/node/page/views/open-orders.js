@@ -15,7 +15,7 @@ export function openOrders() {
     it.order ? it.state === "negotiating" : it.offer && it.state === "signed",
   );
   const isCut = orders.length > ROWS || next !== null;
-  const showAll = () => Object.assign(state, { historyOpenOnly: true, historyTrail: [] });
+  const showAll = () => (state.historyOpenOnly = true);
   return (
     (orders.length > 0 || isCut) &&
     card(
@@ -32,13 +32,18 @@ function line(item) {
   const { tokens, coin } = figures(item);
   const each = tokens && coin && Math.abs(Number(coin) / Number(tokens));
   const size = tokens ? amount(tokens.replace("-", ""), "token") : "KST";
+  const { order } = item;
+  const rest =
+    order && order.traded !== "0"
+      ? `the last ${amount(BigInt(order.tokens) - BigInt(order.traded), "token")} of `
+      : "";
   return h(
     "div.listing",
     { key: item.id },
     h(
       "span",
       {},
-      `${item.order?.side === "buy" ? "Buying" : "Selling"} ${size}`,
+      `${order?.side === "buy" ? "Buying" : "Selling"} ${rest}${size}`,
       each ? ` at ${unitPrice(each)} each` : "",
     ),
     badge(tone, label),

@@ -40,7 +40,12 @@ function line(quote) {
   return h(
     "div.listing",
     { key: `quote-${quote.id}` },
-    h("span", {}, `${quote.kind === "buy" ? "Buying" : "Selling"} ${terms}`),
+    h(
+      "span",
+      {},
+      `${quote.kind === "buy" ? "Buying" : "Selling"} ${terms}`,
+      quote.part_of ? `, the rest of limit order #${quote.part_of}` : "",
+    ),
     badge(tone, label),
     !quote.part_of &&
       button("Reprice", () => askChange(quote, itemFeed(quote)), {

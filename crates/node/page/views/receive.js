@@ -57,16 +57,18 @@ function addressesOf(wallet) {
   // Drawing must not change the state, so the first call waits until it is done.
   if (!shown && !task.error) queueMicrotask(() => ask({}));
   if (shown && !shown.isFresh && performance.now() > shown.at + RECHECK_MS) void recheck(shown);
+  // A restored wallet must be told the highest index that a payer has.
+  const place = (/** @type {number | null} */ index) => shown?.isFresh && ` (index ${index})`;
   return h(
     "div.stack",
     { key: "receive" },
     addresses?.coin_address && [
-      h("h3", {}, "For base coin"),
+      h("h3", {}, "For base coin", place(addresses.coin_index)),
       copyable("coin address", addresses.coin_address),
       addresses.coin_reused && note(REUSED),
     ],
     addresses?.token_address && [
-      h("h3", {}, "For KST"),
+      h("h3", {}, "For KST", place(addresses.token_index)),
       copyable("token address", addresses.token_address),
       addresses.token_reused && note(REUSED),
     ],

@@ -22,6 +22,7 @@ import {
   submitButton,
   unknown,
 } from "../widgets.js";
+import { payeeList } from "./batch.js";
 import { legs } from "./states.js";
 
 /** How a binary PSBT starts, in hex. */
@@ -127,6 +128,7 @@ function terms(order) {
   return facts([
     ...legs(order),
     ["To", order.to && h("code", {}, order.to)],
+    ["Pays", payeeList(order.payees)],
     ["Network fee", amount(order.fee, "coin")],
   ]);
 }

@@ -182,6 +182,8 @@ This node is yours. The faucet pays KST and base coin to the addresses that its 
             began.elapsed()
         ));
         self.show_swap_again(swap).await?;
+        let link = self.desk(ALICE)?.page_link().await?;
+        say(&format!("   A restart ends the page's old link. Alice's page is now at {link}"));
         Ok(())
     }
 
