@@ -8,4 +8,4 @@ The first opening of each file failed with EIO. For the rest of the run the offe
 
 **Cause.** Journals were marked as read before they were read, and the offers' were looked at only at the start. A failure to open the run's own journal was for good too.
 
-**Fix.** A journal counts as read only once the disk has given it. The provider tries again at each block for endings, and every 10 s for offers.
+**Fix.** A journal counts as read only once the disk has given it. The provider tries again at each block for endings, and each second for offers.

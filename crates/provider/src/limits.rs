@@ -85,8 +85,6 @@ pub const UPGRADE_SLACK_BLOCKS: u32 = 1_920;
 pub const WATCHED_BLOCKS: usize = 32;
 /// How often a provider asks its full node about the offers that are new in its book.
 pub(crate) const OFFER_CHECK: Duration = Duration::from_secs(1);
-/// How often a provider looks for files of offers that it has not read. Each look lists its whole folder.
-pub(crate) const SAVED_OFFERS_LOOK: Duration = Duration::from_secs(10);
 /// How often a provider that is in no roster reads its full node's tip, for its index.
 pub(crate) const UNLISTED_TIP_POLL: Duration = Duration::from_secs(2);
 

@@ -21,6 +21,10 @@ pub struct Register {
     others: Vec<FileInfo>,
     /// Those journals that have been read as they are, or found damaged.
     read: BTreeSet<String>,
+    /// Whether the last look has left no journal to be read.
+    is_whole: bool,
+    /// The journals of which the log has told.
+    reported: BTreeSet<String>,
 }
 
 impl Register {
@@ -28,9 +32,10 @@ impl Register {
     /// the others later. `time` is since the Unix epoch.
     pub fn open(disk: Arc<dyn Disk>, kind: &'static str, time: Duration) -> (Self, Vec<Vec<u8>>) {
         let name = format!("{kind}-{:016x}", time.as_nanos());
-        let (journal, length, others, read) = Default::default();
-        let mut register = Self { disk, kind, name, journal, length, others, read };
-        register.others = register.other_files();
+        let (journal, length, others, read, is_whole, reported) = Default::default();
+        let mut register =
+            Self { disk, kind, name, journal, length, others, read, is_whole, reported };
+        register.others = register.other_files().unwrap_or_default();
         let records = register.take_in_copies();
         (register, records)
     }
@@ -39,11 +44,12 @@ impl Register {
     /// until their files are as they were at the last call, since the copying may still go on.
     pub fn take_in_copies(&mut self) -> Vec<Vec<u8>> {
         let mut all = Vec::new();
+        self.is_whole = false;
         if self.journal.is_none() {
-            let Ok((journal, own)) = self.open_journal(&self.name) else { return all };
+            let Ok((journal, own)) = self.open_journal(&self.name.clone()) else { return all };
             (self.journal, self.length, all) = (Some(journal), own.len(), own);
         }
-        let files = self.other_files();
+        let Ok(files) = self.other_files() else { return all };
         let last = std::mem::replace(&mut self.others, files.clone());
         for name in BTreeSet::from_iter(files.iter().filter_map(journal_of)) {
             if !files_of(name, &files).eq(files_of(name, &last)) {
@@ -52,7 +58,12 @@ impl Register {
                 all.extend(self.take_in(name));
             }
         }
+        self.is_whole = files.iter().filter_map(journal_of).all(|name| self.read.contains(name));
         all
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
     }
 
     fn take_in(&mut self, name: &str) -> Vec<Vec<u8>> {
@@ -67,9 +78,11 @@ impl Register {
         records
     }
 
-    fn open_journal(&self, name: &str) -> Result<(Journal, Vec<Vec<u8>>), Error> {
+    fn open_journal(&mut self, name: &str) -> Result<(Journal, Vec<Vec<u8>>), Error> {
         Journal::open(self.disk.clone(), name).inspect_err(|error| {
-            tracing::error!(%error, "cannot read the `{name}-*` files, and goes on without them")
+            if self.reported.insert(name.into()) {
+                tracing::error!(%error, "cannot read the `{name}-*` files, and goes on without them for now");
+            }
         })
     }
 
@@ -93,16 +106,16 @@ impl Register {
         }
     }
 
-    fn other_files(&self) -> Vec<FileInfo> {
+    fn other_files(&self) -> std::io::Result<Vec<FileInfo>> {
         let is_other = |name: &str| name != self.name && name.split('-').next() == Some(self.kind);
-        let mut files = self.disk.list().unwrap_or_default();
+        let mut files = self.disk.list()?;
         files.retain(|file| journal_of(file).is_some_and(is_other));
-        files
+        Ok(files)
     }
 
     /// Markers go first, since one that outlives its segments tells of lost records.
     fn remove(&self, journal: &str) {
-        for file in files_of(journal, &self.other_files()).rev() {
+        for file in files_of(journal, &self.other_files().unwrap_or_default()).rev() {
             let _ = self.disk.remove(&file.name);
         }
     }
@@ -171,7 +184,11 @@ mod tests {
                 disk.fail_calls(first..first + count, EIO);
                 let (mut register, mut records) = open(&disk, 2);
                 disk.fail_calls(0..0, EIO);
-                (0..2).for_each(|_| records.extend(register.take_in_copies()));
+                for _ in 0..2 {
+                    if !register.is_whole() {
+                        records.extend(register.take_in_copies());
+                    }
+                }
                 assert_eq!(records, [vec![1]].into(), "{count} calls from {first}");
                 register.append(&[vec![2]]).unwrap();
                 assert_eq!(open(&disk, 3).1, [vec![1], vec![2]].into());

@@ -8,10 +8,10 @@ use kestrel_market::Offer;
 use kestrel_node::{Handle, Market, Setup, blocking};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::BaseNode;
-use crate::limits::{OFFER_CHECK, SAVED_OFFERS_LOOK};
+use crate::limits::OFFER_CHECK;
 use crate::offers::sort;
 use crate::register::Register;
 
@@ -51,19 +51,18 @@ async fn run(
 ) {
     // These have yet to be listed in this run. Some have openings that are not mined.
     let (mut unlisted, mut tried_at) = (saved.offers.clone(), None);
-    let (mut waiting, mut looked_at) = (Vec::<oneshot::Sender<()>>::new(), None);
+    let mut waiting = Vec::<oneshot::Sender<()>>::new();
     loop {
-        let mut records = Vec::new();
-        if looked_at.is_none_or(|at: Instant| at.elapsed() >= SAVED_OFFERS_LOOK) {
+        if !register.is_whole() {
+            let records;
             (records, register) = blocking(move || (register.take_in_copies(), register)).await;
-            looked_at = Some(Instant::now());
-        }
-        if !records.is_empty() {
-            let before = saved.offers.clone();
-            saved.read(&records);
-            let found = saved.offers.iter().filter(|(lot, _)| !before.contains_key(lot));
-            unlisted.extend(found.map(|(lot, listed)| (*lot, listed.clone())));
-            tried_at = None;
+            if !records.is_empty() {
+                let before = saved.offers.clone();
+                saved.read(&records);
+                let found = saved.offers.iter().filter(|(lot, _)| !before.contains_key(lot));
+                unlisted.extend(found.map(|(lot, listed)| (*lot, listed.clone())));
+                tried_at = None;
+            }
         }
         let view = handle.view();
         if view.is_synced() && tried_at.replace(view.block()) != tried_at && !unlisted.is_empty() {
