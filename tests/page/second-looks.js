@@ -30,7 +30,6 @@ export function secondLooks(world, browser) {
       item: { ...item, id: 100 + at },
     }));
     await tab.alter("/v1/wallet/news", () => ({ notices }));
-    await tab.page.reload();
     const banner = tab.region("While you were away");
     await tab.sees("Notice 11.", banner);
     assert.equal(await tab.button("Dismiss").count(), 0);
@@ -44,7 +43,6 @@ export function secondLooks(world, browser) {
     const tab = await Tab.open(await browser, node.link);
     const notices = [{ what: "ran_out", text: "It ran out.", item }];
     await tab.alter("/v1/wallet/news", () => ({ notices }));
-    await tab.page.reload();
     await tab.sees(/^Listed /, tab.region("While you were away"));
     await tab.close();
   });
