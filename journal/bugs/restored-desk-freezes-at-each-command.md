@@ -9,3 +9,5 @@ After a restore from words, each `GET /v1/wallet` took 1 to 2.5 ms for each swep
 **Cause.** To count the unknown amounts, it proved each deposit anew, and each proof read all 700 inputs of its sweep.
 
 **Fix.** One reader serves the whole count. It sums a sweep's inputs once, and traces a sweep once for all its deposits.
+
+With 20,000 swept deposits the call now takes 0.4 s, where it took 51 s. The original wallet takes 0.05 s, since it has nothing to prove.
