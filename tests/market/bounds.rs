@@ -39,6 +39,19 @@ fn the_repeat_of_an_order_that_has_passed_the_days_fees_gives_that_order() {
 }
 
 #[test]
+fn an_offer_that_is_taken_again_past_the_days_fees_gives_its_purchase() {
+    let floor = Floor::new();
+    let [seller, buyer] = floor.traders(["seller", "buyer"]);
+    let offer: Activity = seller.run("sell 100 --for 0.0009 --yes");
+    floor.mine(1);
+    buyer.expect_book(&[(100, 90_000)], &[]);
+    let token = buyer.token(&format!("{TRADE} 0.00000001"));
+    let take = json!({"offer": offer.offer.unwrap().text});
+    let [first, again] = [(); 2].map(|()| post(&buyer, &token, "/wallet/take", None, &take));
+    assert_eq!(again["id"].as_u64(), Some(first["id"].as_u64().unwrap()), "{again}");
+}
+
+#[test]
 fn an_order_stops_before_the_swap_that_follows_the_days_fees() {
     let floor = Floor::new();
     let [maker, buyer] = floor.traders(["maker", "buyer"]);

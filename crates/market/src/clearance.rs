@@ -99,7 +99,7 @@ impl Clearance {
             return Ok(Outcome::Preview(preview).into());
         }
         if is_new {
-            if let Some(warrant) = &self.warrant {
+            if let Some(warrant) = self.warrant.as_ref().filter(|_| !proposal.is_on_record()) {
                 let preview = warrant.needs_preview().then(|| proposal.preview()).transpose()?;
                 warrant.admit(proposal.wallet(), time, preview.as_ref())?;
             }

@@ -133,6 +133,7 @@ async fn tell(program: &Path, notice: &Notice) -> io::Result<()> {
 
 async fn run(program: &Path, argument: &str, json: String) -> io::Result<()> {
     let mut command = Command::new(program);
+    kestrel_os::secrets::withhold(command.as_std_mut());
     command.arg(argument).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
     let Family(child) = &mut Family::spawn(&mut command)?;
     let mut input = child.stdin.take().expect("it is piped");

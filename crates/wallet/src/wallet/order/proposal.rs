@@ -67,6 +67,11 @@ impl<'a> Proposal<'a> {
         matches!(self.work, Work::Repeat(_) | Work::Quotes(_, None))
     }
 
+    /// Whether the wallet has the order already, as an item or as one that waits for its signer.
+    pub fn is_on_record(&self) -> bool {
+        self.is_repeat() || matches!(self.work, Work::Taken(_) | Work::Waiting(..))
+    }
+
     /// What it would change among the wallet's listings, if it makes an offer or a quote.
     pub fn listed(&self) -> Option<Relisting> {
         match &self.work {
