@@ -127,7 +127,7 @@ fn a_search_that_has_spent_its_allowance_goes_on_at_the_allowed_rate() {
 
 #[test]
 fn false_openings_cost_only_their_senders_who_are_then_not_asked() {
-    let (world, lost) = missed(false, 4_400);
+    let (mut world, lost) = missed(false, 4_400);
     let junk = Answer::Opening(vec![0; FRAME_BYTES].into());
     let liar = |hidden: u32| {
         // Its merged tables are the true ones.
@@ -144,6 +144,10 @@ fn false_openings_cost_only_their_senders_who_are_then_not_asked() {
     let mut trader = lost.restored_unsynced(&world, 0);
     pass(&mut line, &world, &mut trader, &[0, 1, 2, 3, 4], 10);
     assert!(is_current(&world, &mut trader));
+    // The honest root's next table is fetched at once, so no block is read in its place.
+    world.mine(1);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3, 4], 3);
+    assert!(is_current(&world, &mut trader) && line.whole_blocks() == 0);
     for liar in &line.providers[..3] {
         assert!((1..=8).contains(&liar.asked.iter().filter(|it| is_opening(it)).count()));
     }
