@@ -8,6 +8,7 @@ use kestrel_poll::ProviderSet;
 use super::roster::Roster;
 use super::side::{lead_from, narrow};
 use super::verdict::Verdict;
+use crate::Ground;
 use crate::limits::DECISIVE_LEAD;
 use crate::sync::tree::{Tree, distance};
 
@@ -15,13 +16,16 @@ pub(crate) struct Choice {
     pub target: Chain,
     /// Signed tips that would be the best chain if the dissents that hold were false.
     contested: Vec<Chain>,
+    /// Those of them that no provider rejects. Its opponents only lack such a chain, and may well be the stuck ones.
+    unrejected: Vec<Chain>,
     /// Providers with a dissent that work has not settled. They stay current, however far back.
     pub dissenting: ProviderSet,
 }
 
 impl Choice {
     pub fn undisputed(target: Chain) -> Self {
-        Self { target, contested: Vec::new(), dissenting: ProviderSet::default() }
+        let (contested, unrejected, dissenting) = Default::default();
+        Self { target, contested, unrejected, dissenting }
     }
 
     /// `shown` is the block that the node has confirmed, if there is one.
@@ -55,7 +59,12 @@ impl Choice {
         let target = chosen.filter(is_needed).unwrap_or(heaviest);
 
         let is_contested = |tip: &&Chain| tip.work() >= target.work() && cut(tip).is_some();
-        let contested = roster.credible_tips(now).filter(is_contested).cloned().collect();
+        let contested = Vec::from_iter(roster.credible_tips(now).filter(is_contested).cloned());
+        let dissents = || roster.iter().flat_map(|(_, watch)| watch.named_dissents());
+        let is_rejected = |tip: &Chain| {
+            dissents().any(|it| it.ground == Ground::Rejected && tip.contains(it.block()))
+        };
+        let unrejected = contested.iter().filter(|tip| !is_rejected(tip)).cloned().collect();
         // A dissent from a block above the target is no excuse for lacking the target itself. Nor is one from a
         // lighter branch, whose lead may stay short for ever.
         let dissenting = roster.iter().filter(|&(provider, watch)| {
@@ -73,11 +82,15 @@ impl Choice {
             })
         });
         let dissenting = dissenting.map(|(provider, _)| provider).collect();
-        Self { target: target.clone(), contested, dissenting }
+        Self { target: target.clone(), contested, unrejected, dissenting }
     }
 
-    /// How far `chain` is from the best chain, whichever side of a dispute is right.
+    /// How far `chain` is from the best chain, whichever side of a dispute is right. One that has the
+    /// target's work, and that nobody rejects, may be the best chain itself.
     pub fn lag(&self, chain: &Chain) -> u32 {
+        if self.unrejected.contains(chain) {
+            return 0;
+        }
         let bests = self.contested.iter();
         bests.fold(distance(chain, &self.target), |most, best| most.max(distance(chain, best)))
     }

@@ -429,6 +429,15 @@ fn a_monitor_times_each_kind_of_lag() {
 }
 
 #[test]
+fn a_provider_on_the_heaviest_chain_is_not_behind_those_that_only_lack_it() {
+    let mut bench = Bench::monitoring();
+    bench.fork("b", "a3", 2);
+    bench.change(1..3, |it| (it.tip, it.lacks) = ("b5".into(), Some("a4".into())));
+    bench.reach(0..1, "a9");
+    assert_eq!(bench.reported_after(40).iter().find(|(provider, _)| *provider == 0), None);
+}
+
+#[test]
 fn a_frozen_provider_is_late_although_it_dissents() {
     let freeze = |it: &mut Script| (it.tip, it.lacks) = ("a3".into(), Some("a4".into()));
     let mut bench = Bench::monitoring();
