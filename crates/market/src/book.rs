@@ -116,6 +116,8 @@ pub struct Book {
     taken_until: u32,
     /// The offers that it leaves out for that reason.
     taken: BTreeSet<OutPoint>,
+    /// This node's offers that it has refused or dropped for lack of room.
+    left_out: BTreeSet<OutPoint>,
     free_slots: usize,
     height: u32,
     /// The ledger that bears out every standing listing, if that is known.
@@ -137,6 +139,7 @@ impl Book {
             by_rate,
             taken_until,
             taken,
+            left_out: BTreeSet::new(),
             free_slots: slots,
             height: 0,
             checked: None,
@@ -170,6 +173,10 @@ impl Book {
     /// The same for a listing that a peer has only described.
     pub(crate) fn would_hold(&self, Claim { outpoint, stake, slots }: Claim) -> bool {
         self.room_for(outpoint, stake, slots.into()).is_some()
+    }
+
+    pub(crate) fn left_out(&self) -> impl Iterator<Item = &OutPoint> {
+        self.left_out.iter()
     }
 
     /// The traders' listings that stand at the last block checked.
@@ -281,12 +288,18 @@ impl Book {
             return self.withdraw_dormant(listing, id);
         };
         let stake = (entry.tokens.0 / slots as u64).max(1);
-        let Some(evicted) = self.room_for(outpoint, stake, slots) else { return Ok(false) };
+        let Some(evicted) = self.room_for(outpoint, stake, slots) else {
+            self.leave_out(&listing, is_own);
+            return Ok(false);
+        };
         listing.verify(entry.owner.as_ref(), &self.network)?;
 
         self.checked.take_if(|checked| Some(*checked) != ledger.ledger_hash());
         let old = self.remove(&outpoint);
-        evicted.iter().for_each(|outpoint| drop(self.remove(outpoint)));
+        let was_left_out = self.left_out.remove(&outpoint);
+        for outpoint in &evicted {
+            self.remove(outpoint).into_iter().for_each(|it| self.leave_out(&it.listing, it.is_own));
+        }
         let (announced, failures, shunned_until) = old
             .as_ref()
             .map_or((None, 0, 0), |old| (old.announced, old.failures, old.shunned_until));
@@ -298,7 +311,7 @@ impl Book {
             stake,
             slots: slots as u8,
             purchase: old.as_ref().and_then(|old| old.purchase.clone()),
-            is_own: is_own || old.is_some_and(|old| old.is_own),
+            is_own: is_own || was_left_out || old.is_some_and(|old| old.is_own),
             announced,
             failures,
             misses,
@@ -306,6 +319,12 @@ impl Book {
             ..Held::new(listing, id, now)
         }));
         Ok(true)
+    }
+
+    fn leave_out(&mut self, listing: &Listing, is_own: bool) {
+        if is_own && matches!(listing, Listing::Offer { .. }) {
+            self.left_out.insert(listing.outpoint());
+        }
     }
 
     /// Takes the withdrawal of a dormant sheet, whose signer the book still knows. A fork that brings
@@ -379,6 +398,7 @@ impl Book {
         let highest = self.height.max(ledger.block().height);
         self.height = ledger.block().height;
         self.version += 1;
+        self.left_out.retain(|lot| ledger.entry(lot).is_some());
         let checked = std::mem::replace(&mut self.checked, ledger.ledger_hash());
         let touched = checked.and_then(|it| ledger.touched_since(it)).map(BTreeSet::from_iter);
         let changes: Vec<_> = (self.held.iter())

@@ -186,6 +186,11 @@ impl Listing {
         (Id::of_bytes(&bytes), bytes.len())
     }
 
+    /// The slots that it takes in a book.
+    pub(crate) fn slots(&self) -> usize {
+        self.measure().1.div_ceil(SLOT_BYTES)
+    }
+
     pub fn id(&self) -> Id {
         self.measure().0
     }

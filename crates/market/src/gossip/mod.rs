@@ -378,10 +378,11 @@ impl Gossip {
     pub fn publish(&mut self, listing: Listing, ledger: &dyn Ledger, now: Duration) {
         let (outpoint, is_own) = (listing.outpoint(), !matches!(listing, Listing::Spent { .. }));
         self.follow(ledger, now);
-        let is_new = self.book.at(&outpoint).is_none();
+        let size = |book: &Book| book.at(&outpoint).map(Listing::slots);
+        let old_size = size(&self.book);
         if self.book.admit(listing, is_own, ledger, now) == Ok(true) {
             self.add_news(outpoint);
-            self.asks_for_room |= is_new;
+            self.asks_for_room |= size(&self.book) != old_size;
             self.has_own |= is_own;
         }
     }

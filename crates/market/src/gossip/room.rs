@@ -12,13 +12,14 @@ use crate::limits::{LISTING_BURST, LISTING_INTERVAL, ROOM_CLAIMS};
 use crate::message::{Claim, Note};
 
 impl Gossip {
-    /// This node's listings that a quorum of its carriers have no room for.
+    /// This node's listings that a quorum of its carriers have no room for, and its offers that its own
+    /// book has left out.
     pub fn left_out(&self) -> BTreeSet<OutPoint> {
         let lists = || self.peers(Role::Carrier).map(|peer| &self.links[&peer].no_room);
         let is_left_out = |at: &&OutPoint| {
             lists().filter(|list| list.contains(at)).count() >= quorum_of(lists().count())
         };
-        lists().flatten().filter(is_left_out).copied().collect()
+        lists().flatten().filter(is_left_out).chain(self.book.left_out()).copied().collect()
     }
 
     pub(super) fn ask_for_room(&mut self, peer: PeerId) {

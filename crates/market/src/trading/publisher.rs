@@ -3,7 +3,6 @@
 //! The wallet's file is the only record. What is listed is worked out from it again after every
 //! change, and so after a crash too.
 
-use std::collections::BTreeSet;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -21,11 +20,13 @@ use crate::{Listing, Sheet, Stall};
 pub(super) struct Publisher {
     stock: Option<Stock>,
     hosts: Hosts,
-    /// The standing offers that this node's own book has no room for.
-    left_out: BTreeSet<OutPoint>,
     /// The last sheet published.
     sheet: Option<Sheet>,
     published: Duration,
+    /// The block at which that one was found to have no room. It is published anew at the next.
+    left_out_at: Option<BlockId>,
+    /// The slots of the smallest sheet with quotes that books may still hold.
+    fewest_slots: Option<usize>,
     /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
     withdrawal: Option<Sheet>,
     /// The withdrawal of the sheet on the last stake. It waits for the new sheet, since orders wait
@@ -111,13 +112,31 @@ impl Publisher {
             publish(turn, self.abandoned.take());
         }
         self.stock = Some(stock);
+        self.check_room(turn);
         let obstacle = self.obstacle(turn);
         turn.wallet.set_obstacle(obstacle);
-        turn.wallet.set_left_out(&self.left_out | &turn.gossip.left_out());
+        turn.wallet.set_left_out(turn.gossip.left_out());
         if !turn.has_reached(self.sought.1) {
             turn.agenda.awaits_book = true;
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         }
+    }
+
+    /// A book that has no room for a longer sheet keeps the shorter one, whose prices no longer hold.
+    /// It does take a withdrawal.
+    fn check_room(&mut self, turn: &mut Turn) {
+        let unchecked =
+            self.sheet.clone().filter(|_| self.has_quotes() && self.left_out_at.is_none());
+        let Some(sheet) = unchecked.map(|sheet| Listing::Sheet(sheet.into())) else { return };
+        let is_refused = !turn.gossip.book().has_room_for(&sheet, turn.ledger);
+        if (is_refused || turn.gossip.left_out().contains(&sheet.outpoint()))
+            && self.fewest_slots.take_if(|fewest| *fewest < sheet.slots()).is_some()
+        {
+            publish(turn, self.withdrawal.clone());
+        } else if !is_refused {
+            return;
+        }
+        self.left_out_at = Some(turn.ledger.block());
     }
 
     fn obstacle(&self, turn: &mut Turn) -> Option<&'static str> {
@@ -131,8 +150,7 @@ impl Publisher {
             return Some("the node has no relay or provider that passes takers' calls on");
         }
         let has_room =
-            turn.gossip.book().has_room_for(&Listing::Sheet(sheet.clone().into()), turn.ledger)
-                && !turn.gossip.left_out().contains(&sheet.voucher.outpoint);
+            self.left_out_at.is_none() && !turn.gossip.left_out().contains(&sheet.voucher.outpoint);
         (!has_room).then_some("the book is full of listings that have more tokens behind them")
     }
 
@@ -147,13 +165,8 @@ impl Publisher {
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         }
         self.sought.0 = unpriced;
-        self.left_out.clear();
         for offer in turn.wallet.open_offers() {
-            let (book, listing) = (turn.gossip.book(), Listing::offer(offer, turn.height()));
-            if book.at(&listing.outpoint()).is_none() && !book.has_room_for(&listing, turn.ledger) {
-                self.left_out.insert(listing.outpoint());
-            }
-            turn.emit(Effect::Publish(listing));
+            turn.emit(Effect::Publish(Listing::offer(offer, turn.height())));
         }
         // A split that can't be made now is tried again after the next change.
         if !turn.is_about_to_lock() {
@@ -176,7 +189,7 @@ impl Publisher {
     /// Gives up the last sheet if it is not on `stake`.
     fn leave_stake(&mut self, stake: Option<OutPoint>) {
         if self.sheet.take_if(|last| stake != Some(last.voucher.outpoint)).is_some() {
-            self.abandoned = self.withdrawal.take();
+            (self.abandoned, self.fewest_slots) = (self.withdrawal.take(), None);
         }
     }
 
@@ -205,6 +218,7 @@ impl Publisher {
             return;
         }
         if is_fresh
+            && self.left_out_at.is_none_or(|block| block == turn.ledger.block())
             && last.is_some_and(|last| last.stall.is_like(&stall, turn.now() - self.published))
         {
             return;
@@ -224,7 +238,7 @@ impl Publisher {
                 Some((sheet, withdrawal)) => (Some(sheet), Some(withdrawal)),
                 None => (self.withdrawal.take(), None),
             };
-        self.published = turn.now();
+        (self.published, self.left_out_at) = (turn.now(), None);
         if let Some(sheet) = self.sheet.clone() {
             let has_quotes = !sheet.stall.quotes.is_empty();
             turn.wallet.set_listed_stake(has_quotes.then_some(stake));
@@ -233,7 +247,10 @@ impl Publisher {
             {
                 turn.wallet.keep_retraction(Retraction { until, serial, voucher });
             }
-            turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
+            let sheet = Listing::Sheet(sheet.into());
+            let sizes = self.fewest_slots.into_iter().chain([sheet.slots()]);
+            self.fewest_slots = sizes.min().filter(|_| has_quotes);
+            turn.emit(Effect::Publish(sheet));
         }
     }
 }

@@ -433,7 +433,11 @@ impl Floor {
             }
             Effect::Publish(listing) => {
                 let shown = self.world.shown();
+                let left_out = self.nodes[index].gossip.left_out();
                 self.nodes[index].gossip.publish(listing.clone(), &shown, self.now);
+                if self.nodes[index].gossip.left_out() != left_out {
+                    self.turn(index);
+                }
                 if matches!(listing, Listing::Sheet(_)) {
                     self.sheets.publish(listing.clone(), &shown, self.now);
                 }

@@ -410,3 +410,48 @@ fn a_bid_stays_listed_if_a_fork_moves_the_deposit_that_it_stands_on() {
     floor.run(seconds(5.0));
     assert_eq!(floor.nodes[TAKER].gossip.book().rows(Side::Buy, floor.now).len(), 1);
 }
+
+#[test]
+fn of_two_offers_for_the_books_last_slot_one_reads_paused() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.mine();
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 1), Role::Carrier);
+    let ids = [100, 200]
+        .map(|tokens| floor.nodes[MAKER].trader.place(&mut floor.world, sell(tokens, 9_000)).id);
+    for _ in 0..2 {
+        floor.mine();
+        let paused = ids.map(|id| floor.nodes[MAKER].trader.wallet.activity(id).unwrap().paused);
+        assert_eq!(paused.map(|why| why.is_some()), [true, false]);
+    }
+}
+
+#[test]
+fn a_sheet_that_outgrows_its_room_takes_the_old_prices_off_the_book_until_it_fits() {
+    let mut floor = Floor::new();
+    let set_slots = |floor: &mut Floor, slots| {
+        for node in &mut floor.nodes {
+            node.gossip = Gossip::new(Book::new(floor.world.network, slots), Role::Carrier);
+        }
+    };
+    set_slots(&mut floor, 3);
+    floor.reprice(101);
+    floor.run(seconds(1.0));
+    assert_eq!(floor.asks(), 1);
+    let (wallet, time) = (&mut floor.nodes[MAKER].trader.wallet, floor.now.as_secs());
+    wallet.withdraw_all();
+    for step in 0..60 {
+        let ask = Terms { side: Side::Sell, tokens: Tokens(5), price: 70_000 + step };
+        let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(ask, Tokens(1), 600) };
+        wallet.quote(&floor.world.shown(), time, &posting).unwrap();
+    }
+    floor.turn(MAKER);
+    floor.run(seconds(1.0));
+    assert_eq!(floor.asks(), 0);
+    set_slots(&mut floor, 100);
+    floor.turn(MAKER);
+    let paused = |floor: &Floor| floor.nodes[MAKER].trader.items()[0].paused.clone();
+    assert!(paused(&floor).unwrap().contains("the book is full"));
+    floor.mine();
+    assert_eq!((floor.asks(), paused(&floor)), (60, None));
+}
