@@ -7,7 +7,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
 use crate::api::Kind;
-use crate::base::{Error, FEE_RATE_KVB, Fee, Net, Replaced, Result, coin, input, spends};
+use crate::base::{Error, FEE_RATE_KVB, Fee, Net, Replaced, Result, coin, input, items, spends};
 use crate::facts::{Known, Made, ancestry, progeny, whole_fee};
 use crate::intents::{Item, Role};
 use crate::plans::{Draft, Plan, Planner, Purse};
@@ -152,7 +152,9 @@ impl Planner<'_> {
         let children = progeny(self.graph, [txid]).into_iter();
         let children = children.filter_map(|txid| self.graph.txs[&txid].activity);
         let children = children.filter(|&it| self.activities.is(it, |it| it.raises.is_some()));
-        let spared = Vec::from_iter(later.items().into_iter().chain(children));
+        let placed_anew = self.later_parts_of_order(id, txid);
+        let spared = later.items().into_iter().chain(children).chain(placed_anew.iter().copied());
+        let spared = Vec::from_iter(spared);
         let (stops, mut warnings) = match progeny(self.graph, [txid]).len() {
             1 => Default::default(),
             _ => self.canceller().side_effects(id, draft.spends(), &spared, "new version"),
@@ -177,6 +179,11 @@ impl Planner<'_> {
                 other => other,
             })?
         };
+        if !placed_anew.is_empty() {
+            let lost = items(&placed_anew);
+            warnings
+                .push(format!("This ends {lost}, and the limit order places that amount anew."));
+        }
         self.keep_key_of_list(&mut funded.psbt, id, txid)?;
         warnings.extend(reserve.map(|_| {
             format!("Providers refuse item {id}, so the list is signed anew from that item on.")
@@ -188,6 +195,16 @@ impl Planner<'_> {
         let (least, plan) =
             (self.net_before_fee(txid, made), Plan::of(Item::Old(id), role, funded));
         Ok(Plan { least, offer, ends, stops, warnings, later, ..plan })
+    }
+
+    /// The parts of an item's limit order that rest on its transaction, if the order makes up for failed ones.
+    fn later_parts_of_order(&self, id: u64, txid: Txid) -> Vec<u64> {
+        let order = self.limit_orders.order_of(id).filter(|&order| self.is_working(order));
+        let later =
+            progeny(self.graph, [txid]).into_iter().filter(|it| !self.view().is_withdrawn(*it));
+        let mut parts = BTreeSet::from_iter(later.filter_map(|it| self.graph.txs[&it].activity));
+        parts.retain(|&it| it != id && order.is_some() && self.limit_orders.order_of(it) == order);
+        Vec::from_iter(parts)
     }
 
     pub fn net_before_fee(&self, txid: Txid, made: &Made) -> Net {

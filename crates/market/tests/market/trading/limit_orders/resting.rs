@@ -347,3 +347,20 @@ fn an_order_has_one_event_when_its_lots_become_stuck() {
         |change: &Change| matches!(*change, Change::Activity { id: its, .. } if its == id);
     assert_eq!(events.iter().filter(|event| is_of_order(&event.change)).count(), 1);
 }
+
+#[test]
+fn an_order_places_anew_the_lots_that_a_bump_of_its_first_one_replaces() {
+    let mut floor = floor_with_coins(&[1_000_000]);
+    floor.rest_sale(lots(4));
+    let first = floor.own_order().order.unwrap().parts[0];
+    let taker = &mut floor.nodes[TAKER].trader;
+    let opening = taker.wallet.activity(first).unwrap().offer.unwrap().outpoint.txid;
+    taker.wallet.submitted(opening, Some("mempool min fee not met"));
+    taker.place(&mut floor.world, Action::Bump(first));
+    for _ in 0..3 {
+        floor.mine();
+        floor.run(seconds(20.0));
+    }
+    assert_eq!(floor.progress(), (State::Negotiating, [0, 400, 0]));
+    assert_eq!(floor.nodes[TAKER].trader.balance(&floor.world).tokens.offered, Units(400));
+}
