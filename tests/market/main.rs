@@ -8,6 +8,7 @@ mod access;
 mod bench;
 mod bounds;
 mod crossing;
+mod easing;
 mod floor;
 mod guards;
 mod kinds;

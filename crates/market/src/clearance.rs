@@ -10,12 +10,12 @@ use bitcoin::Psbt;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Advice, Outcome, Placement, Preview};
 use kestrel_wallet::{
-    Action, Error, Ledger, Order, Proposal, Quoting, Relisting, RunId, Side, Wallet,
+    Action, Error, Ledger, Order, Proposal, Quoting, Relisting, RunId, Side, Terms, Wallet,
 };
 
 use crate::price::{Prices, fee_warning};
 use crate::trading::{Heard, Needs};
-use crate::{BestRows, Warrant};
+use crate::{BestRows, Foreseen, Warrant};
 
 #[derive(Clone)]
 pub struct Clearance {
@@ -61,7 +61,7 @@ impl Clearance {
         };
         let is_priced = action.is_trade() || listed.is_some();
         // Backing off is often urgent, and so waits for neither a provider nor the book.
-        let is_new_price = action.is_trade() || listed.iter().any(|it| !it.added.is_empty());
+        let is_new_price = action.is_trade() || listed.iter().any(|it| !it.only_backs_off());
         // A resumed quote stays paused until the node is synced, and its price needs no check.
         let resumes_anyhow = self.allows_crossing
             && matches!(action, Action::Quote(it) if matches!(**it, Quoting::Resume(_)));
@@ -101,7 +101,9 @@ impl Clearance {
         if is_new {
             if let Some(warrant) = self.warrant.as_ref().filter(|_| !proposal.is_on_record()) {
                 let preview = warrant.needs_preview().then(|| proposal.preview()).transpose()?;
-                warrant.admit(proposal.wallet(), time, preview.as_ref())?;
+                let only_backs_off = listed.as_ref().is_some_and(Relisting::only_backs_off);
+                let order = Foreseen { preview: preview.as_ref(), only_backs_off };
+                warrant.admit(proposal.wallet(), time, order)?;
             }
             self.admit(proposal.wallet(), listed)?;
         }
@@ -127,7 +129,7 @@ impl Clearance {
     }
 
     fn admit(&self, wallet: &mut Wallet, listed: Option<Relisting>) -> Result<(), Error> {
-        if !self.order.action.is_trade() && listed.is_none() {
+        if !self.order.action.is_trade() && listed.iter().all(Relisting::only_backs_off) {
             return Ok(());
         }
         let heard = self.heard.as_ref().map_err(Error::clone)?;
@@ -171,14 +173,17 @@ impl Clearance {
         };
         // Of several quotes, the best ask and the best bid are weighed.
         for side in [Side::Sell, Side::Buy] {
-            let priced = listed.added.iter().chain(&listed.eased).filter(|it| it.side == side);
-            let Some(best) = priced.min_by(|a, b| a.cmp_for_taker(**b)) else { continue };
+            let best = |all: &[Terms]| {
+                all.iter().copied().filter(|it| it.side == side).min_by(|a, b| a.cmp_for_taker(*b))
+            };
+            let added = best(&listed.added);
+            let Some(best) = added.or_else(|| best(&listed.eased)) else { continue };
             let mut own = Advice::new(Some((best.tokens.0.into(), best.price.into())), Vec::new());
             let (rows, prices) = market()?;
             prices.weigh(rows, (side, best.tokens), &mut own);
-            preview.advice.far_price |= own.far_price;
-            // No swaps that are yet to come could make the old price the better one.
-            preview.advice.provisional |= own.provisional && !listed.added.is_empty();
+            // Whatever the market's price is, a quote that backs off is nearer to it than it was.
+            preview.advice.far_price |= own.far_price && added.is_some();
+            preview.advice.provisional |= own.provisional && added.is_some();
             own.warnings.into_iter().for_each(|warning| preview.advice.warn(warning));
         }
         Ok(())

@@ -186,7 +186,7 @@ impl BestRows {
         let fee = wallet.fee_rate(None)?.min(CROSSING_FEE_KVB) * LIVE_VBYTES / 1000;
         match self.worst(&listed.added, &[&listed.kept[..], &listed.eased].concat()) {
             Some(crossing) if crossing.loss > fee => Err(Error::Crossed(crossing.to_string())),
-            _ if self.is_heard || listed.added.is_empty() => Ok(()),
+            _ if self.is_heard || listed.only_backs_off() => Ok(()),
             _ => Err(Error::BookUnknown),
         }
     }

@@ -65,7 +65,9 @@ impl Ticket {
 
     /// Refuses a step that its caller's bounds do not allow as the wallet stands now.
     pub fn require_within_bounds(&self, turn: &Turn) -> Result<(), Error> {
-        self.warrant.iter().try_for_each(|warrant| warrant.admit(turn.wallet, turn.time(), None))
+        self.warrant
+            .iter()
+            .try_for_each(|warrant| warrant.admit(turn.wallet, turn.time(), Default::default()))
     }
 
     pub fn ties(&self) -> Ties {

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use axum::http::StatusCode;
-use kestrel_market::Warrant;
-use kestrel_wallet::api::Preview;
+use kestrel_market::{Foreseen, Warrant};
 use kestrel_wallet::{Error, Wallet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -137,8 +136,8 @@ impl Warrant for Place {
         self.trade().is_some_and(Trade::needs_preview)
     }
 
-    fn admit(&self, wallet: &Wallet, time: u64, preview: Option<&Preview>) -> Result<(), Error> {
+    fn admit(&self, wallet: &Wallet, time: u64, order: Foreseen) -> Result<(), Error> {
         self.require_in_force()?;
-        self.trade().map_or(Ok(()), |trade| trade.admit(wallet, time, preview))
+        self.trade().map_or(Ok(()), |trade| trade.admit(wallet, time, order))
     }
 }

@@ -35,9 +35,16 @@ impl Quote {
 pub struct Relisting {
     /// What the order newly puts on the book.
     pub added: Vec<Terms>,
-    /// The quotes that it moves away from takers. Refusing that would leave a worse price standing.
+    /// What was listed already, at a price no worse for takers. A refusal would leave that price standing.
     pub eased: Vec<Terms>,
     pub kept: Vec<Terms>,
+}
+
+impl Relisting {
+    /// Whether the order lists nothing anew, so that nothing in the market or the day's fees may stop it.
+    pub fn only_backs_off(&self) -> bool {
+        self.added.is_empty()
+    }
 }
 
 impl<'a> Listings<'a> {
@@ -52,7 +59,7 @@ impl<'a> Listings<'a> {
     }
 
     /// Whether new settings give takers nothing that the present ones don't.
-    pub fn only_backs_off(&self, quote: u64, new: &Settings) -> bool {
+    pub fn gives_nothing_new(&self, quote: u64, new: &Settings) -> bool {
         self.postings.get(quote).is_some_and(|posted @ Posted { settings: old, .. }| {
             new.quoted.rate.cmp_for_taker(old.quoted.rate).is_ge()
                 && self.tally(posted, new.quota).left() <= self.tally(posted, old.quota).left()
@@ -115,14 +122,14 @@ impl<'a> Listings<'a> {
         self.postings.of_item(id).ok_or_else(no_quote)
     }
 
-    /// Whether a new `rate` would move a listed quote away from takers.
-    pub fn retreats(&self, quote: u64, rate: Terms) -> bool {
-        self.postings.get(quote).is_some_and(|posted| {
-            self.postings.is_active(quote)
-                && self.activities.is_negotiating(posted.item)
-                && !self.is_paused_for_crossing(posted)
-                && rate.cmp_for_taker(posted.settings.quoted.rate).is_gt()
-        })
+    /// The rate of a quote and what is left of it, if it is listed or will be without its owner's word.
+    pub fn standing(&self, quote: u64) -> Option<(Terms, Tokens)> {
+        let posted @ Posted { settings, .. } = self.postings.get(quote)?;
+        let stands = self.postings.is_active(quote)
+            && self.activities.is_negotiating(posted.item)
+            && !self.is_paused_for_crossing(posted);
+        let left = self.tally(posted, settings.quota).left();
+        stands.then_some((settings.quoted.rate, left))
     }
 
     /// Whether a quote at `rate` is a bid above such an offer, which the wallet does not know to be gone.

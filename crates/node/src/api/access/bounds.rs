@@ -3,7 +3,8 @@
 //! Its thief can trade with an accomplice. So it sells only at or above one price, and buys only at or below
 //! another that is no higher. No number of round trips can then lose anything but fees, and those have a cap.
 
-use kestrel_wallet::api::{Activity, Kind, Preview, Units};
+use kestrel_market::Foreseen;
+use kestrel_wallet::api::{Activity, Kind, Units};
 use kestrel_wallet::{Asset, Error, Side, Wallet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -75,12 +76,13 @@ impl Bounds {
             .is_some_and(|(buy, sell)| !is_at_most(buy, sell))
     }
 
+    /// `fees_today` is given if the call lists or trades anything anew.
     fn admit(
         &self,
         ask: &Ask,
         item_side: Option<Side>,
         usual_fee_rate: f64,
-        fees_today: Units,
+        fees_today: Option<Units>,
     ) -> Result<(), String> {
         for &(side, tokens, price) in &ask.prices {
             let side = side.or(item_side).ok_or("this call names no side")?;
@@ -103,7 +105,7 @@ impl Bounds {
                 "this token can't name a `fee_budget` other than 0".into()
             }
             _ if ask.max_fee > Some(cap) => "`max_fee` is over this token's fees for a day".into(),
-            _ if !ask.prices.is_empty() && fees_today >= cap => format!(
+            _ if let Some(fees_today) = fees_today.filter(|&fees| fees >= cap) => format!(
                 "the last day's trades can cost {} in fees, and this token stops at {}",
                 fees_today.named(Asset::COIN),
                 cap.named(Asset::COIN)
@@ -130,7 +132,7 @@ impl Trade {
         &self,
         wallet: &Wallet,
         time: u64,
-        preview: Option<&Preview>,
+        Foreseen { preview, only_backs_off }: Foreseen,
     ) -> Result<(), Error> {
         let item = self.item.map(|id| wallet.activity(id)).transpose()?;
         let no_trade = || Error::NotAllowed("that item is no trade".into());
@@ -138,7 +140,8 @@ impl Trade {
         let (since, usual_rate) =
             (time.saturating_sub(DAY_SECONDS), wallet.fee_rate(None)? as f64 / 1000.0);
         let fees_today = wallet.trading_fees_since(since);
-        self.bounds.admit(&self.ask, side, usual_rate, fees_today).map_err(Error::NotAllowed)?;
+        let counted = (!self.ask.prices.is_empty() && !only_backs_off).then_some(fees_today);
+        self.bounds.admit(&self.ask, side, usual_rate, counted).map_err(Error::NotAllowed)?;
 
         let Some(preview) = preview else { return Ok(()) };
         for &id in &preview.agreed.stops {

@@ -27,7 +27,6 @@ impl Wallet {
         }
         if !ladder.quotes.is_empty() {
             self.check_has_keys()?;
-            self.ready_to_sign(ledger)?;
             if ladder.fills.is_some_and(|fills| fills != self.postings.fills_of_rungs()) {
                 return Err(Error::Changed("the ladder has traded since the preview".into()));
             }
@@ -47,7 +46,11 @@ impl Wallet {
             }
             quotes.push((quote, settings));
         }
-        Ok(QuotePlan { scope: Scope::Ladder, quotes })
+        let plan = QuotePlan { scope: Scope::Ladder, quotes };
+        if !plan.listed(&self.listings()).only_backs_off() {
+            self.ready_to_sign(ledger)?;
+        }
+        Ok(plan)
     }
 }
 

@@ -168,7 +168,11 @@ impl Wallet {
             )));
         }
         // The quote returns by itself once the node is synced, so a maker must be able to back off before that.
-        if !self.listings().only_backs_off(quote, &settings) {
+        let scope = Scope::Change(change.seconds.is_some());
+        let (plan, listings) =
+            (QuotePlan { scope, quotes: vec![(Some(quote), settings)] }, self.listings());
+        if !listings.gives_nothing_new(quote, &settings) && !plan.listed(&listings).only_backs_off()
+        {
             ready?;
         }
         if !is_open {
@@ -178,8 +182,7 @@ impl Wallet {
         if quota.tokens > old.quota.tokens {
             self.check_funds(ledger, rate.part(quota.tokens))?;
         }
-        let scope = Scope::Change(change.seconds.is_some());
-        Ok(QuotePlan { scope, quotes: vec![(Some(quote), settings)] })
+        Ok(plan)
     }
 
     /// Refuses unless the wallet could give its side of `terms`, now or after the next block.

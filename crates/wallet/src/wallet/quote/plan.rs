@@ -1,5 +1,9 @@
 //! One plan for posting, changing and laddering quotes, which is previewed, compared with the book and placed.
 
+use std::cmp::Ordering;
+
+use kestrel_ledger::Tokens;
+
 use crate::api::{Advice, Preview, Units};
 use crate::base::{Error, Ledger, Result, Terms};
 use crate::history::{Listings, Relisting};
@@ -33,12 +37,25 @@ impl QuotePlan {
         self.quotes.iter().any(|it| it.0 == Some(quote))
     }
 
+    /// Decides what of it backs off and what it lists anew. A quote that is only renewed counts as new,
+    /// unless a refusal would also keep another of the plan's prices from moving away from takers.
     pub fn listed(&self, listings: &Listings) -> Relisting {
         let mut listed = listings.listed_without(|quote| self.replaces(listings, quote));
-        for new @ (quote, settings) in &self.quotes {
-            let is_eased = quote.is_some_and(|it| listings.retreats(it, settings.quoted.rate));
-            let list = if is_eased { &mut listed.eased } else { &mut listed.added };
-            list.push(rest(listings, new));
+        let moves = Vec::from_iter(self.quotes.iter().map(|(quote, new)| {
+            let (rate, left) = listings.standing((*quote)?)?;
+            Some((new.quoted.rate.cmp_for_taker(rate), left))
+        }));
+        let retreats = moves.iter().flatten().any(|(way, _)| way.is_gt());
+        for (new @ (quote, settings), moved) in self.quotes.iter().zip(moves) {
+            let backs_off = |way: Ordering| {
+                retreats && way.is_ge()
+                    || quote.is_some_and(|it| listings.gives_nothing_new(it, settings))
+            };
+            let stood = moved.filter(|(way, _)| backs_off(*way)).map_or(0, |(_, left)| left.0);
+            let all = rest(listings, new).tokens.0;
+            let part = |tokens| (tokens > 0).then(|| settings.quoted.rate.part(Tokens(tokens)));
+            listed.eased.extend(part(all.min(stood)));
+            listed.added.extend(part(all.saturating_sub(stood)));
         }
         listed
     }
@@ -91,7 +108,7 @@ impl QuotePlan {
         let (listings, is_change) = (wallet.listings(), matches!(self.scope, Scope::Change(_)));
         // Unlocking lists the old price again, so a maker must be able to back off before that.
         let backs_off = |(quote, new): &(Option<u64>, Settings)| {
-            is_change && quote.is_some_and(|quote| listings.only_backs_off(quote, new))
+            is_change && quote.is_some_and(|quote| listings.gives_nothing_new(quote, new))
         };
         if !self.quotes.iter().all(backs_off) {
             wallet.check_unlocked()?;
