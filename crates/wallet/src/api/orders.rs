@@ -36,7 +36,7 @@ pub struct Sell {
     /// Has providers cancel the offer after this long, up to 366 days. Without it, the offer never ends.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seconds: Option<u32>,
-    /// The item of a cancelled offer. The new one takes the tokens that the cancellation returns, so at most one of them sells. It rules out `seconds`.
+    /// The item of a cancelled offer. The new one takes the tokens that the cancellation returns, so at most one of them sells. It keeps the old one's end, and so rules out `seconds`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<u64>,
     /// List it even if the other side of the book has a better price. It is otherwise refused with `crossed`.

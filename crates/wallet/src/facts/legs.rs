@@ -36,8 +36,13 @@ impl Facts<'_> {
 
     /// Whether a replay or a known parent shows that one of its inputs is the wallet's.
     pub fn spends_own(&self, known: &Known) -> bool {
-        known.moved.as_ref().is_some_and(|moved| !moved.spent.is_empty())
-            || known.spends().any(|from| self.own_key(&from).is_some())
+        self.spends_own_beside(known, &[])
+    }
+
+    pub fn spends_own_beside(&self, known: &Known, left_out: &[OutPoint]) -> bool {
+        let moved = known.moved.iter().flat_map(|moved| &moved.spent).map(|(from, _)| *from);
+        let mut own = moved.chain(known.spends().filter(|from| self.own_key(from).is_some()));
+        own.any(|from| !left_out.contains(&from))
     }
 
     /// Whether this wallet or another copy of it has signed a transaction.

@@ -22,7 +22,7 @@ pub(crate) struct Tally {
     /// What the fills that have not failed leave. It is negative after a promise made under a
     /// larger quota.
     pub left: i128,
-    /// The part of that which came back only on providers' word.
+    /// The part of that which came back from fills that no block has ended yet.
     pub refused: i128,
     /// The fills that have not failed and those that have, each with its tokens.
     standing: Vec<(Txid, u64)>,
@@ -145,7 +145,9 @@ impl Listings<'_> {
                 Some(State::Conflicted | State::Cancelling | State::Cancelled) => true,
                 Some(State::Pending | State::Reorged) => {
                     let mut open = swap.clone().filter_map(|txid| self.view().get(txid));
-                    let is_refused = open.any(|open| open.rests_on_refusal);
+                    let likeliest = || self.read(fill).open_version(Role::Deal);
+                    let is_refused = open.any(|open| open.rests_on_refusal)
+                        || likeliest().is_some_and(|(txid, _)| self.view().is_shut_out(txid));
                     tally.refused += if is_refused { tokens.0.into() } else { 0 };
                     is_refused
                 }

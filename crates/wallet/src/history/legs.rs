@@ -13,11 +13,12 @@ impl Reader<'_> {
     /// The inputs with which a buyer takes this wallet's offers. Each of those, with the output at
     /// the same index, belongs to its offer's item: one transaction may take several.
     pub fn sales_in(&self, known: &Known) -> Vec<usize> {
-        let listed = known
-            .spends()
-            .enumerate()
-            .filter(|(_, from)| self.activities.listed.contains_key(from));
-        listed.filter(|(_, lot)| self.takes(known, lot)).map(|(index, _)| index).collect()
+        let sold = known.spends().enumerate().filter(|(_, from)| self.is_sold_in(known, from));
+        sold.map(|(index, _)| index).collect()
+    }
+
+    fn is_sold_in(&self, known: &Known, from: &OutPoint) -> bool {
+        self.activities.listed.contains_key(from) && self.takes(known, from)
     }
 
     /// What this wallet paid. None if it shared the inputs with someone and kept no record.
@@ -125,12 +126,14 @@ impl Reader<'_> {
             let mut lots = known.spends().filter(|from| !self.activities.listed.contains_key(from));
             lots.any(|from| self.is_offered(&from))
         };
-        let (spends, reattaches) = (self.spends_own(known), self.reattaches(txid));
+        // The offers that it takes belong to their own items, and the buyer has signed the rest.
+        let sold = Vec::from_iter(known.spends().filter(|from| self.is_sold_in(known, from)));
+        let (spends, reattaches) = (self.spends_own_beside(known, &sold), self.reattaches(txid));
         match (legs.likely_tokens.map(i128::signum), legs.coin.map(i128::signum)) {
             _ if self.network.genesis_txid == Some(txid) => Kind::Receive,
             _ if reattaches.is_none() => Kind::Unknown,
             _ if reattaches == Some(true) => Kind::Reattach,
-            _ if self.detaches(txid) => Kind::Detach,
+            _ if self.detaches(txid, &sold) => Kind::Detach,
             (Some(-1), _) if is_sale() => Kind::Sell,
             _ if spends && self.graph.unexplained.contains(&txid) && self.is_unexplained(txid) => {
                 Kind::Unknown
@@ -148,13 +151,13 @@ impl Reader<'_> {
         }
     }
 
-    /// Whether a transaction spent tokens as plain coin.
-    fn detaches(&self, txid: Txid) -> bool {
+    /// Whether a transaction spent tokens as plain coin, other than those of the `sold` lots.
+    fn detaches(&self, txid: Txid, sold: &[OutPoint]) -> bool {
         let known = &self.graph.txs[&txid];
         let has_proof =
             known.block.is_some_and(|block| self.graph.detachment(block, txid).is_some());
         let (is_plain, mut amounts) = (!self.is_transfer(txid), self.amounts());
-        known.spends().filter(|from| !known.has_moved(from)).any(|from| {
+        known.spends().filter(|from| !known.has_moved(from) && !sold.contains(from)).any(|from| {
             (has_proof || is_plain && self.graph.recovered.contains_key(&from))
                 && self.own_key(&from).is_some()
                 && amounts.likely_on(&from) != Some(Tokens::ZERO)

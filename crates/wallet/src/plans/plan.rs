@@ -86,7 +86,8 @@ impl<'a> Planner<'a> {
             }
             Action::Resell { id, tokens, price } => {
                 let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
-                self.plan_sell(lot, None, self.returned_by_cancellation(*id)?, fee)
+                let funds = self.returned_by_cancellation(*id)?;
+                self.plan_sell(lot, self.end_to_keep(*id, time)?, funds, fee)
             }
             Action::Take(offer) => self.take(offer),
             Action::Reattach => self.plan_reattach(),

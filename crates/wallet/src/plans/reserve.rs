@@ -43,6 +43,16 @@ impl Purse<'_> {
         })
     }
 
+    /// The end of the offer in item `id`, which its replacement must not outlast.
+    pub fn end_to_keep(&self, id: u64, time: u64) -> Result<Option<u64>> {
+        match self.endings.end_of(self.activities.get(id)?) {
+            Some(end) if end <= time => Err(Error::WrongState(format!(
+                "the offer of item {id} has reached its end; sell its tokens anew"
+            ))),
+            end => Ok(end),
+        }
+    }
+
     pub fn pay_from_reserve_to(
         &self,
         change: ScriptBuf,

@@ -414,3 +414,17 @@ fn a_copy_gives_no_payer_the_usual_address_that_followed_a_labelled_one() {
         assert_eq!(ask(&mut copy, request).unwrap().token_index, Some(last + 2));
     }
 }
+
+#[test]
+fn a_copy_that_resumes_as_it_shows_an_old_invoice_gives_no_payer_the_originals_usual_address() {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    let first = usual(&mut shop);
+    let last = fresh(&mut shop, None).unwrap().token_index.unwrap();
+    pay(&mut world, &mut shop, &first.token_script);
+    assert_eq!(usual(&mut shop).token_index, Some(last + 1));
+    let mut copy = shop.restored(&mut world, 0);
+    let invoice = Receive { index: Some(last), resume_from: Some(last + 1), ..Receive::default() };
+    ask(&mut copy, invoice).unwrap();
+    assert_eq!(fresh(&mut copy, None).unwrap().token_index, Some(last + 2));
+}

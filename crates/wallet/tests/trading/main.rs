@@ -57,6 +57,7 @@ mod reserves;
 mod restoring;
 mod revoked;
 mod searching;
+mod second_orders;
 mod sparing;
 mod steps;
 mod telling;

@@ -11,7 +11,7 @@ use crate::steps::{attempt, deposit, fork, quoted, signed, stranger, wait};
 use crate::trader::{TOKENS, Trader, market, offer_of, quoting, sell, send};
 use crate::world::{Shown, World};
 
-fn unsynced_at(world: &World, height: u32) -> Shown {
+pub fn unsynced_at(world: &World, height: u32) -> Shown {
     Shown { synced: false, ..world.shown_at(height) }
 }
 

@@ -118,6 +118,12 @@ impl View {
         self.get(txid).is_some_and(|open| open.is_replaced)
     }
 
+    /// Whether a later transaction has a coin that it needs, and is the likelier. Nobody asks providers
+    /// about it any more, so no refusal will say that.
+    pub fn is_shut_out(&self, txid: Txid) -> bool {
+        self.get(txid).is_some_and(|open| !open.replacements.is_empty()) && self.is_outranked(txid)
+    }
+
     pub fn is_withdrawn(&self, txid: Txid) -> bool {
         self.get(txid).is_some_and(|open| open.is_withdrawn)
     }

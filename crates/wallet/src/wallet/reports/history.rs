@@ -113,6 +113,14 @@ impl Report<'_> {
                 _ if self.verdicts.is_unanswered(txid) && item.block.is_none() => {
                     Some("no provider has answered for it yet; the node keeps sending it")
                 }
+                _ if item.state == State::Pending
+                    && item.refusal.is_none()
+                    && self.view().is_shut_out(txid) =>
+                {
+                    Some(
+                        "a later transaction has one of its coins, so it is not expected to be mined",
+                    )
+                }
                 _ => self.waits_its_turn(txid),
             }
         };
