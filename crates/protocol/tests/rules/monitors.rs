@@ -713,3 +713,16 @@ fn a_monitor_reports_unproved_roots_only_once_its_own_line_has_worked_for_as_lon
     (0..4).for_each(|_| bench.fail_one_turn(CloseReason::Local));
     assert_eq!([40, 10].map(|it| reported_after(&mut bench, it)), [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "open bug fast-clock-waits-at-a-first-start")]
+fn a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree() {
+    let mut bench = Bench::new(ROSTER);
+    (bench.blocks.monitors, bench.clock_error_s) = (3, 3_600);
+    bench.restart();
+    bench.wait(1);
+    bench.reach(0..ROSTER, "a2");
+    bench.wait(60);
+    assert!(matches!(bench.shows(), Ok("a2") | Err(Reason::Clock)));
+    assert_eq!(bench.shows(), Ok("a2"), "open bug fast-clock-waits-at-a-first-start");
+}

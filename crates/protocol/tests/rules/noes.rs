@@ -448,6 +448,25 @@ fn a_provider_that_lacked_a_block_and_died_holds_a_node_until_it_trails_by_102()
 }
 
 #[test]
+#[should_panic(expected = "open bug dead-providers-hold-node-for-400-blocks")]
+fn providers_that_die_on_the_losing_side_of_a_fork_hold_a_node_for_110_blocks_at_most() {
+    let mut bench = Bench::synced(4);
+    bench.fork("b", "a1", 20);
+    bench.fork("c", "a1", 430);
+    bench.reach(0..4, "b21");
+    bench.reach(0..2, "c24");
+    bench.change(2..4, |script| script.lacks = Some("c2".into()));
+    bench.change(2..4, |script| script.mute = true);
+    let shown = ["c174", "c431"].map(|tip| {
+        bench.reach(0..2, tip);
+        bench.wait(70);
+        bench.shows() == Ok(tip)
+    });
+    assert!(shown[1], "it is held for good");
+    assert!(shown[0], "open bug dead-providers-hold-node-for-400-blocks");
+}
+
+#[test]
 fn a_provider_that_hangs_just_before_a_deep_fork_is_a_no_only_if_it_signed_after_the_headers() {
     for (has_signed_after, shown) in [(false, Some("c112")), (true, None)] {
         let mut bench = Bench::synced(3);

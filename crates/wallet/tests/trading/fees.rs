@@ -158,6 +158,16 @@ fn tokens_that_a_huge_transaction_has_detached_can_be_recovered() {
 }
 
 #[test]
+#[should_panic(expected = "open bug recovery-is-not-relayed-by-default")]
+fn a_recovery_fits_the_data_output_that_default_full_nodes_relay() {
+    let (mut world, mut owner) = with_a_huge_detachment();
+    owner.place(&mut world, Action::Reattach);
+    let outputs = world.sent.last().unwrap().output.iter().map(|it| &it.script_pubkey);
+    let largest = outputs.filter(|it| it.is_op_return()).map(|it| it.len()).max().unwrap();
+    assert!(largest <= 83, "open bug recovery-is-not-relayed-by-default: {largest} bytes");
+}
+
+#[test]
 fn a_cancellation_pays_for_only_one_version_of_a_later_item() {
     let cost = |rates: &[f64]| {
         let (mut world, mut payer, _) = market();

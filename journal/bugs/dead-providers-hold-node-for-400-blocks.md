@@ -1,0 +1,11 @@
+# dead-providers-hold-node-for-400-blocks: providers that die on the losing side of a fork hold a node for 20 times its length
+
+- **State:** open
+- **Test:** `crates/protocol/tests/rules/noes.rs::providers_that_die_on_the_losing_side_of_a_fork_hold_a_node_for_110_blocks_at_most`
+- **Found by:** a model that tested the search
+
+Seven of 14 providers were left on a fork of 20 blocks, dissented and died. A node beside the other seven was in `conflict` for about 390 blocks, where the manual said 110. No answer was wrong.
+
+**Cause.** A side is dead only once the branch has 20 times its work since the fork.
+
+Counting only the side's gain since the note would end the wait at 102 blocks. But a side with real work may be a live chain that a split hides, so that would let the backers of an invalid branch through sooner. No safe cure is known.
