@@ -27,18 +27,6 @@ struct Entry {
     dissent: Dissent,
     statement: Arc<Statement>,
     fate: Fate,
-    /// How often the provider has retracted it and then named it again.
-    relapses: usize,
-}
-
-impl Entry {
-    fn times_false(&self) -> usize {
-        self.relapses + usize::from(self.fate != Fate::Open)
-    }
-
-    fn retractions(&self) -> usize {
-        self.relapses + usize::from(self.fate == Fate::Retracted)
-    }
 }
 
 /// Highest block first.
@@ -53,22 +41,22 @@ impl FalseDissents {
             Ground::Lacking => FALSE_LACKS,
             Ground::Rejected => FALSE_REJECTIONS,
         };
-        self.on(ground).map(Entry::times_false).sum::<usize>() >= enough
+        self.false_ones().filter(|entry| entry.dissent.ground == ground).count() >= enough
     }
 
     /// Whether it has built on enough blocks that it had rejected. A miner can outweigh true rejections,
     /// but nobody can make an honest provider retract one.
     pub fn has_retracted_rejections(&self) -> bool {
-        self.on(Ground::Rejected).map(Entry::retractions).sum::<usize>() >= FALSE_REJECTIONS
+        let rejections = self.0.iter().filter(|entry| entry.dissent.ground == Ground::Rejected);
+        rejections.filter(|entry| entry.fate == Fate::Retracted).count() >= FALSE_REJECTIONS
     }
 
     pub fn evidence(&self) -> Vec<Arc<Statement>> {
-        let false_ones = self.0.iter().filter(|entry| entry.times_false() > 0);
-        false_ones.map(|entry| entry.statement.clone()).collect()
+        self.false_ones().map(|entry| entry.statement.clone()).collect()
     }
 
-    fn on(&self, ground: Ground) -> impl Iterator<Item = &Entry> {
-        self.0.iter().filter(move |entry| entry.dissent.ground == ground)
+    fn false_ones(&self) -> impl Iterator<Item = &Entry> {
+        self.0.iter().filter(|entry| entry.fate != Fate::Open)
     }
 
     pub fn has(&self, dissent: Dissent) -> bool {
@@ -82,12 +70,7 @@ impl FalseDissents {
             if self.has(dissent) || !heaviest.contains(dissent.block()) {
                 continue;
             }
-            self.0.push(Entry {
-                dissent,
-                statement: statement.clone(),
-                fate: Fate::Open,
-                relapses: 0,
-            });
+            self.0.push(Entry { dissent, statement: statement.clone(), fate: Fate::Open });
             self.0.sort_by_key(|entry| Reverse(entry.dissent.height));
             let mut places = 0..KEPT_DISSENTS;
             self.0.retain(|it| it.dissent.ground != dissent.ground || places.next().is_some());
@@ -104,16 +87,12 @@ impl FalseDissents {
         heaviest: &Chain,
     ) {
         self.note(latest, heaviest);
-        self.0.retain_mut(|Entry { dissent, statement, fate, relapses }| {
+        self.0.retain_mut(|Entry { dissent, statement, fate }| {
             let block = dissent.block();
             let time_ms = statement.claim.time_ms;
             let is_older = time_ms < latest.claim.time_ms || Duration::from_millis(time_ms) > clock;
             let has_signed = tip.is_some_and(|tip| tip.contains(block));
-            let backs = has_signed && tip.map(Chain::id) == Some(latest.claim.block);
-            if *fate == Fate::Retracted && !backs && latest.claim.dissents.contains(dissent) {
-                (*fate, *relapses) = (Fate::Open, *relapses + 1);
-            }
-            if backs && is_older {
+            if has_signed && is_older && tip.map(Chain::id) == Some(latest.claim.block) {
                 *fate = Fate::Retracted;
             } else if *fate != Fate::Retracted {
                 if !heaviest.contains(block) {

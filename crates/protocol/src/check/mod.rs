@@ -33,6 +33,7 @@ mod polls;
 mod proofs;
 mod record;
 mod reports;
+mod retreats;
 mod roll_call;
 pub(crate) mod roster;
 mod round;
@@ -70,6 +71,7 @@ use self::polls::{Closed, Polls, Situation};
 use self::proofs::ProofGuard;
 pub use self::record::VoteRecord;
 use self::reports::Reports;
+use self::retreats::Retreats;
 use self::roster::Roster;
 pub(crate) use self::round::LineTest;
 use self::round::Round;
@@ -152,6 +154,7 @@ pub(crate) struct CrossCheck {
     /// As [`Verdict::won`]. A tip round voids it.
     won: Option<Chain>,
     certified: Option<BlockId>,
+    retreats: Retreats,
     contact: Contact,
     reports: Reports,
     mismatch: Mismatch,
@@ -185,6 +188,7 @@ impl CrossCheck {
             polls: Polls::starting(now.elapsed, &roster, Schedule::new(rules.poll_window, salt)),
             won: None,
             certified: None,
+            retreats: Retreats::default(),
             contact: Contact::default(),
             reports: Reports::default(),
             mismatch: Mismatch::default(),
@@ -745,6 +749,9 @@ impl CrossCheck {
             let settled = (knows_tip && !heard.is_empty()).then_some(&verdict);
             if dossier.count(roster, settled, &mut self.alarm) {
                 verdict = dossier.verdict(roster, ballots.as_ref());
+            }
+            if knows_tip {
+                self.retreats.steady(&mut verdict, tree);
             }
             let confirmed = self.showing.confirmed();
             let choice = Choice::new(now, tree, roster, &verdict, applied, confirmed);

@@ -95,6 +95,8 @@ pub(crate) struct Watch {
     pub(super) downtime: Downtime,
     pub(super) bar: Bar,
     pub false_dissents: FalseDissents,
+    /// The statement that brought each noted dissent, since a later one need not name it.
+    dissents_signed: Vec<(Dissent, Arc<Statement>)>,
     pub blame: Option<Box<Blame>>,
     /// When the blame in force began, and when it lapses.
     pub blamed: Option<(Duration, Duration)>,
@@ -129,6 +131,7 @@ impl Watch {
             downtime: Downtime::default(),
             bar: Bar::default(),
             false_dissents: FalseDissents::default(),
+            dissents_signed: Vec::new(),
             blame: None,
             blamed: None,
             standing: Standing::Silent,
@@ -552,6 +555,9 @@ impl Watch {
             let is_outvoted = !is_fresh && objections.outvoted.contains(&dissent.block());
             if !is_outvoted && objections.notes.add_dissent(dissent) {
                 objections.stamp(&statement.claim);
+                let is_noted = |it: Dissent| objections.notes.dissents().any(|noted| noted == it);
+                self.dissents_signed.retain(|(it, _)| *it != dissent && is_noted(*it));
+                self.dissents_signed.push((dissent, statement.clone()));
             }
         }
         self.latest = Some(statement);
@@ -600,6 +606,8 @@ impl Watch {
 
     /// Its dissents count whether or not it is heard or proves a tip, so they are judged either way.
     pub(super) fn review_dissents(&mut self, now: Duration, heaviest: &Chain) {
+        let on_chain = self.dissents_signed.extract_if(.., |(it, _)| heaviest.contains(it.block()));
+        on_chain.for_each(|(_, statement)| self.false_dissents.note(&statement, heaviest));
         if let Some(latest) = &self.latest {
             // A relay could pass off any old word as its last, so only an anchor exposes a postdated one.
             let clock = self.clock(now).filter(|_| self.is_heard(now)).unwrap_or(Duration::MAX);

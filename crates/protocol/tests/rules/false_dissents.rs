@@ -64,23 +64,63 @@ fn a_rejection_that_the_full_node_has_taken_back_hides_no_later_one() {
     }
 }
 
+fn back(bench: &mut Bench, block: &str) {
+    bench.change(0..1, |it| (it.tip, it.dissent, it.lacks) = (block.into(), None, None));
+}
+
+/// Provider 0 rejects this block, and in the same message says something that does not name it.
+fn dissent_unnamed(bench: &mut Bench, block: &str) {
+    let parent = bench.blocks.name(bench.block(block).parent().unwrap().id()).to_owned();
+    (bench.providers[0].tip, bench.providers[0].dissent) = (parent, Some(block.into()));
+    let dissent = bench.sign(0, None);
+    bench.providers[0].dissent = None;
+    let plain = bench.sign(0, None);
+    bench.relay(1, Message::Statements(vec![dissent.into(), plain.into()]));
+}
+
 #[test]
-fn a_dissent_that_flips_counts_against_its_signer_each_time() {
-    for (ground, brakes) in [(Rejected, 2), (Lacking, 3)] {
-        for restarts in [0, 1] {
-            let mut bench = Bench::synced(4);
-            bench.reach(0..4, "a2");
-            let mut steps_back = 0;
-            for _ in 0..50 {
-                bench.providers[0].restarts += restarts;
-                dissent_from(&mut bench, 1, "a2", ground);
-                steps_back += usize::from(bench.shows() != Ok("a2"));
-                bench.change(0..1, |it| (it.tip, it.dissent, it.lacks) = ("a2".into(), None, None));
-                bench.wait(1);
+fn no_word_that_flips_takes_a_node_back_over_twice_for_each_block() {
+    let flips: [(u8, fn(&mut Bench)); 4] = [
+        (4, |bench| dissent_from(bench, 1, "a2", Rejected)),
+        (4, |bench| dissent_from(bench, 1, "a2", Lacking)),
+        (4, |bench| dissent_unnamed(bench, "a2")),
+        // With one provider away, its word decides the certificate.
+        (3, |bench| bench.reach(0..1, "a1")),
+    ];
+    for (kind, (up, flip)) in flips.into_iter().enumerate() {
+        let mut bench = Bench::synced(4);
+        bench.change(up..4, |script| script.mute = true);
+        bench.reach(0..up, "a2");
+        let (mut steps_back, mut last) = (0, bench.shows().unwrap().to_owned());
+        for turn in 0..100 {
+            if turn % 2 == 0 {
+                flip(&mut bench)
+            } else {
+                back(&mut bench, "a2")
             }
-            assert_eq!(steps_back, brakes, "{ground:?}, with {restarts} restarts each time");
+            bench.wait_tenths(3);
+            let shown = bench.shows().unwrap().to_owned();
+            steps_back += usize::from(shown < last);
+            last = shown;
         }
+        assert_eq!(steps_back, 2, "kind {kind}");
+        assert!(bench.rollbacks.len() <= 2, "kind {kind}: {:?}", bench.rollbacks);
+        bench.reach(0..up, "a3");
+        assert_eq!(bench.shows(), Ok("a3"), "kind {kind}");
     }
+}
+
+#[test]
+fn a_dissent_counts_although_the_latest_statement_never_names_it() {
+    let mut bench = Bench::synced(4);
+    let shown = ["a2", "a3", "a4"].map(|block| {
+        dissent_unnamed(&mut bench, block);
+        bench.reach(1..4, block);
+        let is_shown = bench.shows() == Ok(block);
+        back(&mut bench, block);
+        is_shown
+    });
+    assert_eq!(shown, [false, false, true]);
 }
 
 #[test]

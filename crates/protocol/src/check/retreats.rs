@@ -1,0 +1,43 @@
+//! Keeps a provider that changes its word from taking the node back and forth.
+//!
+//! The node follows the choice back, and forward again once. After a second retreat under the same heaviest header,
+//! it stays there until the next one. That block has passed and is near, so the node stays synced and right.
+
+use kestrel_chain::{BlockId, Chain};
+
+use super::verdict::Verdict;
+use crate::sync::tree::{Tree, outruns};
+
+/// The first may be an honest provider's mistake, which it soon takes back.
+const RETREATS_TO_STAY: u8 = 2;
+
+#[derive(Default)]
+pub(super) struct Retreats {
+    heaviest: Option<BlockId>,
+    chosen: Option<Chain>,
+    count: u8,
+}
+
+impl Retreats {
+    /// Lowers the verdict's choice to the block at which the node stays, if there is one.
+    pub fn steady(&mut self, verdict: &mut Verdict, tree: &Tree) {
+        let heaviest = Some(tree.heaviest().id());
+        if self.heaviest != heaviest {
+            (self.heaviest, self.count) = (heaviest, 0);
+        }
+        let Some(chosen) = verdict.chosen.as_mut().filter(|_| verdict.is_near) else { return };
+        let is_near = |block: &&Chain| !tree.tips().iter().any(|tip| outruns(tip, block));
+        match self.chosen.as_ref().filter(is_near) {
+            Some(last) if self.count >= RETREATS_TO_STAY && chosen.contains(last.id()) => {
+                *chosen = last.clone();
+                // The ledger would still go back and forth with a brake.
+                verdict.holds.retain(|hold| !hold.is_brake);
+            }
+            Some(last) if last != chosen && last.contains(chosen.id()) => {
+                self.count = self.count.saturating_add(1);
+            }
+            _ => {}
+        }
+        self.chosen = Some(chosen.clone());
+    }
+}
