@@ -7,3 +7,5 @@
 **Cause.** `keys init` raised the roster's number, and signed no roster. Every host with the new file discarded the last signed roster, whose number was now below its file's.
 
 **Fix.** A roster's number rises only with a signed roster. `keys init` changes the root keys and nothing else.
+
+The test pins the number. The case on real processes, which showed the rest, now passes.

@@ -7,3 +7,5 @@
 **Cause.** `keys init` raised the roster's number, and signed no roster. A report is signed for a roster's number, and the two files had different ones.
 
 **Fix.** A roster's number rises only with a signed roster. `keys init` changes the root keys and nothing else.
+
+The test pins the number. The case on real processes, which showed the rest, now passes.

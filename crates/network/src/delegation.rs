@@ -155,9 +155,13 @@ impl SignedDelegation {
         }
     }
 
-    /// Whether it is within the bounds of size, whoever has signed it.
-    pub fn is_well_formed(&self) -> bool {
+    fn is_well_formed(&self) -> bool {
         self.approvals.len() <= ROOT_KEYS && self.delegation.validate().is_ok()
+    }
+
+    /// Whether it has enough signatures, whoever has made them.
+    pub fn may_be_approved(&self) -> bool {
+        self.is_well_formed() && self.approvals.len() >= APPROVALS_NEEDED
     }
 
     /// How many of these keys have signed it for this network.

@@ -103,6 +103,8 @@ impl Book {
         let (held, is_approved, moved_at, early) = Default::default();
         let mut book = Self { id: network.id(), network, held, is_approved, moved_at, early };
         let Notices { roster, delegation, moves, announcement } = kept;
+        // The file's own delegation is trusted, whichever root keys approved it for the nodes with an earlier file.
+        let own = delegation.clone().filter(|it| Some(&it.delegation) == book.network.delegation());
         for kind in [
             Notices { roster, delegation, ..Notices::default() },
             Notices { moves, ..Notices::default() },
@@ -110,6 +112,8 @@ impl Book {
         ] {
             let _ = book.merge(kind, Duration::ZERO);
         }
+        book.held.delegation =
+            book.held.delegation.take().or(own.filter(|_| book.held.roster.is_some()));
         book.moved_at.clear();
         book
     }
@@ -187,14 +191,12 @@ impl Book {
         self.is_new_delegation(&offered.delegation) && self.check_approvals(offered).is_ok()
     }
 
-    /// Whether nodes with other root keys than this network file's may need this delegation to take this roster.
+    /// Whether this network file has no root keys, and nodes that have them may need this delegation for this roster.
     fn carries(&self, offered: &SignedDelegation, roster: &Roster) -> bool {
         let terms = &offered.delegation;
-        let fits = match self.network.delegation() {
-            Some(own) => terms == own,
-            None => Some(terms.roster_key) == self.network.maintainer,
-        };
-        fits && !self.is_approved && offered.is_well_formed() && terms.allows(roster).is_ok()
+        Some(terms.roster_key) == self.network.maintainer
+            && offered.may_be_approved()
+            && terms.allows(roster).is_ok()
     }
 
     /// The offered roster and delegation, as far as they are news. Any roster under a later delegation
@@ -232,8 +234,9 @@ impl Book {
         }
         let carried = offered.filter(|it| self.carries(it, &roster.notice));
         let kept = self.held.delegation.clone();
-        let kept = kept.filter(|it| self.is_approved || self.carries(it, &roster.notice));
-        let delegation = approved.or(carried).or(kept);
+        let kept =
+            kept.filter(|it| self.network.keys.is_some() || self.carries(it, &roster.notice));
+        let delegation = approved.or(kept).or(carried);
         Ok(Notices { roster: Some(roster), delegation, ..Notices::default() })
     }
 
@@ -555,6 +558,28 @@ mod tests {
         let upgraded = reopened(&book, &book_with_roots().network);
         assert_eq!(upgraded.roster(), roster(7, &[2, 4]));
         assert_eq!(upgraded.release_key(), Some((&key(71)).into()));
+    }
+
+    #[test]
+    fn a_delegation_that_comes_before_its_approvals_does_not_shut_them_out() {
+        let mut book = book();
+        for roots in [&[][..], &[91], &[91, 92]] {
+            book.merge(delegating(6, &[2, 3], [MAINTAINER, 71], roots), Duration::ZERO).unwrap();
+        }
+        let approved = delegating(6, &[2, 3], [MAINTAINER, 71], &[91, 92]);
+        assert_eq!(book.notices(), &approved);
+        book.merge(delegating(7, &[2, 3], [MAINTAINER, 72], &[1, 2]), Duration::ZERO).unwrap();
+        assert_eq!(book.notices().delegation, approved.delegation);
+    }
+
+    #[test]
+    fn a_host_with_roots_takes_no_unapproved_copy_of_its_files_delegation_from_a_peer() {
+        for roots in [&[][..], &[1, 2], &[91, 2]] {
+            let mut book = book_with_roots();
+            let offered = delegating(5, &[1, 2, 3], [MAINTAINER, RELEASE], roots);
+            book.merge(offered, Duration::ZERO).unwrap();
+            assert_eq!(book.notices().delegation, None);
+        }
     }
 
     #[test]
