@@ -799,3 +799,17 @@ The test now forks once that provider's last word is too old to count, and asser
 |---|---|
 | `a_reader_that_keeps_each_last_row_…` takes a deposit's true tokens from the entries that its block made, and not from those that were left at its end | The check was wrong, in about one fresh case of 250. A fork had put a deposit and its sweep into one block, and it expected 0 tokens where the feed rightly gave 1. Read by nobody else |
 | The crediting program's test repeats a run that gives no totals | The program now refuses while they could lack deposits. Every total is checked as before. Read by nobody else |
+
+## The checks that 0.7.0 had weakened
+
+A second model read each change below.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `assert_never_shows` | It covers the whole branch. Stale blocks and single blocks have helpers of their own | Stricter |
+| The jam's expected failure | Every promise and the wait are asserted before it | Stricter |
+| `home-fleet` | The false ledger hashes last through the arrivals, and six blocks come in a burst. It has not been run since | Stricter |
+| `deep_reorganisation` | The sleep of 20 s is gone | Stricter |
+| The audit's act with proofs | A tester's patch mined a block after any wait of 8 s, and tripled the prover's time | Weaker, since it hides a node that is stuck until the next block. It was taken out again, so that act can still fail to reach its end |
+
+The page's tests now fail on a lapse that no start, restore, block or measured stall explains. A node that was paused unannounced was caught twice, with the excuse for stalls turned off. On a busy machine that excuse covers most lapses.
