@@ -80,7 +80,8 @@ fn dissent_unnamed(bench: &mut Bench, block: &str) {
 
 #[test]
 fn no_word_that_flips_takes_a_node_back_over_twice_for_each_block() {
-    let flips: [(u8, fn(&mut Bench)); 4] = [
+    type Flip = fn(&mut Bench);
+    let flips: [(u8, Flip); 4] = [
         (4, |bench| dissent_from(bench, 1, "a2", Rejected)),
         (4, |bench| dissent_from(bench, 1, "a2", Lacking)),
         (4, |bench| dissent_unnamed(bench, "a2")),
