@@ -7,7 +7,7 @@ use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Archive, Subject};
 
 use super::forgeries::{FRAME_BYTES, Forged, made_up_proofs, made_up_root};
-use super::{ALL, SECOND, hiding_above, is_current, is_opening, listen, missed, pass};
+use super::{ALL, SECOND, is_current, is_opening, listen, missed, pass};
 use crate::providers::{Line, Provider};
 use crate::trader::{Trader, market};
 use crate::world::{Shown, World};
@@ -129,24 +129,20 @@ fn a_search_that_has_spent_its_allowance_goes_on_at_the_allowed_rate() {
 fn false_openings_cost_only_their_senders_who_are_then_not_asked() {
     let (mut world, lost) = missed(false, 4_400);
     let junk = Answer::Opening(vec![0; FRAME_BYTES].into());
-    let liar = |hidden: u32| {
-        // Its merged tables are the true ones.
-        let last = world.height() - hidden;
-        let (mut liar, junk) = (hiding_above(last), junk.clone());
-        let mut answer = liar.behaviour;
-        liar.behaviour = Box::new(move |world, query| match is_opening(query) {
+    let liar = || {
+        let junk = junk.clone();
+        Provider::new(move |world, query| match is_opening(query) {
             true => Some(junk.clone()),
-            false => answer(world, query),
-        });
-        liar
+            false => world.answer(query),
+        })
     };
-    let mut line = Line::to([liar(1), liar(2), liar(3), Provider::honest(), Provider::honest()]);
+    let mut line = Line::to([liar(), liar(), liar(), Provider::honest()]);
     let mut trader = lost.restored_unsynced(&world, 0);
-    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3, 4], 10);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 10);
     assert!(is_current(&world, &mut trader));
     // The honest root's next table is fetched at once, so no block is read in its place.
     world.mine(1);
-    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3, 4], 3);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 3);
     assert!(is_current(&world, &mut trader) && line.whole_blocks() == 0);
     for liar in &line.providers[..3] {
         assert!((1..=8).contains(&liar.asked.iter().filter(|it| is_opening(it)).count()));
