@@ -49,7 +49,8 @@ function guardSecrets() {
   const locked = error?.code !== "no_wallet" && (value?.locked ?? last.locked);
   if ((last.session && session !== last.session) || (locked && !last.locked)) {
     forgetSeed();
-    eraseSecrets(app);
+    // The form for a new link is then all that is drawn, and a late refusal must not empty it.
+    if (!needsPairing()) eraseSecrets(app);
   }
   // No dialog works without a session, and one would hide the form that asks for the link.
   // A paired device's dialog holds no secret, and is all that says what became of its order.
