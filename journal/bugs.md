@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 not a bug, 1,208 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,12 +9,33 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| dead-provider-floods-slow-lines | open | [dead-provider-floods-slow-lines.md](bugs/dead-provider-floods-slow-lines.md) | `tests/open-bugs/lines/dead-provider-floods-slow-lines.py`, which is run by hand |
+| dead-providers-hold-node-for-400-blocks | open | [dead-providers-hold-node-for-400-blocks.md](bugs/dead-providers-hold-node-for-400-blocks.md) | `crates/protocol/tests/rules/noes.rs::providers_that_die_on_the_losing_side_of_a_fork_hold_a_node_for_110_blocks_at_most` |
 | disputes-rush-at-each-block | open | [disputes-rush-at-each-block.md](bugs/disputes-rush-at-each-block.md) | `lab/model/tests/overload.rs::a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice` |
+| failed-orders-key-outlives-it | open | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
+| fast-clock-waits-at-a-first-start | open | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/monitors.rs::a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree` is expected to fail. `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
+| feed-calls-cut-deposits-whole | open | [feed-calls-cut-deposits-whole.md](bugs/feed-calls-cut-deposits-whole.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
+| hard-links-back-in-their-own-folder | open | [hard-links-back-in-their-own-folder.md](bugs/hard-links-back-in-their-own-folder.md) | `crates/store/tests/journal_copies.rs::hard_links_that_return_to_their_own_folder_are_a_copy` is expected to fail |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. The stall itself takes crowded machines |
-| newcomer-has-the-chain-read-whole | open | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_joins_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
-| older-blocks-wait-for-monitors | open | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::without_monitors_a_provider_that_never_indexes_the_older_blocks_holds_no_total_for_ever` |
+| recovery-is-not-relayed-by-default | open | [recovery-is-not-relayed-by-default.md](bugs/recovery-is-not-relayed-by-default.md) | `crates/wallet/tests/trading/fees.rs::a_recovery_fits_the_data_output_that_default_full_nodes_relay` |
+| snapshot-fetch-never-ends-on-slow-line | open | [snapshot-fetch-never-ends-on-slow-line.md](bugs/snapshot-fetch-never-ends-on-slow-line.md) | `tests/open-bugs/lines/snapshot-fetch-never-ends-on-slow-line.py`, which is run by hand |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
+| thin-line-restore-stalls | open | [thin-line-restore-stalls.md](bugs/thin-line-restore-stalls.md) | `tests/open-bugs/search/thin-line-restore-stalls.py`, which is run by hand |
+| thin-line-wake-stalls-coin-total | open | [thin-line-wake-stalls-coin-total.md](bugs/thin-line-wake-stalls-coin-total.md) | `tests/open-bugs/search/thin-line-wake-stalls-coin-total.py`, which is run by hand |
+| throttled-laptop-never-catches-up | open | [throttled-laptop-never-catches-up.md](bugs/throttled-laptop-never-catches-up.md) | `tests/open-bugs/lines/throttled-laptop-never-catches-up.py`, which is run by hand |
+| K12 | fixed in part | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_exposes_a_false_proof_with_the_bundle_of_any_other`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_wins_if_the_backers_withhold_the_block_or_send_other_bytes`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_costs_no_bundle_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
+| copy-replaces-acknowledged-payment | fixed in part | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy` |
+| cut-preview-key-pays-twice | fixed in part | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it` |
+| disk-image-pays-bare-key-twice | fixed in part | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
+| first-lap-restore-repeats-invoice | fixed in part | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
+| lone-fast-provider-ages-new-block | fixed in part | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
+| restored-locked-wallet-loses-cancellation | fixed in part | [restored-locked-wallet-loses-cancellation.md](bugs/restored-locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone` |
+| split-hides-agreed-tip | fixed in part | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
+| standbys-echo-lying-carrier | fixed in part | [standbys-echo-lying-carrier.md](bugs/standbys-echo-lying-carrier.md) | `crates/market/tests/market/standby.rs::liars_hide_nothing_behind_neighbours_that_have_only_the_same_carriers_or_none` |
+| stuck-provider-is-excused | fixed in part | [stuck-provider-is-excused.md](bugs/stuck-provider-is-excused.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_admits_to_lacking_a_block_is_stale`, `crates/protocol/tests/rules/stale_minority.rs::a_stuck_providers_dissent_does_not_excuse_a_frozen_one` |
+| usual-address-is-an-invoices | fixed in part | [usual-address-is-an-invoices.md](bugs/usual-address-is-an-invoices.md) | `crates/wallet/tests/trading/addresses.rs::the_usual_address_is_no_invoices_and_changes_once_paid_until_none_is_left` |
+| yes-signs-on-hurried-preview | fixed in part | [yes-signs-on-hurried-preview.md](bugs/yes-signs-on-hurried-preview.md) | `crates/market/tests/market/trading/waits.rs::a_preview_that_leaves_the_honest_provider_behind_is_provisional_and_its_repeat_waits` and `tests/market/slips.rs::yes_repeats_a_provisional_preview_and_signs_nothing_on_one` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K11 | no fix possible | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
 | K13 | no fix possible | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_block_that_only_silent_providers_oppose_is_shown_as_uncertified_until_one_speaks` |
@@ -35,10 +56,8 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
 | dropped-provider-costs-upgrade-its-ledger | no fix possible | [dropped-provider-costs-upgrade-its-ledger.md](bugs/dropped-provider-costs-upgrade-its-ledger.md) | `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py` |
 | evicted-opening-is-never-listed | no fix possible | [evicted-opening-is-never-listed.md](bugs/evicted-opening-is-never-listed.md) | `tests/market/absence.rs::an_offer_whose_dropped_opening_is_mined_is_listed_only_once_its_seller_returns` |
-| failed-orders-key-outlives-it | no fix possible | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | fast-blocks-unsync-beside-honest-providers | no fix possible | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
-| fast-clock-waits-at-a-first-start | no fix possible | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
 | fast-providers-hold-slow-node | no fix possible | [fast-providers-hold-slow-node.md](bugs/fast-providers-hold-slow-node.md) | `crates/protocol/tests/rules/age.rs::fast_clocks_hold_a_node_only_until_the_next_block_although_its_own_is_slow`, `crates/protocol/tests/rules/age.rs::one_right_clock_among_fast_ones_cannot_be_told_from_a_slow_liar_until_the_next_block` |
 | fourth-drop-ends-round | no fix possible | [fourth-drop-ends-round.md](bugs/fourth-drop-ends-round.md) | `crates/protocol/tests/rules/outages.rs::no_number_of_drops_that_the_system_reports_costs_a_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_fourth_drop_of_the_line_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_provider_that_hangs_up_before_each_drop_cuts_the_wait_short_only_from_the_fourth` |
 | read-only-disk-forgets-noes | no fix possible | [read-only-disk-forgets-noes.md](bugs/read-only-disk-forgets-noes.md) | `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_folder_that_took_no_writes_has_an_incomplete_record_until_the_next_write`, `crates/node/src/driver/votes.rs::a_mended_disk_passes_its_last_record_for_whole_only_once_the_marker_is_lost` |
@@ -96,7 +115,6 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | G8 | fixed | [G8.md](bugs/G8.md) | `tests/page/consent.js`, "unlocks for as long as a quote lasts when that is changed" |
 | G9 | fixed | [G9.md](bugs/G9.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed` |
 | K1 | fixed | [K1.md](bugs/K1.md) | `crates/wallet/tests/trading/figures/totals.rs::a_receipt_is_not_counted_as_spendable_before_the_spends_beside_it_are_searched` |
-| K12 | fixed | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_exposes_a_false_proof_with_the_bundle_of_any_other`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_wins_if_the_backers_withhold_the_block_or_send_other_bytes`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_costs_no_bundle_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | K15 | fixed | [K15.md](bugs/K15.md) | `crates/market/tests/market/trading/faults/ancestors.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K16 | fixed | [K16.md](bugs/K16.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_from_a_deposit_whose_parent_has_lost_ends`, `crates/wallet/tests/trading/ancestors.rs::a_provider_that_invents_or_withholds_ancestors_neither_ends_a_payment_nor_keeps_it_open`, `crates/wallet/tests/trading/ancestors.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped`, `crates/provider/tests/together/wallet.rs::a_payment_ends_once_a_fork_has_replaced_the_parent_of_its_deposit` |
 | K17 | fixed | [K17.md](bugs/K17.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_never_names_its_opening` |
@@ -137,6 +155,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | N7 | fixed | [N7.md](bugs/N7.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
 | N8 | fixed | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | N9 | fixed | [N9.md](bugs/N9.md) | `crates/wallet/tests/trading/cheating.rs::a_reorganisation_at_each_step`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends` |
+| abandoned-reads-stall-the-wallet | fixed | [abandoned-reads-stall-the-wallet.md](bugs/abandoned-reads-stall-the-wallet.md) | `tests/market/revoking.rs::callers_that_hang_up_leave_little_work_behind` |
 | absent-provider-lists-cancelled-offer | fixed | [absent-provider-lists-cancelled-offer.md](bugs/absent-provider-lists-cancelled-offer.md) | `tests/market/providers.rs::a_provider_forgets_a_dropped_opening_since_it_may_have_missed_the_cancellation` |
 | absent-tips-vouch-after-an-outage | fixed | [absent-tips-vouch-after-an-outage.md](bugs/absent-tips-vouch-after-an-outage.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_missed_the_round_after_an_outage_make_no_majority_with_a_stale_minority` |
 | absorbed-release-is-vouched-unseen | fixed | [absorbed-release-is-vouched-unseen.md](bugs/absorbed-release-is-vouched-unseen.md) | `crates/store/tests/store/format.rs::a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
@@ -154,6 +173,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | archive-never-mends-its-log | fixed | [archive-never-mends-its-log.md](bugs/archive-never-mends-its-log.md) | `crates/provider/tests/together/history.rs::an_archive_gets_back_the_blocks_that_its_log_has_lost`, `crates/store/tests/store/bundle_log.rs::a_gap_that_is_mended_later_joins_the_blocks_around_it` |
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
 | attest-calls-deep-block-shallow | fixed | [attest-calls-deep-block-shallow.md](bugs/attest-calls-deep-block-shallow.md) | `tests/operator/releases.rs::a_provider_that_logs_no_blocks_signs_a_release_between_its_snapshots` |
+| autostart-breaks-relative-paths | fixed | [autostart-breaks-relative-paths.md](bugs/autostart-breaks-relative-paths.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_finds_a_program_that_was_named_by_a_relative_path` |
 | autostart-drops-the-proxy | fixed | [autostart-drops-the-proxy.md](bugs/autostart-drops-the-proxy.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_that_the_environment_gave` |
 | autostart-keeps-a-missing-file | fixed | [autostart-keeps-a-missing-file.md](bugs/autostart-keeps-a-missing-file.md) | `tests/operator/installed.rs::autostart_is_not_turned_on_with_settings_that_a_login_could_not_read` |
 | autostart-misses-spaced-entry | fixed | [autostart-misses-spaced-entry.md](bugs/autostart-misses-spaced-entry.md) | `tests/operator/installed.rs::autostart_reads_an_entry_with_spaces_around_its_equals_signs` |
@@ -164,6 +184,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | babblers-keep-stale-node-synced | fixed | [babblers-keep-stale-node-synced.md](bugs/babblers-keep-stale-node-synced.md) | `crates/protocol/tests/rules/questions.rs::a_word_at_an_unproven_tip_keeps_no_node_synced_for_longer`, `crates/protocol/tests/rules/questions.rs::an_answered_probe_earns_its_provider_no_rest_from_the_visit_for_its_header`, `crates/protocol/tests/rules/questions.rs::a_node_whose_relays_fall_silent_has_the_header_as_soon_as_a_probe_names_it` |
 | backers-in-turn-carry-a-block | fixed | [backers-in-turn-carry-a-block.md](bugs/backers-in-turn-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::backers_that_are_in_reach_one_at_a_time_do_not_outvote_a_dissenter` |
 | backers-lost-in-a-round-keep-their-votes | fixed | [backers-lost-in-a-round-keep-their-votes.md](bugs/backers-lost-in-a-round-keep-their-votes.md) | `crates/protocol/tests/rules/splits.rs::backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_block_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_dissent_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_after_a_block_round_lets_lost_backers_win`, `lab/model/tests/model.rs::backers_that_are_lost_early_in_a_round_do_not_outvote_the_provider_in_reach` |
+| background-node-keeps-passphrase | fixed | [background-node-keeps-passphrase.md](bugs/background-node-keeps-passphrase.md) | `tests/operator/installed.rs::no_node_keeps_a_passphrase_in_its_environment` |
 | backup-awaits-signer-for-ended-offer | fixed | [backup-awaits-signer-for-ended-offer.md](bugs/backup-awaits-signer-for-ended-offer.md) | `crates/wallet/tests/trading/watching.rs::a_backup_does_not_wait_for_the_signature_of_an_offer_that_has_ended` |
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
@@ -173,6 +194,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | bare-event-number-misses-events | fixed | [bare-event-number-misses-events.md](bugs/bare-event-number-misses-events.md) | `tests/market/providers.rs::a_disk_image_resumes_no_stream_after_an_event_that_it_has_lost` |
 | bare-key-is-changed-for-ever | fixed | [bare-key-is-changed-for-ever.md](bugs/bare-key-is-changed-for-ever.md) | `crates/wallet/tests/trading/repeats.rs::an_order_whose_preview_lacked_its_bare_key_is_placed_as_agreed` |
 | bare-key-ties-up-the-largest-coin | fixed | [bare-key-ties-up-the-largest-coin.md](bugs/bare-key-ties-up-the-largest-coin.md) | `crates/wallet/tests/trading/repeats.rs::a_small_order_with_a_bare_key_leaves_the_coin_that_a_large_preview_needs` |
+| bare-keys-repeat-reads-key-reused | fixed | [bare-keys-repeat-reads-key-reused.md](bugs/bare-keys-repeat-reads-key-reused.md) | `tests/market/kinds.rs::a_bare_key_shows_its_order_to_the_first_dry_run_whatever_fee_and_limit_that_suggested` |
 | bare-market-order-is-changed-for-ever | fixed | [bare-market-order-is-changed-for-ever.md](bugs/bare-market-order-is-changed-for-ever.md) | `crates/wallet/tests/trading/repeats.rs::a_bare_key_changes_no_orders_coins` |
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batch-blanks-restored-amounts | fixed | [batch-blanks-restored-amounts.md](bugs/batch-blanks-restored-amounts.md) | `crates/wallet/tests/trading/batches.rs::two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said` |
@@ -193,6 +215,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | build-deletes-dot-new-snapshot | fixed | [build-deletes-dot-new-snapshot.md](bugs/build-deletes-dot-new-snapshot.md) | `tests/snapshot.rs::a_build_leaves_a_snapshot_with_a_like_name_alone` |
 | build-deletes-network-draft | fixed | [build-deletes-network-draft.md](bugs/build-deletes-network-draft.md) | `tests/snapshot.rs::a_pin_goes_through_a_link_and_spares_the_maintainers_draft` |
 | bump-costs-more-than-its-preview | fixed | [bump-costs-more-than-its-preview.md](bugs/bump-costs-more-than-its-preview.md) | `crates/wallet/tests/trading/fees.rs::a_bump_that_was_previewed_as_a_replacement_adds_no_child` |
+| bump-evicts-other-copys-payment | fixed | [bump-evicts-other-copys-payment.md](bugs/bump-evicts-other-copys-payment.md) | `crates/wallet/tests/trading/copies.rs::a_backup_replaces_no_payment_that_a_later_order_of_the_original_rests_on` |
 | bump-skips-lists-later-parts | fixed | [bump-skips-lists-later-parts.md](bugs/bump-skips-lists-later-parts.md) | `crates/wallet/tests/trading/batches.rs::a_bump_reaches_the_last_part_of_a_list_that_pays_the_wallet_itself` |
 | bumped-last-part-reads-unpaid | fixed | [bumped-last-part-reads-unpaid.md](bugs/bumped-last-part-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::a_last_part_whose_higher_fee_has_used_up_its_change_is_still_a_part` |
 | bumped-offer-is-not-listed-if-seller-leaves | fixed | [bumped-offer-is-not-listed-if-seller-leaves.md](bugs/bumped-offer-is-not-listed-if-seller-leaves.md) | `tests/market/providers.rs::providers_expect_an_offer_whose_opening_has_got_a_higher_fee` |
@@ -206,7 +229,13 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | callers-claim-providers-places | fixed | [callers-claim-providers-places.md](bugs/callers-claim-providers-places.md) | `crates/protocol/tests/rules/shares.rs::a_caller_that_only_names_a_provider_gets_no_place_over_the_cap` |
 | callers-use-up-open-files | fixed | [callers-use-up-open-files.md](bugs/callers-use-up-open-files.md) | `tests/operator/open_files.rs::callers_leave_a_provider_the_files_that_it_needs` |
 | cancel-adds-unconfirmed-coin | fixed | [cancel-adds-unconfirmed-coin.md](bugs/cancel-adds-unconfirmed-coin.md) | `crates/wallet/tests/trading/cancelling.rs::a_cancellation_that_no_full_node_would_take_is_refused` |
+| cancel-all-leaves-no-spare | fixed | [cancel-all-leaves-no-spare.md](bugs/cancel-all-leaves-no-spare.md) | `crates/wallet/tests/trading/unsynced.rs::each_cancellation_has_keys_of_its_own_and_a_spare_however_many_there_are` and `crates/wallet/tests/trading/kinds.rs::cancellations_of_several_offers_keep_every_rule` |
+| cancel-all-misses-offers-of-a-restore | fixed | [cancel-all-misses-offers-of-a-restore.md](bugs/cancel-all-misses-offers-of-a-restore.md) | `crates/wallet/tests/trading/unsynced.rs::a_restore_that_has_yet_to_find_its_offers_is_refused` |
+| cancel-all-prints-cancelled-payment | fixed | [cancel-all-prints-cancelled-payment.md](bugs/cancel-all-prints-cancelled-payment.md) | `crates/wallet/tests/trading/unsynced.rs::a_cancelled_payment_under_an_offer_is_never_printed_and_its_cancellation_is` |
+| cancel-all-prints-refused-cancellation | fixed | [cancel-all-prints-refused-cancellation.md](bugs/cancel-all-prints-refused-cancellation.md) | `crates/wallet/tests/trading/unsynced.rs::a_cheap_cancellation_gives_way_to_the_reserve_and_a_refused_one_leaves_its_offer_open` |
+| cancel-all-shares-one-token-address | fixed | [cancel-all-shares-one-token-address.md](bugs/cancel-all-shares-one-token-address.md) | `crates/wallet/tests/trading/unsynced.rs::each_cancellation_has_keys_of_its_own_and_a_spare_however_many_there_are` and `crates/wallet/tests/trading/kinds.rs::cancellations_of_several_offers_keep_every_rule` |
 | cancel-ends-reopened-quote | fixed | [cancel-ends-reopened-quote.md](bugs/cancel-ends-reopened-quote.md) | `crates/wallet/tests/trading/cancelling.rs::cancelling_a_fill_leaves_alone_a_quote_that_has_been_opened_again` |
+| cancel-evicts-other-copys-payment | fixed | [cancel-evicts-other-copys-payment.md](bugs/cancel-evicts-other-copys-payment.md) | `crates/wallet/tests/trading/copies.rs::a_backup_replaces_no_payment_that_a_later_order_of_the_original_rests_on` |
 | cancel-kills-unrelated-payment | fixed | [cancel-kills-unrelated-payment.md](bugs/cancel-kills-unrelated-payment.md) | `crates/wallet/tests/trading/refused_swaps.rs::cancelling_a_lost_purchase_does_not_evict_the_payment_that_has_its_coin` |
 | cancel-overpays-for-parents | fixed | [cancel-overpays-for-parents.md](bugs/cancel-overpays-for-parents.md) | `crates/wallet/tests/trading/fees.rs::a_replacement_pays_for_its_cheap_parent_only_once` |
 | cancel-pays-for-every-version | fixed | [cancel-pays-for-every-version.md](bugs/cancel-pays-for-every-version.md) | `crates/wallet/tests/trading/fees.rs::a_cancellation_pays_for_only_one_version_of_a_later_item` |
@@ -215,6 +244,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | cancellation-takes-back-passed-coin | fixed | [cancellation-takes-back-passed-coin.md](bugs/cancellation-takes-back-passed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_cancellation_does_not_take_back_a_coin_that_has_passed_to_a_later_item` |
 | cancellation-takes-revived-payments-coin | fixed | [cancellation-takes-revived-payments-coin.md](bugs/cancellation-takes-revived-payments-coin.md) | `crates/wallet/tests/trading/random_payments.rs::pending_counts_the_payments_on_top_of_one_that_has_beaten_its_cancellation_between_two_forks` |
 | cancelled-limit-order-signs-again | fixed | [cancelled-limit-order-signs-again.md](bugs/cancelled-limit-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_is_cancelled_in_mid_race_signs_for_no_other_row` |
+| cancelled-merge-reads-final-in-a-copy | fixed | [cancelled-merge-reads-final-in-a-copy.md](bugs/cancelled-merge-reads-final-in-a-copy.md) | `crates/wallet/tests/trading/preview_keys.rs::a_cancelled_merge_is_no_merge_to_a_copy` |
 | cancelled-offer-sells-on-default-litecoind | fixed | [cancelled-offer-sells-on-default-litecoind.md](bugs/cancelled-offer-sells-on-default-litecoind.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee` |
 | cancelled-order-keeps-lots | fixed | [cancelled-order-keeps-lots.md](bugs/cancelled-order-keeps-lots.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::no_lot_of_a_cancelled_order_stays_on_offer_if_a_refused_opening_is_mined_after_all` |
 | cancelled-order-resends-refused-purchase | fixed | [cancelled-order-resends-refused-purchase.md](bugs/cancelled-order-resends-refused-purchase.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancelled_order_does_not_send_its_refused_purchase_again` |
@@ -229,12 +259,16 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | candidate-is-signed-as-release | fixed | [candidate-is-signed-as-release.md](bugs/candidate-is-signed-as-release.md) | `tests/operator/downloads.rs::a_leftover_candidate_is_not_signed_as_the_release` |
 | candidate-outranks-its-release | fixed | [candidate-outranks-its-release.md](bugs/candidate-outranks-its-release.md) | `tests/operator/downloads.rs::dpkg_ranks_a_candidate_below_its_release` |
 | capped-sweep-refused-after-upgrade | fixed | [capped-sweep-refused-after-upgrade.md](bugs/capped-sweep-refused-after-upgrade.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
+| capped-token-cannot-raise-its-ask | fixed | [capped-token-cannot-raise-its-ask.md](bugs/capped-token-cannot-raise-its-ask.md) | `tests/market/easing.rs::a_token_past_the_days_fees_may_only_back_off` |
+| carried-delegation-strands-last-release | fixed | [carried-delegation-strands-last-release.md](bugs/carried-delegation-strands-last-release.md) | `crates/node/src/services/roster/book.rs::a_host_with_roots_takes_no_unapproved_copy_of_its_files_delegation_from_a_peer` |
 | catch-up-drops-heard-dissents | fixed | [catch-up-drops-heard-dissents.md](bugs/catch-up-drops-heard-dissents.md) | `crates/protocol/tests/rules/rivals.rs::a_dissent_that_is_heard_early_in_a_long_catch_up_stands`, `crates/protocol/tests/rules/rivals.rs::so_does_one_whose_provider_is_lost_before_it_gives_a_few_headers` |
 | catch-up-fee-freezes-coin | fixed | [catch-up-fee-freezes-coin.md](bugs/catch-up-fee-freezes-coin.md) | `crates/wallet/tests/trading/fees.rs::no_payment_is_signed_whose_fee_for_its_parents_is_more_than_full_nodes_take` |
+| catching-up-feed-loses-deposits-amount | fixed | [catching-up-feed-loses-deposits-amount.md](bugs/catching-up-feed-loses-deposits-amount.md) | `crates/wallet/tests/trading/feed.rs::a_standby_that_catches_up_calls_a_deposit_final_only_with_its_amount`, `crates/wallet/tests/trading/feed.rs::a_reader_ends_with_the_chains_deposits_after_restores_failovers_forks_and_lies` |
 | chained-order-is-refused-as-taken | fixed | [chained-order-is-refused-as-taken.md](bugs/chained-order-is-refused-as-taken.md) | `crates/provider/tests/rpc.rs::a_coin_whose_transaction_arrives_between_two_questions_is_not_taken_for_spent` |
 | change-forgets-the-least-part | fixed | [change-forgets-the-least-part.md](bugs/change-forgets-the-least-part.md) | `crates/wallet/tests/trading/changes.rs::a_change_keeps_the_least_part_and_is_always_announced` |
 | changed-ending-has-no-event | fixed | [changed-ending-has-no-event.md](bugs/changed-ending-has-no-event.md) | `crates/wallet/tests/trading/random_copies.rs::an_event_tells_of_an_item_that_changes_from_one_ending_to_another` |
 | changed-token-keeps-its-stream | fixed | [changed-token-keeps-its-stream.md](bugs/changed-token-keeps-its-stream.md) | `tests/operator/installed.rs::changing_the_token_ends_the_old_ones_event_streams` |
+| changing-roots-stall-search | fixed | [changing-roots-stall-search.md](bugs/changing-roots-stall-search.md) | `crates/wallet/tests/trading/figures/costs.rs::a_provider_with_ever_new_roots_has_few_calls_open` |
 | changing-splits-carry-a-block | fixed | [changing-splits-carry-a-block.md](bugs/changing-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::splits_that_leave_other_providers_each_time_carry_no_block`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch` |
 | changing-the-token-locks-out-stop | fixed | [changing-the-token-locks-out-stop.md](bugs/changing-the-token-locks-out-stop.md) | `tests/operator/installed.rs::deleting_the_tokens_file_changes_the_token_and_locks_no_command_out` |
 | cheap-parent-leaves-quote-open | fixed | [cheap-parent-leaves-quote-open.md](bugs/cheap-parent-leaves-quote-open.md) | `crates/wallet/tests/trading/making.rs::a_quote_is_paused_while_its_stock_rests_on_a_payment_that_is_too_cheap_for_it`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_leaves_the_book_while_the_estimate_is_far_above_what_its_stocks_parent_pays` |
@@ -272,7 +306,6 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | copy-from-before-upgrade-skips-events | fixed | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | copy-keeps-time-of-birth | fixed | [copy-keeps-time-of-birth.md](bugs/copy-keeps-time-of-birth.md) | `crates/store/src/journal/marker.rs::a_marker_with_no_id_stays_an_original_and_gains_one_that_tells_its_copies` |
 | copy-miscounts-batch | fixed | [copy-miscounts-batch.md](bugs/copy-miscounts-batch.md) | `crates/wallet/tests/trading/batches.rs::a_repeat_in_any_copy_tells_of_the_whole_list` |
-| copy-replaces-acknowledged-payment | fixed | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy` |
 | copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | copy-replaces-parent-of-placed-order | fixed | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | copy-waits-for-evicted-order | fixed | [copy-waits-for-evicted-order.md](bugs/copy-waits-for-evicted-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -286,12 +319,15 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | crashed-makers-quotes-stay-listed | fixed | [crashed-makers-quotes-stay-listed.md](bugs/crashed-makers-quotes-stay-listed.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_maker_takes_its_quotes_off_the_book_after_a_crash` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
+| credit-counts-coin-that-no-sweep-moves | fixed | [credit-counts-coin-that-no-sweep-moves.md](bugs/credit-counts-coin-that-no-sweep-moves.md) | `crates/wallet/tests/trading/feed.rs::a_sweep_moves_coin_that_came_to_a_token_address_beside_a_transfer` |
+| credit-takes-back-final-deposits-on-stale-standby | fixed | [credit-takes-back-final-deposits-on-stale-standby.md](bugs/credit-takes-back-final-deposits-on-stale-standby.md) | `crates/wallet/tests/trading/feed.rs::the_feed_vouches_up_to_the_last_sure_block_and_for_nothing_while_it_is_unsynced` |
 | credits-lack-deposits | fixed | [credits-lack-deposits.md](bugs/credits-lack-deposits.md) | `crates/wallet/tests/trading/desk.rs::a_restored_wallet_vouches_for_no_sum_until_it_has_its_addresses_and_has_searched_for_them`, `tests/market/python.rs::the_crediting_program_gives_no_totals_from_a_restored_wallet_that_lacks_its_addresses` |
 | crossed-offer-has-no-warning | fixed | [crossed-offer-has-no-warning.md](bugs/crossed-offer-has-no-warning.md) | `tests/market/crossing.rs::a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that` |
+| crowded-out-dissent-flips-without-bound | fixed | [crowded-out-dissent-flips-without-bound.md](bugs/crowded-out-dissent-flips-without-bound.md) | `crates/protocol/tests/rules/false_dissents.rs::no_word_that_flips_takes_a_node_back_over_twice_for_each_block` |
+| csv-calls-invalid-payment-final | fixed | [csv-calls-invalid-payment-final.md](bugs/csv-calls-invalid-payment-final.md) | `crates/wallet/tests/trading/finality.rs::an_item_and_its_row_and_its_event_are_final_only_with_six_certified_blocks_on_top` |
 | csv-loses-payees-of-a-list | fixed | [csv-loses-payees-of-a-list.md](bugs/csv-loses-payees-of-a-list.md) | `crates/wallet/tests/trading/exporting.rs::each_payee_of_a_list_has_a_row_that_changes_no_sum`, `crates/wallet/tests/trading/exporting.rs::every_item_has_a_row_in_the_order_of_time_and_a_limit_orders_parts_name_it` |
 | csv-sums-uncounted-funds | fixed | [csv-sums-uncounted-funds.md](bugs/csv-sums-uncounted-funds.md) | `crates/wallet/tests/trading/reach.rs::the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds` |
 | cut-off-node-signs-limit-sale | fixed | [cut-off-node-signs-limit-sale.md](bugs/cut-off-node-signs-limit-sale.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_while_no_provider_answers` |
-| cut-preview-key-pays-twice | fixed | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it` |
 | daily-fees-miss-endings | fixed | [daily-fees-miss-endings.md](bugs/daily-fees-miss-endings.md) | `crates/wallet/tests/trading/endings.rs::the_fees_of_a_days_trades_cover_what_their_offers_go_on_to_pay`, `crates/wallet/tests/trading/ladders.rs::the_fees_of_a_days_trades_count_a_ladders_budget_once_and_while_it_is_open` |
 | damaged-spare-release-stalls-vote | fixed | [damaged-spare-release-stalls-vote.md](bugs/damaged-spare-release-stalls-vote.md) | `crates/provider/tests/together/release/undoing.rs::a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback` |
 | damaged-spend-row-is-replayed | fixed | [damaged-spend-row-is-replayed.md](bugs/damaged-spend-row-is-replayed.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
@@ -302,23 +338,28 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | dead-deposit-leaves-offer-uncancellable | fixed | [dead-deposit-leaves-offer-uncancellable.md](bugs/dead-deposit-leaves-offer-uncancellable.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost` |
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
 | dead-provider-holds-total-twice-as-long | fixed | [dead-provider-holds-total-twice-as-long.md](bugs/dead-provider-holds-total-twice-as-long.md) | `crates/protocol/tests/rules/downtime.rs::a_dead_provider_lapses_45_s_after_its_last_statement_though_it_falls_behind_meanwhile` |
+| dead-provider-is-no-to-later-block | fixed | [dead-provider-is-no-to-later-block.md](bugs/dead-provider-is-no-to-later-block.md) | `crates/protocol/tests/rules/noes.rs::providers_that_died_before_a_block_are_no_noes_to_it_however_late_their_last_word_comes`, `a_word_that_was_signed_after_the_header_came_is_a_no_however_loose_its_anchor`, and `tests/deep_reorganisation.rs::everyone_follows_though_one_provider_started_from_the_release_and_is_stuck` |
 | dead-provider-lets-copy-replace-payment | fixed | [dead-provider-lets-copy-replace-payment.md](bugs/dead-provider-lets-copy-replace-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | dead-providers-clocks-shut-out-honest-one | fixed | [dead-providers-clocks-shut-out-honest-one.md](bugs/dead-providers-clocks-shut-out-honest-one.md) | `crates/protocol/tests/rules/pauses.rs::dead_providers_clocks_keep_no_paused_guest_off_the_chain`, `crates/protocol/tests/rules/pauses.rs::nor_do_they_if_a_frozen_provider_was_paused_with_it`, `crates/protocol/tests/rules/pauses.rs::headers_that_most_clocks_put_off_are_not_followed_and_end_the_sync_at_a_lead_of_three` |
+| dead-signer-goes-unnoticed | fixed | [dead-signer-goes-unnoticed.md](bugs/dead-signer-goes-unnoticed.md) | `crates/provider/tests/together/datagrams.rs::a_provider_stops_when_a_signers_thread_dies` |
 | dear-estimate-lets-listing-cross | fixed | [dear-estimate-lets-listing-cross.md](bugs/dear-estimate-lets-listing-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::providers_who_name_a_high_fee_rate_let_no_rest_cross` |
 | dearer-endings-cause-hundreds-of-writes | fixed | [dearer-endings-cause-hundreds-of-writes.md](bugs/dearer-endings-cause-hundreds-of-writes.md) | `crates/provider/src/endings.rs::ever_dearer_endings_cause_a_dozen_writes_for_an_output` and `crates/provider/src/endings.rs::the_spare_keeps_up_with_a_fee_that_is_raised_by_the_usual_quarter` |
+| deciding-backer-flips-without-bound | fixed | [deciding-backer-flips-without-bound.md](bugs/deciding-backer-flips-without-bound.md) | `crates/protocol/tests/rules/false_dissents.rs::no_word_that_flips_takes_a_node_back_over_twice_for_each_block` |
 | deep-dissent-bars-live-majority | fixed | [deep-dissent-bars-live-majority.md](bugs/deep-dissent-bars-live-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_live_chain_keeps_its_say_when_the_disputed_block_has_left_memory` |
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
 | deep-fork-counts-lots-twice | fixed | [deep-fork-counts-lots-twice.md](bugs/deep-fork-counts-lots-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_a_fork_has_killed_do_not_rest_while_the_history_is_held` |
 | deep-fork-counts-order-twice | fixed | [deep-fork-counts-order-twice.md](bugs/deep-fork-counts-order-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain` |
 | deep-fork-strands-lists-item | fixed | [deep-fork-strands-lists-item.md](bugs/deep-fork-strands-lists-item.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_of_release_0_5_0_through_forks_of_any_depth` |
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults/orders.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
+| deposit-beside-sale-reads-as-purchase | fixed | [deposit-beside-sale-reads-as-purchase.md](bugs/deposit-beside-sale-reads-as-purchase.md) | `crates/wallet/tests/trading/second_orders.rs::a_deposit_in_the_purchase_of_an_offer_reads_as_a_deposit_even_if_it_is_void` |
 | deposit-event-has-no-kind | fixed | [deposit-event-has-no-kind.md](bugs/deposit-event-has-no-kind.md) | `crates/wallet/tests/trading/guesses.rs::a_deposit_that_was_announced_with_no_kind_is_announced_once_more_when_it_has_one` |
+| deposit-in-purchase-reads-as-own-buy | fixed | [deposit-in-purchase-reads-as-own-buy.md](bugs/deposit-in-purchase-reads-as-own-buy.md) | `crates/wallet/tests/trading/second_orders.rs::a_deposit_in_the_purchase_of_an_offer_reads_as_a_deposit_even_if_it_is_void` |
+| deposits-list-glues-text-to-last-address | fixed | [deposits-list-glues-text-to-last-address.md](bugs/deposits-list-glues-text-to-last-address.md) | `tests/market/shops.rs::the_list_of_deposits_gives_its_cursor_a_line_of_its_own` |
 | descriptor-gives-sparrow-other-addresses | fixed | [descriptor-gives-sparrow-other-addresses.md](bugs/descriptor-gives-sparrow-other-addresses.md) | `crates/wallet/tests/trading/reach.rs::descriptors_name_the_master_key_their_paths_and_their_range` |
 | discarded-payment-confirms-corrected-one | fixed | [discarded-payment-confirms-corrected-one.md](bugs/discarded-payment-confirms-corrected-one.md) | `crates/wallet/tests/trading/watching.rs::the_key_of_a_discarded_order_stays_bound_to_its_terms_and_its_coin` |
 | discarded-price-buys-corrected-offer | fixed | [discarded-price-buys-corrected-offer.md](bugs/discarded-price-buys-corrected-offer.md) | `crates/wallet/tests/trading/versions.rs::offers_at_two_prices_under_one_bare_key_have_two_lots` |
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
 | disk-image-hides-limit-orders-fills | fixed | [disk-image-hides-limit-orders-fills.md](bugs/disk-image-hides-limit-orders-fills.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_disk_image_counts_the_fills_that_came_after_it` |
-| disk-image-pays-bare-key-twice | fixed | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
 | disk-image-repeats-event-numbers | fixed | [disk-image-repeats-event-numbers.md](bugs/disk-image-repeats-event-numbers.md) | `crates/wallet/tests/trading/images.rs::a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | dissent-hides-put-off-headers | fixed | [dissent-hides-put-off-headers.md](bugs/dissent-hides-put-off-headers.md) | `crates/protocol/tests/rules/pauses.rs::a_dissent_from_an_earlier_block_does_not_hide_such_headers` |
@@ -337,15 +378,20 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | dry-run-hides-bare-keys-payment | fixed | [dry-run-hides-bare-keys-payment.md](bugs/dry-run-hides-bare-keys-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_dry_run_refuses_a_used_bare_key_as_its_order_would` |
 | dry-run-ignored | fixed | [dry-run-ignored.md](bugs/dry-run-ignored.md) | `tests/market/guards.rs::a_dry_run_that_a_route_does_not_read_is_refused` |
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
+| earlier-file-strips-approval-from-roster | fixed | [earlier-file-strips-approval-from-roster.md](bugs/earlier-file-strips-approval-from-roster.md) | `crates/node/src/services/roster/book.rs::a_host_without_the_roots_keeps_a_delegation_for_those_that_have_them_and_trusts_none`, `a_made_up_delegation_keeps_no_sound_roster_from_a_node` |
 | earlier-release-key-pays-twice | fixed | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_refuse_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | earlier-swaps-raise-fee-past-preview | fixed | [earlier-swaps-raise-fee-past-preview.md](bugs/earlier-swaps-raise-fee-past-preview.md) | `crates/wallet/tests/trading/orders.rs::the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker` |
+| early-publish-shuts-out-approval | fixed | [early-publish-shuts-out-approval.md](bugs/early-publish-shuts-out-approval.md) | `crates/node/src/services/roster/book.rs::a_delegation_that_comes_before_its_approvals_does_not_shut_them_out` |
+| eased-change-refills-across-book | fixed | [eased-change-refills-across-book.md](bugs/eased-change-refills-across-book.md) | `tests/market/easing.rs::what_a_change_lists_anew_is_compared_with_the_book_though_its_price_backs_off` |
 | eased-paused-quote-crosses-own-bid | fixed | [eased-paused-quote-crosses-own-bid.md](bugs/eased-paused-quote-crosses-own-bid.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::what_a_failed_fill_gives_back_waits_while_it_would_cross_its_makers_newer_bid` |
 | emptied-token-stays-valid | fixed | [emptied-token-stays-valid.md](bugs/emptied-token-stays-valid.md) | `tests/operator/installed.rs::emptying_or_spoiling_the_tokens_file_changes_the_token` |
 | empty-cell-turns-amount-into-decimals | fixed | [empty-cell-turns-amount-into-decimals.md](bugs/empty-cell-turns-amount-into-decimals.md) | `crates/wallet/tests/trading/batches.rs::an_empty_cell_never_turns_an_amount_into_decimals` |
 | empty-clearing-forgets-its-key | fixed | [empty-clearing-forgets-its-key.md](bugs/empty-clearing-forgets-its-key.md) | `crates/wallet/tests/trading/ladders.rs::the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder` |
 | empty-items-swell-answers | fixed | [empty-items-swell-answers.md](bugs/empty-items-swell-answers.md) | `crates/messages/src/bounded.rs::an_answer_with_more_empty_items_than_any_query_draws_is_not_decoded` |
 | ended-child-is-mined | fixed | [ended-child-is-mined.md](bugs/ended-child-is-mined.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_child_that_has_ended_is_never_mined` |
+| ended-offer-stays-in-book | fixed | [ended-offer-stays-in-book.md](bugs/ended-offer-stays-in-book.md) | `tests/market/absence.rs::an_offer_leaves_the_book_at_its_end_while_its_seller_is_off` |
 | ended-order-returns-if-cancel-loses | fixed | [ended-order-returns-if-cancel-loses.md](bugs/ended-order-returns-if-cancel-loses.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_a_cancellation_ends_stays_ended_if_that_loses` |
+| ended-token-finishes-slow-request | fixed | [ended-token-finishes-slow-request.md](bugs/ended-token-finishes-slow-request.md) | `tests/market/revoking.rs::no_route_takes_a_body_that_comes_after_its_token_has_ended`, `tests/market/revoking.rs::work_that_waits_for_the_wallet_ends_with_its_token` |
 | ending-costs-more-than-previewed | fixed | [ending-costs-more-than-previewed.md](bugs/ending-costs-more-than-previewed.md) | `crates/wallet/tests/trading/endings.rs::an_offer_whose_ending_would_cost_more_than_agreed_is_refused` |
 | endings-hold-up-orders-after-start | fixed | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `crates/market/tests/market/trading/handover.rs::a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
@@ -353,7 +399,9 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | equal-unsigned-orders-pay-once | fixed | [equal-unsigned-orders-pay-once.md](bugs/equal-unsigned-orders-pay-once.md) | `crates/wallet/tests/trading/watching.rs::two_equal_orders_are_not_both_acknowledged_by_one_payment` |
 | event-names-a-later-block | fixed | [event-names-a-later-block.md](bugs/event-names-a-later-block.md) | `crates/wallet/tests/trading/figures/forks.rs::an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true` |
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
+| ever-new-roots-flood-monitor | fixed | [ever-new-roots-flood-monitor.md](bugs/ever-new-roots-flood-monitor.md) | `crates/messages/tests/swarm/floods.rs::a_monitor_keeps_few_calls_open_for_ever_new_roots_and_finds_only_their_signer_unproved` |
 | every-stop-takes-5-s | fixed | [every-stop-takes-5-s.md](bugs/every-stop-takes-5-s.md) | `crates/provider/tests/together/api.rs::a_stop_ends_the_services_tasks_before_it_waits_for_their_threads` |
+| example-maker-stops-quoting-on-small-stock | fixed | [example-maker-stops-quoting-on-small-stock.md](bugs/example-maker-stops-quoting-on-small-stock.md) | `tests/market/python.rs::the_maker_goes_on_bidding_when_its_tokens_are_worth_too_little_to_quote` |
 | expired-ladder-hides-fill | fixed | [expired-ladder-hides-fill.md](bugs/expired-ladder-hides-fill.md) | `crates/wallet/tests/trading/ladders.rs::a_change_hears_of_a_fill_since_its_preview_though_the_ladder_has_expired` |
 | expired-offer-is-listed-after-signer-sent | fixed | [expired-offer-is-listed-after-signer-sent.md](bugs/expired-offer-is-listed-after-signer-sent.md) | `crates/wallet/tests/trading/watching.rs::an_offer_whose_end_has_passed_is_not_listed_though_its_signer_has_sent_the_opening` |
 | exponent-hides-rounded-amount | fixed | [exponent-hides-rounded-amount.md](bugs/exponent-hides-rounded-amount.md) | `crates/wallet/tests/trading/batches.rs::an_amount_whose_exponent_may_hide_lost_digits_is_refused_unless_it_has_been_paid` |
@@ -369,11 +417,14 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | failing-helpers-interrupt-a-slow-one | fixed | [failing-helpers-interrupt-a-slow-one.md](bugs/failing-helpers-interrupt-a-slow-one.md) | `crates/wallet/tests/trading/figures/liars.rs::coin_comes_right_in_the_end_beside_a_provider_that_never_answers` |
 | false-commitment-holds-long-search | fixed | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total` |
 | false-dissenter-holds-every-block | fixed | [false-dissenter-holds-every-block.md](bugs/false-dissenter-holds-every-block.md) | `lab/model/tests/bad_days.rs::a_provider_that_dissents_from_every_block_soon_delays_none` |
+| false-hits-fill-memory | fixed | [false-hits-fill-memory.md](bugs/false-hits-fill-memory.md) | `crates/wallet/tests/trading/figures/costs.rs::false_hits_take_a_bounded_amount_of_memory_while_the_node_catches_up` |
 | false-index-passes-every-check | fixed | [false-index-passes-every-check.md](bugs/false-index-passes-every-check.md) | `tests/snapshot.rs::verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | false-list-frees-failed-orders-coin | fixed | [false-list-frees-failed-orders-coin.md](bugs/false-list-frees-failed-orders-coin.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | false-monitors-hold-node-for-good | fixed | [false-monitors-hold-node-for-good.md](bugs/false-monitors-hold-node-for-good.md) | `crates/protocol/tests/rules/stale_minority.rs::two_false_monitors_hold_a_node_only_until_the_providers_next_block`, `crates/protocol/tests/rules/stale_minority.rs::a_quick_block_leaves_the_monitors_their_time_to_prove_a_report` |
+| false-openings-spend-honest-allowance | fixed | [false-openings-spend-honest-allowance.md](bugs/false-openings-spend-honest-allowance.md) | `crates/wallet/tests/trading/figures/costs.rs::false_openings_cost_only_their_senders_who_are_then_not_asked` |
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | false-release-own-hash | fixed | [false-release-own-hash.md](bugs/false-release-own-hash.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
+| false-root-freezes-node-at-wake | fixed | [false-root-freezes-node-at-wake.md](bugs/false-root-freezes-node-at-wake.md) | `crates/wallet/tests/trading/figures/costs.rs::a_root_of_made_up_blocks_that_does_not_open_costs_a_waking_node_a_few_polls` |
 | false-unpruning-stops-all-signing | fixed | [false-unpruning-stops-all-signing.md](bugs/false-unpruning-stops-all-signing.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_false_claim_to_have_pruned_blocks_again_stops_no_signing`, `crates/wallet/tests/trading/figures/pruned.rs::a_liar_that_alone_claims_the_older_blocks_holds_no_restore`, `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_tables_takes_a_bounded_share_of_the_line` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | far-behind-provider-is-never-searched | fixed | [far-behind-provider-is-never-searched.md](bugs/far-behind-provider-is-never-searched.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck`, `crates/wallet/tests/trading/figures/laggards.rs::a_restore_searches_a_stuck_provider_that_is_over_two_eras_behind` |
@@ -387,13 +438,14 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | fast-miners-hold-fast-node | fixed | [fast-miners-hold-fast-node.md](bugs/fast-miners-hold-fast-node.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it` |
 | faulty-provider-freezes-totals | fixed | [faulty-provider-freezes-totals.md](bugs/faulty-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | fee-spike-default-is-refused | fixed | [fee-spike-default-is-refused.md](bugs/fee-spike-default-is-refused.md) | `tests/launch/fee_spikes.rs::beyond_the_default_cap_a_preview_names_the_rate_and_yes_signs_no_trade_without_it` |
+| feed-keeps-revoked-amounts | fixed | [feed-keeps-revoked-amounts.md](bugs/feed-keeps-revoked-amounts.md) | `crates/wallet/tests/trading/feed.rs::the_amounts_of_a_revoked_release_leave_the_readers_books` |
+| feed-names-block-below-its-rows | fixed | [feed-names-block-below-its-rows.md](bugs/feed-names-block-below-its-rows.md) | `crates/wallet/tests/trading/feed.rs::a_standby_that_catches_up_calls_a_deposit_final_only_with_its_amount` |
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | fill-shares-change-address | fixed | [fill-shares-change-address.md](bugs/fill-shares-change-address.md) | `crates/wallet/tests/trading/quotes.rs::a_fill_shares_no_address_with_a_payment_that_its_maker_signs_meanwhile` |
 | fills-freeze-the-stock | fixed | [fills-freeze-the-stock.md](bugs/fills-freeze-the-stock.md) | `crates/market/tests/market/trading/stock.rs::six_takers_who_keep_ordering_get_120_fills_in_a_block` |
 | filter-test-fails-under-load | fixed | [filter-test-fails-under-load.md](bugs/filter-test-fails-under-load.md) | `crates/provider/tests/together/tables.rs::a_wallet_takes_tables_from_a_relay_that_has_them` |
 | finished-transactions-cannot-be-pasted | fixed | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `crates/wallet/src/keys/psbts.rs::psbts_are_read_as_people_keep_them` |
 | first-answer-hides-price-warning | fixed | [first-answer-hides-price-warning.md](bugs/first-answer-hides-price-warning.md) | `crates/market/tests/market/trading/waits.rs::providers_are_asked_for_swaps_again_while_any_is_unheard` |
-| first-lap-restore-repeats-invoice | fixed | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
 | first-order-after-block-misses-quote | fixed | [first-order-after-block-misses-quote.md](bugs/first-order-after-block-misses-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent` |
 | first-packets-unacknowledged | fixed | [first-packets-unacknowledged.md](bugs/first-packets-unacknowledged.md) | `crates/node/src/net/quic/tests.rs::a_callees_first_reply_is_repeated_as_soon_as_later_ones` |
 | first-round-keeps-old-lists | fixed | [first-round-keeps-old-lists.md](bugs/first-round-keeps-old-lists.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
@@ -401,6 +453,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | fleet-that-wakes-together-takes-over-a-minute | fixed | [fleet-that-wakes-together-takes-over-a-minute.md](bugs/fleet-that-wakes-together-takes-over-a-minute.md) | `lab/model/tests/overload.rs::a_full_fleet_that_wakes_together_is_synced_within_a_minute` |
 | flickering-claim-holds-long-search | fixed | [flickering-claim-holds-long-search.md](bugs/flickering-claim-holds-long-search.md) | `crates/wallet/tests/trading/figures/liars.rs::a_claim_to_the_next_block_that_comes_and_goes_holds_no_long_search` |
 | flickering-commitment-holds-total | fixed | [flickering-commitment-holds-total.md](bugs/flickering-commitment-holds-total.md) | `crates/wallet/tests/trading/figures/liars.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened` |
+| flipping-dissent-swells-wallet | fixed | [flipping-dissent-swells-wallet.md](bugs/flipping-dissent-swells-wallet.md) | `crates/protocol/tests/rules/false_dissents.rs::no_word_that_flips_takes_a_node_back_over_twice_for_each_block` |
 | flood-test-fails-under-load | fixed | [flood-test-fails-under-load.md](bugs/flood-test-fails-under-load.md) | `crates/provider/tests/together/callers.rs::a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` |
 | folder-put-back-in-place-bricks-wallet | fixed | [folder-put-back-in-place-bricks-wallet.md](bugs/folder-put-back-in-place-bricks-wallet.md) | `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_opens_whole_and_the_newer_files_are_kept`, `crates/wallet/tests/old_folders.rs::a_folder_that_was_put_back_over_itself_opens_whole` |
 | follower-cancels-unasked | fixed | [follower-cancels-unasked.md](bugs/follower-cancels-unasked.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool` |
@@ -432,10 +485,13 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | frozen-provider-starves-helper | fixed | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one` |
 | frozen-provider-turns-rejection-into-conflict | fixed | [frozen-provider-turns-rejection-into-conflict.md](bugs/frozen-provider-turns-rejection-into-conflict.md) | `crates/protocol/tests/rules/dissent.rs::dissents_from_a_later_block_do_not_revive_an_overruled_one` |
 | frozen-rejecter-keeps-node-synced | fixed | [frozen-rejecter-keeps-node-synced.md](bugs/frozen-rejecter-keeps-node-synced.md) | `crates/protocol/tests/rules/noes.rs::a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed` |
+| full-book-calls-dropped-lots-listed | fixed | [full-book-calls-dropped-lots-listed.md](bugs/full-book-calls-dropped-lots-listed.md) | `crates/market/tests/market/trading/faults/listings.rs::of_two_offers_for_the_books_last_slot_one_reads_paused` |
+| full-book-keeps-replaced-ladder | fixed | [full-book-keeps-replaced-ladder.md](bugs/full-book-keeps-replaced-ladder.md) | `crates/market/tests/market/trading/faults/listings.rs::a_sheet_that_outgrows_its_room_takes_the_old_prices_off_the_book_until_it_fits` |
 | full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults/listings.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
 | full-chain-half-cancels-order | fixed | [full-chain-half-cancels-order.md](bugs/full-chain-half-cancels-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::unmined_orders_are_cancelled_whole_though_their_chain_has_no_room_for_a_child_of_each_lot` |
 | full-disk-forgets-withdrawal-of-release | fixed | [full-disk-forgets-withdrawal-of-release.md](bugs/full-disk-forgets-withdrawal-of-release.md) | `tests/operator/downloads.rs::a_withdrawal_counts_although_the_disk_refused_its_notice` |
 | full-disk-journal-eats-freed-room | fixed | [full-disk-journal-eats-freed-room.md](bugs/full-disk-journal-eats-freed-room.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
+| full-disk-keeps-revoked-token | fixed | [full-disk-keeps-revoked-token.md](bugs/full-disk-keeps-revoked-token.md) | `tests/market/revoking.rs::a_revocation_counts_and_lasts_although_the_file_of_tokens_takes_no_write` |
 | full-disk-skips-key-check | fixed | [full-disk-skips-key-check.md](bugs/full-disk-skips-key-check.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | full-disk-start-hides-node | fixed | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address`, `crates/os/src/beacon/locks.rs::another_process_reads_the_line_until_the_beacon_is_dropped` |
 | full-disk-upgrade-spins | fixed | [full-disk-upgrade-spins.md](bugs/full-disk-upgrade-spins.md) | `crates/wallet/tests/trading/upgrading.rs::an_upgrade_that_was_not_saved_hands_its_keys_to_the_next_try` |
@@ -449,6 +505,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
 | genesis-reads-as-purchase | fixed | [genesis-reads-as-purchase.md](bugs/genesis-reads-as-purchase.md) | `tests/launch/older_coin.rs::a_restore_counts_and_trades_coin_from_before_the_genesis` |
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
+| hard-link-clone-is-no-copy | fixed | [hard-link-clone-is-no-copy.md](bugs/hard-link-clone-is-no-copy.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_is_a_copy_and_its_original_never_becomes_one` |
 | heading-units-still-paid-as-coin | fixed | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused`, `stray_quotation_marks_change_no_amount` |
 | healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote` |
 | heartbeats-keep-wallets-redialling | fixed | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers`, `lab/model/tests/overload.rs::a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day` |
@@ -462,12 +519,14 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | helper-takes-back-whole-block | fixed | [helper-takes-back-whole-block.md](bugs/helper-takes-back-whole-block.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_cannot_take_back_a_whole_block_that_came_while_the_ledger_had_gone_back` |
 | hidden-batch-reads-as-receipt | fixed | [hidden-batch-reads-as-receipt.md](bugs/hidden-batch-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | hidden-coin-total-claims-to-be-right | fixed | [hidden-coin-total-claims-to-be-right.md](bugs/hidden-coin-total-claims-to-be-right.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins` |
+| hidden-sweep-erases-credited-tokens | fixed | [hidden-sweep-erases-credited-tokens.md](bugs/hidden-sweep-erases-credited-tokens.md) | `crates/wallet/tests/trading/feed.rs::a_hidden_sweep_proves_no_zero_and_the_amount_follows_once_it_is_found`, `crates/wallet/tests/trading/feed.rs::a_reader_ends_with_the_chains_deposits_after_restores_failovers_forks_and_lies` |
 | hidden-sweep-reads-as-receipt | fixed | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | high-fee-has-no-warning | fixed | [high-fee-has-no-warning.md](bugs/high-fee-has-no-warning.md) | `tests/market/slips.rs::a_preview_warns_of_a_fee_that_is_a_large_part_of_the_price` |
 | high-index-gives-key-0-to-payer | fixed | [high-index-gives-key-0-to-payer.md](bugs/high-index-gives-key-0-to-payer.md) | `crates/wallet/tests/trading/addresses.rs::skipping_to_the_last_index_costs_no_wallet_its_usual_address` |
 | highest-rate-cannot-be-replaced | fixed | [highest-rate-cannot-be-replaced.md](bugs/highest-rate-cannot-be-replaced.md) | `crates/wallet/tests/trading/fees.rs::a_payment_at_the_highest_rate_can_be_sped_up_and_cancelled_at_its_previews_rate` |
 | highest-roster-number-is-final | fixed | [highest-roster-number-is-final.md](bugs/highest-roster-number-is-final.md) | `tests/operator/keys.rs::two_root_keys_end_the_theft_of_both_other_keys` |
 | history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart` |
+| hung-hook-outlives-its-minute | fixed | [hung-hook-outlives-its-minute.md](bugs/hung-hook-outlives-its-minute.md) | `crates/node/src/wallet/news.rs::a_program_that_is_ended_takes_its_commands_with_it` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | hung-up-unlocks-fill-memory | fixed | [hung-up-unlocks-fill-memory.md](bugs/hung-up-unlocks-fill-memory.md) | `crates/node/src/wallet/keys.rs::work_keeps_its_turn_after_its_caller_has_hung_up` |
 | image-repeats-in-order-and-pays-twice | fixed | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
@@ -533,6 +592,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | limit-order-repeat-reads-key-reused | fixed | [limit-order-repeat-reads-key-reused.md](bugs/limit-order-repeat-reads-key-reused.md) | `tests/market/kinds.rs::a_repeat_with_a_previews_key_may_name_other_fees_or_another_limit` |
 | limit-order-rests-under-live-bid | fixed | [limit-order-rests-under-live-bid.md](bugs/limit-order-rests-under-live-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_takes_what_a_quote_has_beyond_one_swap` |
 | limit-order-skips-makers-better-quote | fixed | [limit-order-skips-makers-better-quote.md](bugs/limit-order-skips-makers-better-quote.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_that_has_used_up_a_quote_goes_on_with_its_makers_others` |
+| limit-orders-key-pays-another-order | fixed | [limit-orders-key-pays-another-order.md](bugs/limit-orders-key-pays-another-order.md) | `tests/market/kinds.rs::no_previews_key_places_another_kind_of_order` |
 | limit-preview-misses-crossing | fixed | [limit-preview-misses-crossing.md](bugs/limit-preview-misses-crossing.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_refuses_a_rest_that_crosses_or_warns_of_it_if_that_is_allowed` |
 | limit-preview-omits-fee-warning | fixed | [limit-preview-omits-fee-warning.md](bugs/limit-preview-omits-fee-warning.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_weighs_the_fees_of_its_lots` |
 | limit-preview-passes-waiting-funds | fixed | [limit-preview-passes-waiting-funds.md](bugs/limit-preview-passes-waiting-funds.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_preview_refuses_a_live_sale_whose_tokens_wait_for_a_block_as_its_order_does` |
@@ -554,7 +614,6 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | lone-babbler-holds-a-node | fixed | [lone-babbler-holds-a-node.md](bugs/lone-babbler-holds-a-node.md) | `crates/protocol/tests/rules/questions.rs::a_provider_that_takes_back_a_dissent_of_an_earlier_boot_is_sent_a_nonce_at_once` |
 | lone-buyer-skips-cheapest-lots | fixed | [lone-buyer-skips-cheapest-lots.md](bugs/lone-buyer-skips-cheapest-lots.md) | `crates/market/tests/market/shortlists.rs::an_order_takes_every_one_of_the_cheapest_lots_whichever_it_draws` |
-| lone-fast-provider-ages-new-block | fixed | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
 | long-absence-lets-liar-undo-shown-past | fixed | [long-absence-lets-liar-undo-shown-past.md](bugs/long-absence-lets-liar-undo-shown-past.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_undoes_no_shown_block_after_an_absence_longer_than_the_headers_in_memory` |
 | long-branch-stops-header-sync | fixed | [long-branch-stops-header-sync.md](bugs/long-branch-stops-header-sync.md) | `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_whose_blocks_do_not_come_is_overtaken`, `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_is_overtaken_although_its_provider_dissents_and_the_others_were_absent` |
 | long-catch-up-slows-providers-headers | fixed | [long-catch-up-slows-providers-headers.md](bugs/long-catch-up-slows-providers-headers.md) | `crates/protocol/src/sync/presync.rs::only_a_rival_branch_lengthens_its_providers_pause` |
@@ -578,6 +637,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | macos-backup-to-share-fails | fixed | [macos-backup-to-share-fails.md](bugs/macos-backup-to-share-fails.md) | `crates/os/src/unix.rs::a_sync_that_is_not_supported_is_tried_plainly_and_one_that_failed_is_not` |
 | macos-cannot-punch | fixed | [macos-cannot-punch.md](bugs/macos-cannot-punch.md) | `crates/node/src/net/udp.rs::a_punch_needs_only_one_of_the_hop_limits` |
 | made-up-coin-passes-unspent-check | fixed | [made-up-coin-passes-unspent-check.md](bugs/made-up-coin-passes-unspent-check.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
+| made-up-proofs-fill-memory | fixed | [made-up-proofs-fill-memory.md](bugs/made-up-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/costs.rs::proofs_under_made_up_headers_take_a_few_megabytes_in_a_catch_up_and_fewer_in_the_next` |
 | made-up-tags-stop-merges | fixed | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | maker-behind-calls-swap-unsound | fixed | [maker-behind-calls-swap-unsound.md](bugs/maker-behind-calls-swap-unsound.md) | `crates/wallet/tests/trading/claims.rs::a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it` |
 | maker-invents-coin | fixed | [maker-invents-coin.md](bugs/maker-invents-coin.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
@@ -585,8 +645,11 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | manual-lacks-stopping | fixed | [manual-lacks-stopping.md](bugs/manual-lacks-stopping.md) | the audit's rule `codes_are_those_of_the_manual` |
 | many-unmined-keys-pay-twice | fixed | [many-unmined-keys-pay-twice.md](bugs/many-unmined-keys-pay-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | mapped-files-pile-up-on-fat | fixed | [mapped-files-pile-up-on-fat.md](bugs/mapped-files-pile-up-on-fat.md) | `crates/os/src/file.rs::a_file_in_use_loses_its_name_at_once_and_its_room_at_a_later_removal` |
+| market-order-stops-short-of-book | fixed | [market-order-stops-short-of-book.md](bugs/market-order-stops-short-of-book.md) | `crates/market/tests/market/shortlists.rs::an_order_finds_the_only_lots_that_make_up_its_amount` and `crates/market/src/sizes.rs::an_order_is_finished_whenever_some_lots_make_up_its_amount` |
 | max-peers-exceeded | fixed | [max-peers-exceeded.md](bugs/max-peers-exceeded.md) | `crates/protocol/src/net/admission.rs::a_relay_keeps_to_the_cap_that_its_operator_has_set` |
 | migration-refuses-its-previews-key | fixed | [migration-refuses-its-previews-key.md](bugs/migration-refuses-its-previews-key.md) | `crates/wallet/tests/trading/reach.rs::a_migration_takes_its_previews_key_and_plain_coin_on_any_chain` |
+| mined-deposit-is-final-but-not-worth-its-fee | fixed | [mined-deposit-is-final-but-not-worth-its-fee.md](bugs/mined-deposit-is-final-but-not-worth-its-fee.md) | `crates/wallet/tests/trading/feed.rs::a_mining_reward_is_final_once_a_sweep_can_move_it` |
+| mined-deposit-reads-conflicted-with-no-fork | fixed | [mined-deposit-reads-conflicted-with-no-fork.md](bugs/mined-deposit-reads-conflicted-with-no-fork.md) | `crates/wallet/tests/trading/news.rs::a_step_back_fails_no_reward_and_makes_no_news_until_another_block_takes_its_place` |
 | miner-frames-honest-objector | fixed | [miner-frames-honest-objector.md](bugs/miner-frames-honest-objector.md) | `crates/protocol/tests/rules/false_dissents.rs::totals_wait_for_a_provider_whose_two_true_rejections_a_miner_has_outweighed` |
 | mismatch-outlives-its-branch | fixed | [mismatch-outlives-its-branch.md](bugs/mismatch-outlives-its-branch.md) | `crates/protocol/tests/rules/recovery.rs::a_mismatch_ends_when_a_provider_agrees_on_a_shorter_branch` |
 | missed-rival-leaves-deposit-open | fixed | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit`, `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit` |
@@ -595,6 +658,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | mistyped-roster-strands-nodes | fixed | [mistyped-roster-strands-nodes.md](bugs/mistyped-roster-strands-nodes.md) | `tests/operator/main.rs::a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly` |
 | mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
 | modelled-line-queues-callers | fixed | [modelled-line-queues-callers.md](bugs/modelled-line-queues-callers.md) | `lab/model/src/line/overflow.rs::a_full_line_lets_no_more_callers_through_than_it_can_carry` |
+| monitor-calls-heaviest-providers-behind | fixed | [monitor-calls-heaviest-providers-behind.md](bugs/monitor-calls-heaviest-providers-behind.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_on_the_heaviest_chain_is_not_behind_those_that_only_lack_it` |
 | monitor-passes-only-one-header | fixed | [monitor-passes-only-one-header.md](bugs/monitor-passes-only-one-header.md) | `crates/protocol/tests/rules/stale_minority.rs::a_frozen_provider_passes_on_the_headers_that_its_full_node_lacks`, `crates/protocol/tests/rules/stale_minority.rs::providers_that_all_admit_to_lacking_a_block_make_no_node_synced_before_it_has_the_headers` |
 | monitors-miss-provider-three-blocks-behind | fixed | [monitors-miss-provider-three-blocks-behind.md](bugs/monitors-miss-provider-three-blocks-behind.md) | `crates/protocol/tests/rules/monitors.rs::a_frozen_provider_is_late_although_it_dissents` |
 | most-providers-reported-stuck | fixed | [most-providers-reported-stuck.md](bugs/most-providers-reported-stuck.md) | `crates/protocol/tests/rules/monitors.rs::a_report_that_calls_half_of_the_roster_stuck_counts_for_nothing` |
@@ -608,8 +672,12 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | new-provider-is-never-searched | fixed | [new-provider-is-never-searched.md](bugs/new-provider-is-never-searched.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid` |
 | new-provider-spins-on-proven-run | fixed | [new-provider-spins-on-proven-run.md](bugs/new-provider-spins-on-proven-run.md) | `crates/provider/tests/together/runs.rs::a_provider_that_is_not_in_the_roster_catches_up_past_a_proven_run` |
 | new-pruned-providers-open-false-gap | fixed | [new-pruned-providers-open-false-gap.md](bugs/new-pruned-providers-open-false-gap.md) | `crates/wallet/tests/trading/figures/pruned.rs::new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole` |
+| new-root-key-strands-nodes | fixed | [new-root-key-strands-nodes.md](bugs/new-root-key-strands-nodes.md) | `tests/operator/keys.rs::a_change_of_root_keys_leaves_the_next_roster_to_nodes_with_either_file`, `crates/node/src/services/roster/book.rs::a_host_with_new_roots_keeps_the_old_roots_approval_of_its_files_delegation` |
 | new-wallet-misses-blocks | fixed | [new-wallet-misses-blocks.md](bugs/new-wallet-misses-blocks.md) | `crates/provider/tests/together/wallet.rs::a_wallet_that_is_made_while_blocks_arrive_waits_for_no_search` |
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
+| newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_joins_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
+| news-hides-undone-sale | fixed | [news-hides-undone-sale.md](bugs/news-hides-undone-sale.md) | `crates/wallet/tests/trading/news.rs::a_sale_that_a_fork_undoes_is_told_whoever_has_cancelled` |
+| news-never-names-deposit | fixed | [news-never-names-deposit.md](bugs/news-never-names-deposit.md) | `crates/wallet/tests/trading/news.rs::a_deposit_is_named_once_though_a_fork_has_it_searched_again` |
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::one_quote_too_many_reads_paused` |
 | ninth-row-strands-limit-order | fixed | [ninth-row-strands-limit-order.md](bugs/ninth-row-strands-limit-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_with_more_than_eight_rows_does_what_its_preview_shows` |
@@ -629,6 +697,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | old-filled-quote-refuses-withdrawal | fixed | [old-filled-quote-refuses-withdrawal.md](bugs/old-filled-quote-refuses-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::withdrawing_an_old_quote_that_was_filled_leaves_its_swap_alone` |
 | old-folder-counts-past-a-withdrawal | fixed | [old-folder-counts-past-a-withdrawal.md](bugs/old-folder-counts-past-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
+| old-passphrase-still-opens-data-folder | fixed | [old-passphrase-still-opens-data-folder.md](bugs/old-passphrase-still-opens-data-folder.md) | `tests/market/seeds.rs::a_restore_that_found_nothing_can_be_tried_again_and_its_keys_are_kept`, `crates/wallet/tests/trading/passphrases.rs::a_change_leaves_no_file_aside_with_the_old_passphrase_and_removes_no_other_seed` |
 | old-quote-refuses-a-second-withdrawal | fixed | [old-quote-refuses-a-second-withdrawal.md](bugs/old-quote-refuses-a-second-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended` |
 | old-refusal-hides-pending-payment | fixed | [old-refusal-hides-pending-payment.md](bugs/old-refusal-hides-pending-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refused` |
 | old-refusal-returns-with-fork | fixed | [old-refusal-returns-with-fork.md](bugs/old-refusal-returns-with-fork.md) | `crates/wallet/tests/trading/quotes.rs::a_fork_brings_back_no_refusal_of_a_fill_that_was_mined_since` |
@@ -640,11 +709,14 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | old-tips-vouch-after-a-wake | fixed | [old-tips-vouch-after-a-wake.md](bugs/old-tips-vouch-after-a-wake.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_owe_their_headers_make_no_majority_with_a_stale_minority`, `crates/protocol/tests/rules/stale_minority.rs::a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_the_sleep` |
 | old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
 | old-verdict-returns-with-late-signatures | fixed | [old-verdict-returns-with-late-signatures.md](bugs/old-verdict-returns-with-late-signatures.md) | `crates/provider/tests/together/release/audits.rs::nor_does_it_once_that_release_has_waited_for_its_signatures` |
+| older-blocks-wait-for-monitors | fixed | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
 | older-folder-erases-a-withdrawal | fixed | [older-folder-erases-a-withdrawal.md](bugs/older-folder-erases-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | older-payment-credited-to-new-payer | fixed | [older-payment-credited-to-new-payer.md](bugs/older-payment-credited-to-new-payer.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since` |
 | older-payment-frees-unpaid-invoice | fixed | [older-payment-frees-unpaid-invoice.md](bugs/older-payment-frees-unpaid-invoice.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_frees_no_address_that_awaits_its_payer` |
 | older-transfers-read-as-kst | fixed | [older-transfers-read-as-kst.md](bugs/older-transfers-read-as-kst.md) | `crates/wallet/tests/trading/figures/older.rs::an_earlier_tokens_transfers_move_no_tokens_and_open_no_offer` |
 | on-event-names-no-program | fixed | [on-event-names-no-program.md](bugs/on-event-names-no-program.md) | `crates/os/src/file.rs::a_program_is_found_by_its_name_or_path_and_nothing_else_is`, `tests/operator/main.rs::a_flag_beats_the_environment_which_beats_the_file` |
+| on-event-repeats-deposits-of-a-busy-desk | fixed | [on-event-repeats-deposits-of-a-busy-desk.md](bugs/on-event-repeats-deposits-of-a-busy-desk.md) | `crates/wallet/tests/trading/news.rs::a_deposit_is_not_told_again_when_its_first_event_is_no_longer_kept` |
+| on-event-replays-whole-past-after-restore | fixed | [on-event-replays-whole-past-after-restore.md](bugs/on-event-replays-whole-past-after-restore.md) | `crates/wallet/tests/trading/news.rs::a_restore_tells_of_its_last_week_and_of_all_that_comes_later` |
 | once-late-provider-holds-no-block | fixed | [once-late-provider-holds-no-block.md](bugs/once-late-provider-holds-no-block.md) | `crates/protocol/tests/rules/rivals.rs::a_provider_that_was_overruled_still_holds_a_minoritys_block` |
 | one-block-frees-lists-payees | fixed | [one-block-frees-lists-payees.md](bugs/one-block-frees-lists-payees.md) | `crates/wallet/tests/trading/batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` |
 | one-dissent-stops-bare-keys | fixed | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -658,6 +730,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | open-fails-on-a-failing-disk | fixed | [open-fails-on-a-failing-disk.md](bugs/open-fails-on-a-failing-disk.md) | `tests/operator/installed.rs::the_page_opens_although_the_folder_takes_no_lock_log_or_link` |
 | open-order-reads-refused-cancellation | fixed | [open-order-reads-refused-cancellation.md](bugs/open-order-reads-refused-cancellation.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_working_order_does_not_take_over_the_refusal_of_a_cancellation_that_its_node_has_made` |
 | open-takes-no-proxy | fixed | [open-takes-no-proxy.md](bugs/open-takes-no-proxy.md) | `tests/operator/installed.rs::a_proxy_that_is_named_at_the_first_start_holds_for_every_later_one` |
+| opened-standby-proves-swept-deposit-empty | fixed | [opened-standby-proves-swept-deposit-empty.md](bugs/opened-standby-proves-swept-deposit-empty.md) | `crates/wallet/tests/trading/feed.rs::a_copy_that_replayed_a_sweep_before_it_had_the_addresses_proves_the_deposit`, `crates/wallet/tests/trading/feed.rs::a_reader_ends_with_the_chains_deposits_after_restores_failovers_forks_and_lies` |
 | opening-decodes-into-300-mb | fixed | [opening-decodes-into-300-mb.md](bugs/opening-decodes-into-300-mb.md) | that decoder went with the old index. The fuzz target `index_lookup` covers the one that replaced it |
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |
 | order-cancel-overpays-its-preview | fixed | [order-cancel-overpays-its-preview.md](bugs/order-cancel-overpays-its-preview.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_pays_what_its_preview_said_and_not_for_a_cheap_payment_that_waits` |
@@ -690,11 +763,21 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_tables_takes_a_bounded_share_of_the_line` |
 | page-cannot-cancel-locked-order | fixed | [page-cannot-cancel-locked-order.md](bugs/page-cannot-cancel-locked-order.md) | `tests/page/limit-orders.js`, "asks for the passphrase if a free cancellation needs it, and unlocks for that alone" |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
+| page-demo-link-is-dead | fixed | [page-demo-link-is-dead.md](bugs/page-demo-link-is-dead.md) | `tests/page/second-looks.js`, "gets a link to Alice's page from the demo that works after the tour" |
+| page-dismisses-unread-news | fixed | [page-dismisses-unread-news.md](bugs/page-dismisses-unread-news.md) | `tests/page/second-looks.js`, "puts warnings first in the news, and dismisses none that it has not shown" |
 | page-drops-typed-text | fixed | [page-drops-typed-text.md](bugs/page-drops-typed-text.md) | `tests/page/odd-replies.js`, "keeps what is typed in the Wallet view while the node is unsynced or silent" |
+| page-gives-no-reason-for-short-order | fixed | [page-gives-no-reason-for-short-order.md](bugs/page-gives-no-reason-for-short-order.md) | `tests/page/second-looks.js`, "says in a whole sentence why a purchase fell short" |
+| page-hides-what-an-order-will-meet | fixed | [page-hides-what-an-order-will-meet.md](bugs/page-hides-what-an-order-will-meet.md) | `tests/page/watching.js`, and `tests/page/phone.js`, "pairs a phone, which is offered only what its token can do" |
 | page-link-outlives-restart | fixed | [page-link-outlives-restart.md](bugs/page-link-outlives-restart.md) | `crates/node/src/api/tokens.rs::a_code_works_once_and_only_for_its_own_run_and_token`, `tests/operator/installed.rs::two_clicks_start_one_node_and_open_its_page_through_a_private_file` |
+| page-misexplains-input | fixed | [page-misexplains-input.md](bugs/page-misexplains-input.md) | `crates/wallet/tests/trading/batches.rs::a_unit_or_a_colon_in_a_list_is_named_as_what_is_wrong`, and `tests/page/second-looks.js`, "refuses a ladder whose quotes have no step between them" |
+| page-misstates-open-orders | fixed | [page-misstates-open-orders.md](bugs/page-misstates-open-orders.md) | `tests/page/second-looks.js`, "lists what is left of a limit order, and names the order beside its quote" and "does not give a listing's time for that of its offer's end" |
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
+| page-pays-link-twice | fixed | [page-pays-link-twice.md](bugs/page-pays-link-twice.md) | `tests/market/shops.rs::a_preview_says_what_has_paid_a_link_or_a_lists_payees_before`, and `tests/page/watching.js` |
+| page-preview-opens-scrolled | fixed | [page-preview-opens-scrolled.md](bugs/page-preview-opens-scrolled.md) | `tests/page/second-looks.js`, "opens a preview at its amounts, in a window that is too low for all of it" |
+| page-reopens-old-history | fixed | [page-reopens-old-history.md](bugs/page-reopens-old-history.md) | `tests/page/second-looks.js`, "opens the history on its newest page, with all items" |
 | page-says-paid-order-is-not-placed | fixed | [page-says-paid-order-is-not-placed.md](bugs/page-says-paid-order-is-not-placed.md) | `tests/page/placed-elsewhere.js`, and `tests/page/shops.js` for the look-up |
+| page-suggests-open-invoices-index | fixed | [page-suggests-open-invoices-index.md](bugs/page-suggests-open-invoices-index.md) | `tests/page/second-looks.js`, "suggests no index to a restored wallet, since an open invoice may have it" and "shows each payer's index, and a link only beside what it was made from" |
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
 | page-tests-race | fixed | [page-tests-race.md](bugs/page-tests-race.md) | `tests/page/page.test.js` |
 | page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -710,17 +793,20 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
 | pcp-nonce-is-lost-in-a-crash | fixed | [pcp-nonce-is-lost-in-a-crash.md](bugs/pcp-nonce-is-lost-in-a-crash.md) | `tests/routers/main.rs::mapping` |
+| pem-with-byte-order-mark-stops-node | fixed | [pem-with-byte-order-mark-stops-node.md](bugs/pem-with-byte-order-mark-stops-node.md) | `crates/node/src/api/tls/certificate.rs::files_are_read_as_windows_tools_save_them` |
 | pending-counts-unsent-cancellation | fixed | [pending-counts-unsent-cancellation.md](bugs/pending-counts-unsent-cancellation.md) | `crates/wallet/tests/trading/lost_cancellations.rs::pending_does_not_count_a_lost_cancellation_that_is_never_sent` |
 | pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
 | pending-misfits-after-undone-cancellation | fixed | [pending-misfits-after-undone-cancellation.md](bugs/pending-misfits-after-undone-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations` |
 | phone-market-order-at-its-bound | fixed | [phone-market-order-at-its-bound.md](bugs/phone-market-order-at-its-bound.md) | `tests/page/phone.js`, "pairs a phone, which is offered only what its token can do" |
 | pinned-offer-cannot-be-cancelled | fixed | [pinned-offer-cannot-be-cancelled.md](bugs/pinned-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named` |
 | placed-ladder-reads-unplaced | fixed | [placed-ladder-reads-unplaced.md](bugs/placed-ladder-reads-unplaced.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
+| plain-payment-is-charted-as-swap | fixed | [plain-payment-is-charted-as-swap.md](bugs/plain-payment-is-charted-as-swap.md) | `crates/market/tests/market/prices.rs::a_payment_whose_coin_comes_before_its_tokens_is_no_swap` |
 | plain-serial-hides-mweb-payment | fixed | [plain-serial-hides-mweb-payment.md](bugs/plain-serial-hides-mweb-payment.md) | `crates/chain/src/block.rs::a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data` |
 | planted-faults-go-stale | fixed | [planted-faults-go-stale.md](bugs/planted-faults-go-stale.md) | None, since the faults were in the checks. Run `scripts/planted-faults.sh` |
 | poll-holds-back-probe | fixed | [poll-holds-back-probe.md](bugs/poll-holds-back-probe.md) | `crates/protocol/tests/rules/questions.rs::a_poll_that_draws_a_cookie_keeps_no_node_on_a_stale_block_for_20_s` |
 | postdated-dissents-are-never-false | fixed | [postdated-dissents-are-never-false.md](bugs/postdated-dissents-are-never-false.md) | `crates/protocol/tests/rules/false_dissents.rs::a_liar_that_postdates_the_evidence_of_its_dissents_is_discounted_all_the_same` |
 | power-cut-drops-saved-offers | fixed | [power-cut-drops-saved-offers.md](bugs/power-cut-drops-saved-offers.md) | `tests/market/absence.rs::offers_are_still_listed_after_the_full_node_has_lost_their_blocks_for_a_time`, `tests/market/absence.rs::a_running_provider_keeps_its_offers_while_its_full_node_regains_many_blocks` |
+| power-cut-undoes-key-replacement | fixed | [power-cut-undoes-key-replacement.md](bugs/power-cut-undoes-key-replacement.md) | `tests/operator/keys.rs::a_replacement_finishes_one_that_stopped_before_it_had_moved_its_keys`. Only the case with a loop device shows the missing sync |
 | pre-upgrade-copy-pays-twice | fixed | [pre-upgrade-copy-pays-twice.md](bugs/pre-upgrade-copy-pays-twice.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | preview-offers-what-the-wallet-has-taken | fixed | [preview-offers-what-the-wallet-has-taken.md](bugs/preview-offers-what-the-wallet-has-taken.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_preview_passes_over_an_offer_that_the_wallet_has_taken_though_providers_refuse_that` |
 | preview-uses-up-long-wait | fixed | [preview-uses-up-long-wait.md](bugs/preview-uses-up-long-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
@@ -729,6 +815,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | prompt-takes-half-of-24-words | fixed | [prompt-takes-half-of-24-words.md](bugs/prompt-takes-half-of-24-words.md) | `src/trade/secret.rs::words_are_read_up_to_an_empty_line_that_nothing_follows` |
 | proofs-never-reach-other-providers | fixed | [proofs-never-reach-other-providers.md](bugs/proofs-never-reach-other-providers.md) | `crates/provider/tests/together/runs.rs::a_provider_that_proves_nothing_gets_the_proofs_of_another` |
 | provider-caches-unchecked-block | fixed | [provider-caches-unchecked-block.md](bugs/provider-caches-unchecked-block.md) | `crates/provider/tests/rpc.rs::another_block_than_was_asked_for_is_refused` |
+| provider-certifies-block-of-dead-fork | fixed | [provider-certifies-block-of-dead-fork.md](bugs/provider-certifies-block-of-dead-fork.md) | `crates/protocol/tests/rules/provider.rs::no_status_names_a_certified_block_of_the_fork_that_the_provider_has_left` |
 | provider-check-passes-old-litecoin | fixed | [provider-check-passes-old-litecoin.md](bugs/provider-check-passes-old-litecoin.md) | `crates/provider/src/check/mod.rs::a_full_node_fails_unless_it_has_its_chains_consensus_rules` |
 | provider-dissents-from-valid-deep-fork | fixed | [provider-dissents-from-valid-deep-fork.md](bugs/provider-dissents-from-valid-deep-fork.md) | `crates/protocol/tests/rules/signing.rs::a_full_node_is_shown_enough_of_a_deep_fork_to_follow_it` |
 | provider-far-behind-is-not-searched | fixed | [provider-far-behind-is-not-searched.md](bugs/provider-far-behind-is-not-searched.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned`, `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan` |
@@ -747,6 +834,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | providers-command-fails-on-old-node | fixed | [providers-command-fails-on-old-node.md](bugs/providers-command-fails-on-old-node.md) | `crates/node/src/api/providers.rs::an_entry_from_a_node_of_release_5b2e521_can_be_read` |
 | pruned-backup-counts-tokens-twice | fixed | [pruned-backup-counts-tokens-twice.md](bugs/pruned-backup-counts-tokens-twice.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_payment_whose_tokens_have_moved_in_pruned_blocks_does_not_count_them_again` |
 | pruned-backup-freezes-tokens | fixed | [pruned-backup-freezes-tokens.md](bugs/pruned-backup-freezes-tokens.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_coin_that_was_spent_in_pruned_blocks_ties_up_no_tokens` |
+| pruned-flag-flips-hold-total-for-good | fixed | [pruned-flag-flips-hold-total-for-good.md](bugs/pruned-flag-flips-hold-total-for-good.md) | `crates/wallet/tests/trading/figures/costs.rs::a_provider_that_has_the_older_blocks_every_other_moment_holds_a_total_only_once` |
 | pruned-full-node-is-called-unreachable | fixed | [pruned-full-node-is-called-unreachable.md](bugs/pruned-full-node-is-called-unreachable.md) | `crates/provider/tests/together/following.rs::a_new_provider_beside_a_pruned_full_node_names_pruning` |
 | pruned-gap-hides-far-tokens | fixed | [pruned-gap-hides-far-tokens.md](bugs/pruned-gap-hides-far-tokens.md) | `crates/wallet/tests/trading/figures/pruned.rs::no_token_total_is_wrong_while_every_provider_has_pruned_the_missed_blocks` |
 | pruned-helper-cannot-open-commitment | fixed | [pruned-helper-cannot-open-commitment.md](bugs/pruned-helper-cannot-open-commitment.md) | `crates/wallet/tests/trading/figures/older.rs::helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches` |
@@ -761,6 +849,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
 | purchase-puts-tokens-on-coin-change | fixed | [purchase-puts-tokens-on-coin-change.md](bugs/purchase-puts-tokens-on-coin-change.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
 | put-back-after-a-fold-is-ignored | fixed | [put-back-after-a-fold-is-ignored.md](bugs/put-back-after-a-fold-is-ignored.md) | `crates/store/tests/journal_put_back.rs::a_copy_that_went_its_own_way_opens_though_the_other_journal_was_folded` |
+| put-back-copy-with-old-passphrase-is-deleted | fixed | [put-back-copy-with-old-passphrase-is-deleted.md](bugs/put-back-copy-with-old-passphrase-is-deleted.md) | `crates/wallet/tests/trading/passphrases.rs::a_copy_with_the_old_passphrase_that_is_put_back_is_opened_or_kept_but_never_deleted` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
 | put-back-folder-forgets-a-key | fixed | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back` |
 | put-back-folder-forgets-a-later-fill | fixed | [put-back-folder-forgets-a-later-fill.md](bugs/put-back-folder-forgets-a-later-fill.md) | `crates/market/tests/market/trading/restarts.rs::an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_through` |
@@ -770,6 +859,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | put-back-folder-forgets-an-unmined-order | fixed | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | put-back-folder-loses-to-new-wallet | fixed | [put-back-folder-loses-to-new-wallet.md](bugs/put-back-folder-loses-to-new-wallet.md) | `crates/store/tests/journal_put_back.rs::a_folder_that_is_put_back_over_another_wallet_opens_whatever_their_ages`, `crates/store/tests/journal_put_back.rs::whatever_is_put_back_opens_whole_in_any_order_of_copies_and_folds` |
 | put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_and_a_mirror_opens_the_successor`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
+| put-back-folder-revives-revoked-token | fixed | [put-back-folder-revives-revoked-token.md](bugs/put-back-folder-revives-revoked-token.md) | `tests/market/revoking.rs::a_folder_that_is_put_back_revives_no_token` |
 | put-back-folder-skips-events | fixed | [put-back-folder-skips-events.md](bugs/put-back-folder-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_keeps_both` |
 | qr-test-fails-by-chance | fixed | [qr-test-fails-by-chance.md](bugs/qr-test-fails-by-chance.md) | `tests/page/shops.js`, "draws a link that a scanner reads, pays it, and shows its label as text" |
 | quic-answers-too-much | fixed | [quic-answers-too-much.md](bugs/quic-answers-too-much.md) | `lab/fuzz/src/quic.rs::one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram` |
@@ -782,15 +872,24 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | quote-row-changes-its-id | fixed | [quote-row-changes-its-id.md](bugs/quote-row-changes-its-id.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_found_by_its_old_id_after_a_block_has_spent_its_stake` |
 | quote-stays-unlisted-after-an-absence | fixed | [quote-stays-unlisted-after-an-absence.md](bugs/quote-stays-unlisted-after-an-absence.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_listed_once_the_search_has_caught_up_after_an_absence` |
 | raised-cancellation-keeps-cheap-spare | fixed | [raised-cancellation-keeps-cheap-spare.md](bugs/raised-cancellation-keeps-cheap-spare.md) | `crates/provider/src/endings.rs::only_a_dearer_ending_takes_the_place_of_one_with_its_time` |
+| read-error-drops-providers-endings | fixed | [read-error-drops-providers-endings.md](bugs/read-error-drops-providers-endings.md) | `crates/provider/src/register.rs::no_failed_call_at_a_start_keeps_records_out_for_the_run`, `tests/market/providers.rs::a_provider_lists_its_saved_offers_once_it_can_read_them` |
+| read-error-hides-tokens-from-revoke | fixed | [read-error-hides-tokens-from-revoke.md](bugs/read-error-hides-tokens-from-revoke.md) | `tests/market/revoking.rs::a_file_of_tokens_that_cannot_be_read_is_not_taken_for_an_empty_one` |
+| read-error-replaces-api-token | fixed | [read-error-replaces-api-token.md](bugs/read-error-replaces-api-token.md) | `tests/market/revoking.rs::a_file_of_tokens_that_cannot_be_read_is_not_taken_for_an_empty_one` |
 | read-only-disk-verifies-withdrawn-release | fixed | [read-only-disk-verifies-withdrawn-release.md](bugs/read-only-disk-verifies-withdrawn-release.md) | `tests/operator/downloads.rs::a_withdrawal_counts_although_the_disk_refused_its_notice` |
 | read-only-old-folder-gives-no-words | fixed | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `crates/provider/tests/together/release/corrections.rs::a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it` |
+| read-token-locks-owner-out | fixed | [read-token-locks-owner-out.md](bugs/read-token-locks-owner-out.md) | `tests/market/revoking.rs::a_token_that_holds_every_connection_leaves_the_owner_a_way_in`, `crates/node/src/api/tls/table.rs::a_token_that_holds_every_place_makes_room_for_a_phone` |
 | rebuilding-provider-lets-liars-hide | fixed | [rebuilding-provider-lets-liars-hide.md](bugs/rebuilding-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/monitored.rs::one_liar_hides_nothing_while_the_honest_providers_build_their_indexes`, `crates/wallet/tests/trading/figures/monitored.rs::a_metered_nap_is_read_whole_beside_an_honest_provider_that_has_begun_to_build_its_index`, `crates/wallet/tests/trading/figures/rebuilding.rs::no_total_is_wrong_while_the_only_honest_provider_builds_its_index`, `crates/wallet/tests/trading/figures/long_gaps.rs::liars_hide_nothing_in_the_blocks_that_the_only_honest_provider_has_yet_to_index` |
+| rebuilt-provider-counts-as-holder | fixed | [rebuilt-provider-counts-as-holder.md](bugs/rebuilt-provider-counts-as-holder.md) | `tests/market/providers.rs::a_provider_that_has_lost_its_files_is_given_the_endings_again` |
 | rebuilt-provider-loses-say-on-new-blocks | fixed | [rebuilt-provider-loses-say-on-new-blocks.md](bugs/rebuilt-provider-loses-say-on-new-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_without_its_index_keeps_its_say_on_new_blocks` |
 | rebuilt-table-revives-old-branch | fixed | [rebuilt-table-revives-old-branch.md](bugs/rebuilt-table-revives-old-branch.md) | `crates/store/tests/store/orphans.rs::a_replay_that_rebuilds_a_lost_table_does_not_bring_back_the_branch_above_it`, `crates/store/tests/store/orphans.rs::a_late_snapshot_of_a_branch_that_was_left_removes_no_table_in_use`, `crates/store/tests/store/orphans.rs::nor_does_a_disk_that_fails_while_the_new_snapshot_is_written` |
 | recanted-majority-spends-its-own-noes | fixed | [recanted-majority-spends-its-own-noes.md](bugs/recanted-majority-spends-its-own-noes.md) | `crates/protocol/tests/rules/noes.rs::a_majority_that_recants_one_by_one_has_not_outvoted_its_own_noes` |
 | receipts-total-omits-cancellation-fee | fixed | [receipts-total-omits-cancellation-fee.md](bugs/receipts-total-omits-cancellation-fee.md) | `tests/page/figures.js`, "counts a cancellation in the fees of a list" and "counts a child in the fees of a list" |
+| receive-token-lookups-hold-payments | fixed | [receive-token-lookups-hold-payments.md](bugs/receive-token-lookups-hold-payments.md) | `crates/node/src/wallet/shops.rs::abandoned_look_ups_take_only_a_few_of_a_providers_calls` |
+| receive-token-reads-balance-as-change | fixed | [receive-token-reads-balance-as-change.md](bugs/receive-token-reads-balance-as-change.md) | `tests/market/bounds.rs::a_look_up_of_the_wallets_own_payment_shows_no_change` |
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
+| recovery-is-credited-as-coin | fixed | [recovery-is-credited-as-coin.md](bugs/recovery-is-credited-as-coin.md) | `crates/wallet/tests/trading/feed.rs::the_coin_that_carries_recovered_tokens_is_no_deposit` |
 | reenabled-autostart-drops-the-proxy | fixed | [reenabled-autostart-drops-the-proxy.md](bugs/reenabled-autostart-drops-the-proxy.md) | `tests/operator/installed.rs::a_second_autostart_keeps_the_settings_file_of_the_first` |
+| refusal-counts-swept-deposits-twice | fixed | [refusal-counts-swept-deposits-twice.md](bugs/refusal-counts-swept-deposits-twice.md) | `crates/wallet/tests/trading/feed.rs::a_refusal_counts_no_deposit_that_an_unmined_sweep_has_moved` |
 | refusal-test-runs-on-real-time | fixed | [refusal-test-runs-on-real-time.md](bugs/refusal-test-runs-on-real-time.md) | None, since the fault was in a test: "keeps a refusal for long enough to read" in `tests/page/odd-replies.js` |
 | refusals-fill-the-uplink | fixed | [refusals-fill-the-uplink.md](bugs/refusals-fill-the-uplink.md) | `crates/protocol/tests/rules/crowds.rs::ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them` |
 | refused-build-replaces-snapshot | fixed | [refused-build-replaces-snapshot.md](bugs/refused-build-replaces-snapshot.md) | `tests/snapshot.rs::gather_takes_mailed_signatures_and_names_whoever_is_missing` |
@@ -805,14 +904,17 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | refused-payment-is-sent-after-restart | fixed | [refused-payment-is-sent-after-restart.md](bugs/refused-payment-is-sent-after-restart.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
 | refused-purchase-reads-free | fixed | [refused-purchase-reads-free.md](bugs/refused-purchase-reads-free.md) | `crates/market/tests/market/trading/losers.rs::a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay` |
 | refused-roster-is-passed-on | fixed | [refused-roster-is-passed-on.md](bugs/refused-roster-is-passed-on.md) | `crates/provider/tests/together/roster.rs::a_refused_roster_is_not_kept_and_a_huge_one_is_too_large` |
+| refused-start-stops-provider | fixed | [refused-start-stops-provider.md](bugs/refused-start-stops-provider.md) | `tests/operator/installed.rs::a_start_that_is_refused_in_a_providers_folder_saves_no_proxy` |
 | refused-swap-reads-unsigned | fixed | [refused-swap-reads-unsigned.md](bugs/refused-swap-reads-unsigned.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_swap_that_providers_refuse_reads_as_its_complete_version` |
 | refused-swap-spoils-limit-preview | fixed | [refused-swap-spoils-limit-preview.md](bugs/refused-swap-spoils-limit-preview.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_sale_lists_the_lots_of_its_preview_on_the_coin_of_a_swap_that_has_lost_a_race` |
 | regulars-deposit-loses-last-addresses | fixed | [regulars-deposit-loses-last-addresses.md](bugs/regulars-deposit-loses-last-addresses.md) | `crates/wallet/tests/trading/addresses.rs::an_early_payers_deposit_costs_none_of_the_last_addresses` |
+| reindexing-provider-lets-liars-hide | fixed | [reindexing-provider-lets-liars-hide.md](bugs/reindexing-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/monitored.rs::liars_hide_nothing_beside_an_honest_provider_that_cannot_open_the_root_that_it_has_lost` |
 | relays-ask-for-addenda-in-a-circle | fixed | [relays-ask-for-addenda-in-a-circle.md](bugs/relays-ask-for-addenda-in-a-circle.md) | `lab/model/tests/bad_days.rs::base_coin_is_counted_at_the_shown_block_while_a_dissent_holds_back_the_next` |
 | relays-wait-for-each-others-book | fixed | [relays-wait-for-each-others-book.md](bugs/relays-wait-for-each-others-book.md) | `crates/market/tests/market/spreading.rs::relays_that_look_together_know_an_empty_book_at_once` |
 | release-hides-recent-trades | fixed | [release-hides-recent-trades.md](bugs/release-hides-recent-trades.md) | `tests/market/previews.rs::a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price` |
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
+| remake-drops-offers-end | fixed | [remake-drops-offers-end.md](bugs/remake-drops-offers-end.md) | `crates/wallet/tests/trading/second_orders.rs::a_remade_offer_keeps_its_end_and_one_that_has_ended_is_not_remade` |
 | remark-hides-titles-unit | fixed | [remark-hides-titles-unit.md](bugs/remark-hides-titles-unit.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
 | remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::providers_that_trail_by_a_day_from_the_start_pass_off_no_old_tip_later` |
 | reminder-empties-order-form | fixed | [reminder-empties-order-form.md](bugs/reminder-empties-order-form.md) | `tests/page/odd-replies.js`, "keeps a half-typed order as reminders come and go" |
@@ -824,6 +926,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | reorganisation-ends-order | fixed | [reorganisation-ends-order.md](bugs/reorganisation-ends-order.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_a_node_that_has_fallen_behind_since_it_began_but_not_for_ever`, `crates/market/tests/market/shortlists.rs::a_buyer_that_knows_no_row_asks_again_while_providers_change_branch` |
 | reorganisation-stalls-live-swap | fixed | [reorganisation-stalls-live-swap.md](bugs/reorganisation-stalls-live-swap.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_provider_that_only_seemed_behind_is_asked_again_and_one_that_is_behind_gets_no_say` |
 | repeat-at-another-rate-hides-swaps | fixed | [repeat-at-another-rate-hides-swaps.md](bugs/repeat-at-another-rate-hides-swaps.md) | `crates/market/tests/market/trading/keys.rs::a_repeat_at_another_fee_rate_or_limit_gives_every_swap` |
+| repeat-in-spike-says-nothing-was-signed | fixed | [repeat-in-spike-says-nothing-was-signed.md](bugs/repeat-in-spike-says-nothing-was-signed.md) | `crates/market/tests/market/trading/waits.rs::a_repeat_in_a_spike_is_not_told_that_it_underpays` and `tests/market/kinds.rs::a_locked_wallet_gives_the_item_of_every_repeated_command` |
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
 | repeat-without-agreed-pays-twice | fixed | [repeat-without-agreed-pays-twice.md](bugs/repeat-without-agreed-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_bare_key_changes_no_orders_coins` |
 | repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
@@ -831,11 +934,14 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | repeated-proofs-fill-memory | fixed | [repeated-proofs-fill-memory.md](bugs/repeated-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_repeats_proofs_or_pages_is_asked_once` |
 | replaced-deposit-frees-unpaid-address | fixed | [replaced-deposit-frees-unpaid-address.md](bugs/replaced-deposit-frees-unpaid-address.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](one-payer-per-address.md) any more |
 | replaced-lots-cost-more-than-previewed | fixed | [replaced-lots-cost-more-than-previewed.md](bugs/replaced-lots-cost-more-than-previewed.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_all` |
+| replaced-roots-escape-allowance | fixed | [replaced-roots-escape-allowance.md](bugs/replaced-roots-escape-allowance.md) | `crates/wallet/tests/trading/figures/costs.rs::a_provider_pays_for_a_root_that_it_has_replaced_before_it_answers` |
 | replacement-errors-hint-at-missing-input | fixed | [replacement-errors-hint-at-missing-input.md](bugs/replacement-errors-hint-at-missing-input.md) | `crates/messages/src/verdict.rs::a_refused_replacement_shows_a_conflict` |
+| replayed-dissent-costs-honest-brake | fixed | [replayed-dissent-costs-honest-brake.md](bugs/replayed-dissent-costs-honest-brake.md) | `crates/protocol/tests/rules/false_dissents.rs::a_relay_cannot_make_one_retracted_dissent_count_twice`, which replays within one boot |
 | replaying-provider-freezes-totals | fixed | [replaying-provider-freezes-totals.md](bugs/replaying-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | reported-lag-hides-older-deposit | fixed | [reported-lag-hides-older-deposit.md](bugs/reported-lag-hides-older-deposit.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_that_is_reported_behind_keeps_its_time_for_the_blocks_that_it_has`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
 | repriced-ladder-swells-wallet | fixed | [repriced-ladder-swells-wallet.md](bugs/repriced-ladder-swells-wallet.md) | `crates/wallet/tests/trading/compaction.rs::repricing_stops_swelling_the_files_and_a_mirror_of_the_folder_opens_the_newest` |
 | reproduce-ignores-the-proxy | fixed | [reproduce-ignores-the-proxy.md](bugs/reproduce-ignores-the-proxy.md) | `tests/operator/main.rs::the_replay_of_a_release_dials_only_the_proxy_that_the_settings_name` |
+| reproduce-passes-false-index-pin | fixed | [reproduce-passes-false-index-pin.md](bugs/reproduce-passes-false-index-pin.md) | `tests/operator/index.rs::a_release_pins_the_index_that_its_providers_sign_and_a_false_pin_is_found` |
 | resaved-amounts-outlive-revocation | fixed | [resaved-amounts-outlive-revocation.md](bugs/resaved-amounts-outlive-revocation.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_the_last_release_saved_anew_after_a_revocation_are_only_claims`, `crates/wallet/tests/trading/revoked.rs::a_replay_proves_again_what_a_revocation_had_made_a_claim` |
 | rescan-beside-rebuild-reads-whole-past | fixed | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_long_search_read_whole` |
 | reserve-cancel-refuses-its-own-preview | fixed | [reserve-cancel-refuses-its-own-preview.md](bugs/reserve-cancel-refuses-its-own-preview.md) | `crates/wallet/tests/trading/reserves.rs::a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview` |
@@ -866,17 +972,21 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | restored-bumped-merge-reads-conflicted | fixed | [restored-bumped-merge-reads-conflicted.md](bugs/restored-bumped-merge-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
 | restored-bumped-payment-reads-conflicted | fixed | [restored-bumped-payment-reads-conflicted.md](bugs/restored-bumped-payment-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
 | restored-copy-misses-own-rows | fixed | [restored-copy-misses-own-rows.md](bugs/restored-copy-misses-own-rows.md) | `crates/market/tests/market/trading/faults/listings.rs::a_restored_wallet_knows_its_bid_on_any_of_its_coins` |
+| restored-desk-exports-sweep-as-income | fixed | [restored-desk-exports-sweep-as-income.md](bugs/restored-desk-exports-sweep-as-income.md) | `crates/wallet/tests/trading/feed.rs::a_copy_that_lacks_the_addresses_of_a_sweep_says_so_and_lists_no_trade` |
+| restored-desk-freezes-at-each-command | fixed | [restored-desk-freezes-at-each-command.md](bugs/restored-desk-freezes-at-each-command.md) | `crates/wallet/tests/trading/work.rs::a_restored_desk_reads_each_swept_deposit_once` |
 | restored-issuer-suspects-a-gap | fixed | [restored-issuer-suspects-a-gap.md](bugs/restored-issuer-suspects-a-gap.md) | `crates/wallet/tests/trading/repeats.rs::only_the_genesis_may_lack_the_parents_of_its_change` |
-| restored-locked-wallet-loses-cancellation | fixed | [restored-locked-wallet-loses-cancellation.md](bugs/restored-locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone` |
 | restored-offer-stays-cancelling | fixed | [restored-offer-stays-cancelling.md](bugs/restored-offer-stays-cancelling.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_restored_wallet_makes_again_the_cancellation_that_a_fork_has_dropped` |
 | restored-payment-cannot-be-cancelled | fixed | [restored-payment-cannot-be-cancelled.md](bugs/restored-payment-cannot-be-cancelled.md) | `crates/wallet/tests/trading/dropped.rs::a_dropped_order_of_a_lost_copy_is_not_sent_and_can_be_cancelled` |
 | restored-reattach-reads-as-offer | fixed | [restored-reattach-reads-as-offer.md](bugs/restored-reattach-reads-as-offer.md) | `crates/wallet/tests/trading/guesses.rs::a_reattached_lot_is_not_restored_as_an_open_offer` |
 | restored-seller-takes-no-key | fixed | [restored-seller-takes-no-key.md](bugs/restored-seller-takes-no-key.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_whose_only_provider_hides_something_takes_a_new_key_in_the_end`, `crates/wallet/tests/trading/repeats.rs::a_sale_to_a_quote_is_no_sign_of_a_gap` |
 | restored-sweep-reads-conflicted | fixed | [restored-sweep-reads-conflicted.md](bugs/restored-sweep-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_restored_wallets_sweep_keeps_its_item_if_a_fork_mines_its_other_version` |
+| resume-ignores-allow-crossing-while-unsynced | fixed | [resume-ignores-allow-crossing-while-unsynced.md](bugs/resume-ignores-allow-crossing-while-unsynced.md) | `crates/market/tests/market/trading/waits.rs::a_resume_that_may_cross_needs_no_synced_node` |
 | resume-reply-breaks-its-schema | fixed | [resume-reply-breaks-its-schema.md](bugs/resume-reply-breaks-its-schema.md) | `crates/provider/tests/together/api.rs`, in the test of the OpenAPI file |
+| resume-with-index-repeats-address | fixed | [resume-with-index-repeats-address.md](bugs/resume-with-index-repeats-address.md) | `crates/wallet/tests/trading/addresses.rs::a_copy_that_resumes_as_it_shows_an_old_invoice_gives_no_payer_the_originals_usual_address` |
 | resumed-copy-gives-usual-address-to-payer | fixed | [resumed-copy-gives-usual-address-to-payer.md](bugs/resumed-copy-gives-usual-address-to-payer.md) | `crates/wallet/tests/trading/addresses.rs::a_copy_that_resumes_after_the_last_invoice_gives_no_payer_the_originals_usual_address` |
 | resumed-order-trusts-shortlists | fixed | [resumed-order-trusts-shortlists.md](bugs/resumed-order-trusts-shortlists.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_over_a_lot_that_is_too_large_for_the_shortlists`, `crates/market/tests/market/trading/limit_orders/checks.rs::peers_that_withhold_the_book_keep_no_rest_from_being_listed` |
 | resumed-quotes-cross-each-other | fixed | [resumed-quotes-cross-each-other.md](bugs/resumed-quotes-cross-each-other.md) | `tests/market/crossing.rs::quotes_that_are_resumed_together_are_compared_with_each_other` |
+| resumed-wallet-gives-usual-address-as-fresh | fixed | [resumed-wallet-gives-usual-address-as-fresh.md](bugs/resumed-wallet-gives-usual-address-as-fresh.md) | `crates/wallet/tests/trading/addresses.rs::a_copy_gives_no_payer_the_usual_address_that_followed_a_labelled_one` |
 | retracted-rejection-hides-later-ones | fixed | [retracted-rejection-hides-later-ones.md](bugs/retracted-rejection-hides-later-ones.md) | `crates/protocol/tests/rules/false_dissents.rs::a_rejection_that_the_full_node_has_taken_back_hides_no_later_one` |
 | retried-command-has-no-key | fixed | [retried-command-has-no-key.md](bugs/retried-command-has-no-key.md) | `tests/market/slips.rs::a_command_whose_keys_coin_was_taken_still_prints_a_key_for_its_lost_reply` |
 | returned-offer-crosses-own-bid | fixed | [returned-offer-crosses-own-bid.md](bugs/returned-offer-crosses-own-bid.md) | `tests/market/crossing.rs::a_bid_above_its_makers_taken_offer_is_listed_only_once_that_sale_is_mined` |
@@ -901,10 +1011,14 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | revoked-phone-loses-its-dialog | fixed | [revoked-phone-loses-its-dialog.md](bugs/revoked-phone-loses-its-dialog.md) | `tests/page/phone.js` |
 | revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`, `crates/wallet/tests/trading/revoked.rs::so_do_such_tokens_that_were_all_passed_on` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
+| revoked-token-goes-on-trading | fixed | [revoked-token-goes-on-trading.md](bugs/revoked-token-goes-on-trading.md) | `tests/market/revoking.rs::orders_that_wait_for_a_maker_or_for_their_turn_end_with_their_token` |
+| root-keys-erase-the-signed-roster | fixed | [root-keys-erase-the-signed-roster.md](bugs/root-keys-erase-the-signed-roster.md) | `tests/operator/keys.rs::nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys` |
+| root-keys-silence-the-monitors | fixed | [root-keys-silence-the-monitors.md](bugs/root-keys-silence-the-monitors.md) | `tests/operator/keys.rs::nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
 | roster-change-collapses-fleet | fixed | [roster-change-collapses-fleet.md](bugs/roster-change-collapses-fleet.md) | `crates/protocol/tests/rules/gate.rs::a_new_roster_costs_no_dial` |
 | roster-change-leaves-one-voter | fixed | [roster-change-leaves-one-voter.md](bugs/roster-change-leaves-one-voter.md) | `crates/provider/tests/together/roster.rs::no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster` |
 | rounds-never-find-witnesses | fixed | [rounds-never-find-witnesses.md](bugs/rounds-never-find-witnesses.md) | `crates/protocol/tests/rules/splits.rs::providers_that_keep_returning_do_not_make_rounds_repeat_for_ever` |
+| routes-disagree-during-repair | fixed | [routes-disagree-during-repair.md](bugs/routes-disagree-during-repair.md) | `crates/node/src/view.rs::a_read_that_meets_damage_during_a_repair_gives_the_reason_of_the_status` |
 | run-ends-before-restore | fixed | [run-ends-before-restore.md](bugs/run-ends-before-restore.md) | `tests/lab_run.rs::copies_of_a_wallet_and_old_folders_give_right_figures_or_none` |
 | run-proofs-false-keeps-proofs | fixed | [run-proofs-false-keeps-proofs.md](bugs/run-proofs-false-keeps-proofs.md) | `crates/protocol/tests/rules/disputes.rs::a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took` |
 | running-copy-relists-withdrawn-quote | fixed | [running-copy-relists-withdrawn-quote.md](bugs/running-copy-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_copy_that_runs_beside_the_maker_never_lists_a_withdrawn_quote` |
@@ -916,7 +1030,9 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
 | searched-signers-order-falsifies-pending | fixed | [searched-signers-order-falsifies-pending.md](bugs/searched-signers-order-falsifies-pending.md) | `crates/wallet/tests/trading/watching.rs::a_signers_orders_that_only_the_search_found_count_after_a_fork` |
 | second-autostart-drops-the-proxy | fixed | [second-autostart-drops-the-proxy.md](bugs/second-autostart-drops-the-proxy.md) | `tests/operator/installed.rs::a_second_autostart_keeps_the_settings_file_of_the_first` |
+| second-cancel-of-limit-order-does-nothing | fixed | [second-cancel-of-limit-order-does-nothing.md](bugs/second-cancel-of-limit-order-does-nothing.md) | `crates/wallet/tests/trading/cancelling.rs::a_limit_order_whose_cancellations_are_refused_is_cancelled_again_at_a_higher_rate` and `crates/wallet/tests/trading/kinds.rs::cancellations_of_several_offers_keep_every_rule` |
 | second-dropped-transfer-cannot-be-cancelled | fixed | [second-dropped-transfer-cannot-be-cancelled.md](bugs/second-dropped-transfer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/dropped.rs::the_second_of_two_chained_transfers_can_be_cancelled_alone` |
+| second-key-replacement-destroys-old-key | fixed | [second-key-replacement-destroys-old-key.md](bugs/second-key-replacement-destroys-old-key.md) | `tests/operator/keys.rs::a_second_replacement_overwrites_no_key_that_the_first_has_kept` |
 | second-lap-restore-repeats-awaited-address | fixed | [second-lap-restore-repeats-awaited-address.md](bugs/second-lap-restore-repeats-awaited-address.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid` and `no_invoices_address_is_given_again_across_payments_forks_and_restores` |
 | second-move-is-not-learnt | fixed | [second-move-is-not-learnt.md](bugs/second-move-is-not-learnt.md) | `crates/node/src/services/roster/book.rs::a_provider_moves_only_itself_only_forward_and_not_too_often` |
 | second-node-takes-ipv4-callers | fixed | [second-node-takes-ipv4-callers.md](bugs/second-node-takes-ipv4-callers.md) | `crates/node/src/net/mod.rs::ipv4_alone_stands_in_for_a_missing_ipv6_and_not_for_a_port_in_use` |
@@ -928,6 +1044,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | second-take-key-reads-unknown | fixed | [second-take-key-reads-unknown.md](bugs/second-take-key-reads-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_answers_a_second_key_for_an_offer_with_its_mined_purchase` |
 | second-take-previews-new-purchase | fixed | [second-take-previews-new-purchase.md](bugs/second-take-previews-new-purchase.md) | `crates/wallet/tests/trading/preview_keys.rs::a_second_take_previews_the_first_purchase_and_keeps_to_what_was_agreed`, `crates/wallet/tests/trading/preview_keys.rs::a_preview_with_a_key_shows_what_that_key_now_costs` |
 | second-taking-key-reads-reused | fixed | [second-taking-key-reads-reused.md](bugs/second-taking-key-reads-reused.md) | `crates/wallet/tests/trading/orders.rs::the_key_of_an_offers_second_taking_holds_at_any_fee_rate` |
+| send-all-strands-old-offer | fixed | [send-all-strands-old-offer.md](bugs/send-all-strands-old-offer.md) | `crates/wallet/tests/trading/upgrading.rs::no_order_takes_the_last_coin_for_cancelling_an_offer_with_no_reserve` |
 | share-without-folder-sync | fixed | [share-without-folder-sync.md](bugs/share-without-folder-sync.md) | `crates/os/src/unix.rs::a_folder_that_has_no_sync_is_passed_over_and_one_whose_sync_failed_is_not` |
 | shared-stock-shows-false-depth | fixed | [shared-stock-shows-false-depth.md](bugs/shared-stock-shows-false-depth.md) | `crates/market/tests/market/trading/faults/listings.rs::quotes_that_share_a_stock_show_it_once_and_trade_what_their_preview_showed` |
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
@@ -938,8 +1055,10 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | shortfall-blames-offers | fixed | [shortfall-blames-offers.md](bugs/shortfall-blames-offers.md) | `crates/wallet/tests/trading/telling.rs::a_shortfall_names_only_what_really_holds_funds` |
 | shortlists-fill-providers-lines | fixed | [shortlists-fill-providers-lines.md](bugs/shortlists-fill-providers-lines.md) | `crates/market/tests/market/shortlists.rs::a_preview_and_its_order_ask_providers_once_and_get_each_listing_once_at_most` |
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
+| shut-out-fill-stays-pending | fixed | [shut-out-fill-stays-pending.md](bugs/shut-out-fill-stays-pending.md) | `crates/wallet/tests/trading/second_orders.rs::a_fill_whose_coin_a_later_fill_has_taken_says_so_and_gives_its_amount_back` |
 | signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
 | signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
+| signer-prints-file-names-escapes | fixed | [signer-prints-file-names-escapes.md](bugs/signer-prints-file-names-escapes.md) | `tests/launch/outside_signers.rs::kestrel_signs_on_a_machine_with_no_network` |
 | signer-sent-order-is-called-a-copys | fixed | [signer-sent-order-is-called-a-copys.md](bugs/signer-sent-order-is-called-a-copys.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | signer-sent-order-is-half-recorded | fixed | [signer-sent-order-is-half-recorded.md](bugs/signer-sent-order-is-half-recorded.md) | `crates/wallet/tests/trading/watching.rs::an_order_that_its_signer_has_sent_is_recorded_like_any_other` |
 | signers-old-transaction-lacks-its-key | fixed | [signers-old-transaction-lacks-its-key.md](bugs/signers-old-transaction-lacks-its-key.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_gives_the_item_of_a_signers_transaction_that_was_never_tied_to_it` |
@@ -964,6 +1083,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | slow-helper-keeps-a-long-search | fixed | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_slow_helper_gives_way_to_a_quick_one` |
 | slow-liar-keeps-clock-offset | fixed | [slow-liar-keeps-clock-offset.md](bugs/slow-liar-keeps-clock-offset.md) | `crates/protocol/tests/rules/age.rs::one_slow_liar_keeps_no_offset_by_which_to_pass_off_an_old_tip_later` |
 | slow-maker-lets-rest-cross | fixed | [slow-maker-lets-rest-cross.md](bugs/slow-maker-lets-rest-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_a_maker_that_has_missed_a_call` |
+| slow-provider-makes-restore-spin-for-good | fixed | [slow-provider-makes-restore-spin-for-good.md](bugs/slow-provider-makes-restore-spin-for-good.md) | `crates/wallet/tests/trading/figures/costs.rs::a_slow_provider_brings_a_restore_through_any_number_of_older_tables` |
 | slow-provider-signs-short-digest | fixed | [slow-provider-signs-short-digest.md](bugs/slow-provider-signs-short-digest.md) | `crates/provider/tests/together/roots.rs::a_provider_with_a_slow_full_node_signs_the_same_root_as_another` |
 | slow-resolver-keeps-node-unsynced | fixed | [slow-resolver-keeps-node-unsynced.md](bugs/slow-resolver-keeps-node-unsynced.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
@@ -975,8 +1095,9 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spaced-heading-skips-unit-check | fixed | [spaced-heading-skips-unit-check.md](bugs/spaced-heading-skips-unit-check.md) | `crates/wallet/tests/trading/batches.rs::a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
+| spent-allowance-stops-search-for-good | fixed | [spent-allowance-stops-search-for-good.md](bugs/spent-allowance-stops-search-for-good.md) | `crates/wallet/tests/trading/figures/costs.rs::a_search_that_has_spent_its_allowance_goes_on_at_the_allowed_rate` |
 | spike-moves-order-to-dearer-row | fixed | [spike-moves-order-to-dearer-row.md](bugs/spike-moves-order-to-dearer-row.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_whose_swaps_a_fee_spike_has_dropped_takes_no_dearer_row` |
-| split-hides-agreed-tip | fixed | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
+| spike-remedy-drops-limit-orders-lots | fixed | [spike-remedy-drops-limit-orders-lots.md](bugs/spike-remedy-drops-limit-orders-lots.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_places_anew_the_lots_that_a_bump_of_its_first_one_replaces` |
 | split-hides-answered-tips | fixed | [split-hides-answered-tips.md](bugs/split-hides-answered-tips.md) | `crates/protocol/tests/rules/unproven.rs::a_split_just_after_the_answers_to_a_tip_round_does_not_hide_their_tips` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | spoilt-ending-keeps-offer-open | fixed | [spoilt-ending-keeps-offer-open.md](bugs/spoilt-ending-keeps-offer-open.md) | `crates/wallet/tests/trading/endings.rs::no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach` |
@@ -989,7 +1110,6 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | stale-refusal-hides-bumped-payment | fixed | [stale-refusal-hides-bumped-payment.md](bugs/stale-refusal-hides-bumped-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back` |
 | stalled-circuit-is-never-left | fixed | [stalled-circuit-is-never-left.md](bugs/stalled-circuit-is-never-left.md) | `crates/node/src/net/proxy.rs::a_call_that_is_given_up_leaves_its_circuit` |
 | stalled-order-stops | fixed | [stalled-order-stops.md](bugs/stalled-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_whose_maker_stalls_takes_the_next_row` |
-| standbys-echo-lying-carrier | fixed | [standbys-echo-lying-carrier.md](bugs/standbys-echo-lying-carrier.md) | `crates/market/tests/market/standby.rs::liars_hide_nothing_behind_neighbours_that_have_only_the_same_carriers_or_none` |
 | start-after-a-kill-finds-the-lock-held | fixed | [start-after-a-kill-finds-the-lock-held.md](bugs/start-after-a-kill-finds-the-lock-held.md) | `a_start_waits_for_a_process_that_takes_a_second_to_end` in `crates/node/src/folder.rs` |
 | start-config-is-lost-at-login | fixed | [start-config-is-lost-at-login.md](bugs/start-config-is-lost-at-login.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_of_the_one_that_runs` |
 | start-ignores-metered-of-running-node | fixed | [start-ignores-metered-of-running-node.md](bugs/start-ignores-metered-of-running-node.md) | `tests/operator/installed.rs::a_start_on_a_metered_line_fails_beside_a_node_that_does_not_spare_it` |
@@ -1000,6 +1120,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
 | stat-error-lets-create-replace-keys | fixed | [stat-error-lets-create-replace-keys.md](bugs/stat-error-lets-create-replace-keys.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |
 | status-forgets-stuck-item | fixed | [status-forgets-stuck-item.md](bugs/status-forgets-stuck-item.md) | `tests/market/news.rs::a_stuck_payment_and_a_stuck_cancellation_are_told_apart_and_with_their_remedy` |
+| stolen-roster-key-certifies-invalid-block | fixed | [stolen-roster-key-certifies-invalid-block.md](bugs/stolen-roster-key-certifies-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::a_roster_that_the_roster_key_has_cut_certifies_only_what_most_of_the_approved_back` |
 | stop-acknowledges-unsent-payment | fixed | [stop-acknowledges-unsent-payment.md](bugs/stop-acknowledges-unsent-payment.md) | `crates/market/tests/market/trading/handover.rs::a_stop_names_an_item_that_providers_refuse_and_then_takes_no_order` |
 | stop-after-sell-leaves-offer-unlisted | fixed | [stop-after-sell-leaves-offer-unlisted.md](bugs/stop-after-sell-leaves-offer-unlisted.md) | `crates/market/tests/market/trading/handover.rs::a_stop_waits_until_providers_have_a_new_offer_or_names_its_item` |
 | stop-hangs-beside-waiting-start | fixed | [stop-hangs-beside-waiting-start.md](bugs/stop-hangs-beside-waiting-start.md) | `tests/operator/installed.rs::a_stop_ends_although_a_start_takes_its_nodes_place` |
@@ -1019,12 +1140,16 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | strangers-copy-makes-purchase-final | fixed | [strangers-copy-makes-purchase-final.md](bugs/strangers-copy-makes-purchase-final.md) | `crates/wallet/tests/trading/versions.rs::a_sellers_copy_of_a_purchase_is_no_version_of_it` |
 | strangers-make-backup-impossible | fixed | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet`, `src/trade/secret.rs::a_backup_of_any_size_is_read` |
 | stray-provider-key-stops-wallets-start | fixed | [stray-provider-key-stops-wallets-start.md](bugs/stray-provider-key-stops-wallets-start.md) | `tests/operator/installed.rs::a_wallet_starts_although_its_folder_has_a_providers_key` |
-| stuck-provider-is-excused | fixed | [stuck-provider-is-excused.md](bugs/stuck-provider-is-excused.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_admits_to_lacking_a_block_is_stale`, `crates/protocol/tests/rules/stale_minority.rs::a_stuck_providers_dissent_does_not_excuse_a_frozen_one` |
+| stuck-limit-order-has-no-event | fixed | [stuck-limit-order-has-no-event.md](bugs/stuck-limit-order-has-no-event.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_has_one_event_when_its_lots_become_stuck` |
+| stuck-payment-names-refused-remedy | fixed | [stuck-payment-names-refused-remedy.md](bugs/stuck-payment-names-refused-remedy.md) | `crates/wallet/tests/trading/fees.rs::a_stuck_payment_whose_change_has_all_been_sent_names_the_bump_that_is_taken` |
+| stuck-sweep-makes-no-news | fixed | [stuck-sweep-makes-no-news.md](bugs/stuck-sweep-makes-no-news.md) | `crates/wallet/tests/trading/news.rs::a_stuck_split_is_told_and_so_is_its_end` |
 | submit-hides-doubt | fixed | [submit-hides-doubt.md](bugs/submit-hides-doubt.md) | `tests/market/slips.rs::an_order_whose_reply_is_lost_is_not_called_refused` |
 | survey-ends-while-offline | fixed | [survey-ends-while-offline.md](bugs/survey-ends-while-offline.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | swamped-provider-is-reported-down | fixed | [swamped-provider-is-reported-down.md](bugs/swamped-provider-is-reported-down.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_calls_the_monitors_with_each_heartbeat_while_it_is_swamped` |
 | swap-after-fork-misses-dead-ancestor | fixed | [swap-after-fork-misses-dead-ancestor.md](bugs/swap-after-fork-misses-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced` |
 | swap-with-removed-version-is-never-sent | fixed | [swap-with-removed-version-is-never-sent.md](bugs/swap-with-removed-version-is-never-sent.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_ends_although_a_fork_has_removed_its_unsigned_version` |
+| sweep-reads-as-purchase-in-older-backup | fixed | [sweep-reads-as-purchase-in-older-backup.md](bugs/sweep-reads-as-purchase-in-older-backup.md) | `crates/wallet/tests/trading/feed.rs::a_copy_that_lacks_the_addresses_of_a_sweep_says_so_and_lists_no_trade` |
+| sweep-takes-uncertified-deposits | fixed | [sweep-takes-uncertified-deposits.md](bugs/sweep-takes-uncertified-deposits.md) | `crates/wallet/tests/trading/desk.rs::a_sweep_leaves_a_deposit_until_six_certified_blocks_lie_on_it` |
 | sweeps-key-stays-undecided | fixed | [sweeps-key-stays-undecided.md](bugs/sweeps-key-stays-undecided.md) | `crates/wallet/tests/trading/preview_keys.rs::a_sweep_and_a_merge_spend_their_keys_coin_at_any_fee_rate` |
 | synced-node-verifies-withdrawn-release | fixed | [synced-node-verifies-withdrawn-release.md](bugs/synced-node-verifies-withdrawn-release.md) | `tests/operator/downloads.rs::a_release_that_was_withdrawn_while_the_node_was_off_is_not_called_good` |
 | taken-fee-coin-holds-cancellation | fixed | [taken-fee-coin-holds-cancellation.md](bugs/taken-fee-coin-holds-cancellation.md) | `crates/wallet/tests/trading/sparing.rs::a_cancellation_whose_coin_another_copy_has_taken_is_signed_anew_from_the_next_coin` |
@@ -1033,6 +1158,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | taker-crashes-maker | fixed | [taker-crashes-maker.md](bugs/taker-crashes-maker.md) | `crates/wallet/tests/trading/claims.rs::a_maker_refuses_a_coin_whose_claimed_value_no_full_node_would_take` |
 | taker-sets-makers-cancellation-fee | fixed | [taker-sets-makers-cancellation-fee.md](bugs/taker-sets-makers-cancellation-fee.md) | `crates/wallet/tests/trading/claims.rs::a_maker_cancels_unasked_only_at_its_own_rate_and_out_of_its_fee_budget` |
 | taker-signs-on-a-parent-that-providers-lack | fixed | [taker-signs-on-a-parent-that-providers-lack.md](bugs/taker-signs-on-a-parent-that-providers-lack.md) | `crates/market/tests/market/trading.rs::a_taker_signs_no_swap_whose_own_parent_providers_lack` |
+| thiefs-roster-outlasts-approved-one | fixed | [thiefs-roster-outlasts-approved-one.md](bugs/thiefs-roster-outlasts-approved-one.md) | `tests/operator/keys.rs::a_running_node_leaves_a_thiefs_roster_for_the_approved_one_of_the_same_number` |
 | third-copy-calls-paid-order-conflicted | fixed | [third-copy-calls-paid-order-conflicted.md](bugs/third-copy-calls-paid-order-conflicted.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_through_forks_of_any_depth` |
 | three-rules-for-a-current-provider | fixed | [three-rules-for-a-current-provider.md](bugs/three-rules-for-a-current-provider.md) | `crates/protocol/tests/rules/main.rs::a_provider_that_has_just_fallen_behind_keeps_its_standing_but_its_word_does_not_count` |
 | throttled-udp-delays-sync | fixed | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
@@ -1050,6 +1176,11 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | token-replaced-on-full-disk | fixed | [token-replaced-on-full-disk.md](bugs/token-replaced-on-full-disk.md) | `tests/operator/full_disk.rs::an_exposed_token_is_replaced_and_commands_work_although_no_new_one_can_be_saved` |
 | total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::payments_that_run_on_past_the_ring_count_only_inside_it_and_can_all_be_moved_in`, since [only the rings count](counted-keys.md#only-the-rings-count) now |
 | total-waits-for-unnamed-provider | fixed | [total-waits-for-unnamed-provider.md](bugs/total-waits-for-unnamed-provider.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
+| trade-token-burns-fees-past-its-cap | fixed | [trade-token-burns-fees-past-its-cap.md](bugs/trade-token-burns-fees-past-its-cap.md) | `tests/market/bounds.rs::a_trade_token_outbids_no_taker_past_the_days_fees`, `tests/market/bounds.rs::an_order_stops_before_the_swap_that_follows_the_days_fees` |
+| trade-token-cancels-owners-payment | fixed | [trade-token-cancels-owners-payment.md](bugs/trade-token-cancels-owners-payment.md) | `tests/market/bounds.rs::a_trade_token_cannot_agree_to_stop_a_payment` |
+| trade-token-cannot-cancel-limit-order | fixed | [trade-token-cannot-cancel-limit-order.md](bugs/trade-token-cannot-cancel-limit-order.md) | `tests/market/bounds.rs::a_trade_token_cancels_its_limit_orders_even_past_the_days_fees` |
+| trade-token-queues-orders-without-bound | fixed | [trade-token-queues-orders-without-bound.md](bugs/trade-token-queues-orders-without-bound.md) | `tests/market/revoking.rs::orders_that_wait_for_a_maker_or_for_their_turn_end_with_their_token`, `tests/market/revoking.rs::a_tokens_orders_that_wait_for_their_turn_go_with_their_callers` |
+| trade-token-repeat-hides-placed-order | fixed | [trade-token-repeat-hides-placed-order.md](bugs/trade-token-repeat-hides-placed-order.md) | `tests/market/bounds.rs::the_repeat_of_an_order_that_has_passed_the_days_fees_gives_that_order` |
 | trailing-liars-keep-node-synced | fixed | [trailing-liars-keep-node-synced.md](bugs/trailing-liars-keep-node-synced.md) | `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_seen_the_time_pass`, `crates/protocol/tests/rules/age.rs::slow_clocks_make_no_drip_of_old_blocks_recent_for_a_node_that_has_just_started` |
 | trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/base/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
 | trims-stall-nodes-of-one-process | fixed | [trims-stall-nodes-of-one-process.md](bugs/trims-stall-nodes-of-one-process.md) | `crates/node/src/tuning.rs::no_trim_begins_during_another_or_soon_after_a_slow_one` |
@@ -1057,6 +1188,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | two-chain-export-lacks-offers | fixed | [two-chain-export-lacks-offers.md](bugs/two-chain-export-lacks-offers.md) | `crates/wallet/src/keys/descriptor.rs::descriptors_are_read_as_people_keep_them` |
 | two-copies-at-once-repeat-a-key | fixed | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
+| two-digit-year-empties-tax-export | fixed | [two-digit-year-empties-tax-export.md](bugs/two-digit-year-empties-tax-export.md) | `crates/wallet/tests/trading/exporting.rs::the_tax_rows_sum_to_the_balance_and_each_belongs_to_the_day_of_its_block` |
 | two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
 | two-forks-strand-a-batch-item | fixed | [two-forks-strand-a-batch-item.md](bugs/two-forks-strand-a-batch-item.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part` |
 | two-keys-share-one-payment | fixed | [two-keys-share-one-payment.md](bugs/two-keys-share-one-payment.md) | `crates/wallet/tests/trading/versions.rs::equal_orders_that_two_copies_place_with_different_keys_are_two_orders` |
@@ -1067,6 +1199,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | txindex-shows-dead-payment-as-held | fixed | [txindex-shows-dead-payment-as-held.md](bugs/txindex-shows-dead-payment-as-held.md) | `tests/launch/shops.rs::a_provider_with_txindex_does_not_hold_a_payment_that_has_left_its_mempool` |
 | unanswered-survey-never-ends | fixed | [unanswered-survey-never-ends.md](bugs/unanswered-survey-never-ends.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | unbumped-opening-is-never-listed | fixed | [unbumped-opening-is-never-listed.md](bugs/unbumped-opening-is-never-listed.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_whichever_opening_is_mined_unless_the_offer_was_cancelled` |
+| uncertified-branch-expires-key | fixed | [uncertified-branch-expires-key.md](bugs/uncertified-branch-expires-key.md) | `crates/wallet/tests/trading/finality.rs::a_key_does_not_expire_on_an_uncertified_branch` |
 | unconfirmed-tip-gets-silent-votes | fixed | [unconfirmed-tip-gets-silent-votes.md](bugs/unconfirmed-tip-gets-silent-votes.md) | `crates/protocol/tests/rules/votes.rs::silent_providers_do_not_vote_for_the_block_at_which_the_ledger_stood_at_the_start` |
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
 | unheard-book-lets-listing-cross | fixed | [unheard-book-lets-listing-cross.md](bugs/unheard-book-lets-listing-cross.md) | `tests/market/crossing.rs::an_unheard_book_stops_a_listing_unless_it_may_cross` |
@@ -1078,8 +1211,10 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | unit-beside-amounts-is-paid-as-coin | fixed | [unit-beside-amounts-is-paid-as-coin.md](bugs/unit-beside-amounts-is-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_unit_beside_the_amounts_is_never_passed_over` |
 | unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
+| unlisted-provider-builds-no-index | fixed | [unlisted-provider-builds-no-index.md](bugs/unlisted-provider-builds-no-index.md) | `crates/provider/tests/together/metrics.rs::a_provider_that_waits_for_its_place_builds_its_index_and_keeps_it_up` |
 | unmined-misses-mweb-payments | fixed | [unmined-misses-mweb-payments.md](bugs/unmined-misses-mweb-payments.md) | `tests/launch/shops.rs::providers_hold_payments_into_and_out_of_mweb` |
 | unmined-passes-old-sale-as-new | fixed | [unmined-passes-old-sale-as-new.md](bugs/unmined-passes-old-sale-as-new.md) | `crates/wallet/tests/trading/unmined.rs::the_sale_of_an_offer_is_not_taken_for_a_new_payment` |
+| unnamed-dissent-flips-without-bound | fixed | [unnamed-dissent-flips-without-bound.md](bugs/unnamed-dissent-flips-without-bound.md) | `crates/protocol/tests/rules/false_dissents.rs::no_word_that_flips_takes_a_node_back_over_twice_for_each_block`, `a_dissent_counts_although_the_latest_statement_never_names_it` |
 | unnamed-sighash-refuses-all | fixed | [unnamed-sighash-refuses-all.md](bugs/unnamed-sighash-refuses-all.md) | `crates/wallet/tests/trading/watching.rs::a_signer_may_use_sighash_all_where_the_psbt_names_no_type` |
 | unopenable-index-file-freezes-totals | fixed | [unopenable-index-file-freezes-totals.md](bugs/unopenable-index-file-freezes-totals.md) | `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
@@ -1099,6 +1234,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | unsigned-orders-share-change-address | fixed | [unsigned-orders-share-change-address.md](bugs/unsigned-orders-share-change-address.md) | `crates/wallet/tests/trading/watching.rs::orders_that_wait_together_have_their_own_change_addresses` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | unsynced-birth-misses-deposit | fixed | [unsynced-birth-misses-deposit.md](bugs/unsynced-birth-misses-deposit.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync` |
+| unsynced-maker-cannot-raise-its-ask | fixed | [unsynced-maker-cannot-raise-its-ask.md](bugs/unsynced-maker-cannot-raise-its-ask.md) | `crates/wallet/tests/trading/unsynced.rs::an_unsynced_maker_may_only_back_off` |
 | untied-swap-overfills-order | fixed | [untied-swap-overfills-order.md](bugs/untied-swap-overfills-order.md) | `crates/market/tests/market/trading/losers.rs::no_live_swap_follows_a_replacement_without_spending_its_change` |
 | unwaiting-order-replaces-lost-one | fixed | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, and the others in that file |
 | upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/intents/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
@@ -1111,7 +1247,6 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | upnp-laptops-trade-one-port | fixed | [upnp-laptops-trade-one-port.md](bugs/upnp-laptops-trade-one-port.md) | `crates/node/src/net/mapping/tests.rs::a_laptop_that_slept_past_its_lease_leaves_the_port_to_its_new_holder` |
 | usual-address-is-a-payers | fixed | [usual-address-is-a-payers.md](bugs/usual-address-is-a-payers.md) | `crates/wallet/tests/trading/addresses.rs::a_labelled_address_is_given_to_nobody_else` |
-| usual-address-is-an-invoices | fixed | [usual-address-is-an-invoices.md](bugs/usual-address-is-an-invoices.md) | `crates/wallet/tests/trading/addresses.rs::the_usual_address_is_no_invoices_and_changes_once_paid_until_none_is_left` |
 | usual-cancellation-leaves-no-spare | fixed | [usual-cancellation-leaves-no-spare.md](bugs/usual-cancellation-leaves-no-spare.md) | `crates/market/tests/market/trading/handover.rs::each_cancellation_leaves_a_spare_that_costs_no_more` |
 | utf-16-files-are-refused | fixed | [utf-16-files-are-refused.md](bugs/utf-16-files-are-refused.md) | `src/trade/secret.rs::words_and_large_backups_are_read_as_powershell_saves_them` |
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release/audits.rs::a_damaged_verdict_is_reached_anew` |
@@ -1130,6 +1265,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | waiting-order-ignores-agreed-fee | fixed | [waiting-order-ignores-agreed-fee.md](bugs/waiting-order-ignores-agreed-fee.md) | `crates/wallet/tests/trading/watching.rs::a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed` |
 | waiting-orders-bar-cancellation | fixed | [waiting-orders-bar-cancellation.md](bugs/waiting-orders-bar-cancellation.md) | `crates/wallet/tests/trading/watching.rs::an_offer_can_be_cancelled_however_many_orders_wait` |
 | wake-bars-honest-majority | fixed | [wake-bars-honest-majority.md](bugs/wake-bars-honest-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_wake_bars_no_dissenter_whose_headers_are_still_to_come` |
+| watch-only-desk-misses-deposits-silently | fixed | [watch-only-desk-misses-deposits-silently.md](bugs/watch-only-desk-misses-deposits-silently.md) | `crates/wallet/tests/trading/feed.rs::a_watcher_that_was_given_no_deposit_addresses_vouches_for_nothing` |
 | watch-only-ending-shares-change | fixed | [watch-only-ending-shares-change.md](bugs/watch-only-ending-shares-change.md) | `crates/wallet/tests/trading/watching.rs::an_unsigned_opening_its_ending_and_the_next_order_share_no_key` and `crates/wallet/tests/trading/reserves.rs::no_two_lots_cancellations_share_a_key_whether_they_are_sent_or_kept_back` |
 | watch-only-previews-market-order | fixed | [watch-only-previews-market-order.md](bugs/watch-only-previews-market-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_watch_only_wallet_previews_nothing_that_it_would_refuse` |
 | whole-block-ration-hides-new-deposit | fixed | [whole-block-ration-hides-new-deposit.md](bugs/whole-block-ration-hides-new-deposit.md) | `crates/wallet/tests/trading/figures/short_gaps.rs::a_provider_that_is_never_searched_keeps_its_say_on_the_newest_blocks` |
@@ -1148,6 +1284,7 @@ The index of every known bug: 11 open, 29 no fix possible, 17 not a bug, 1,090 f
 | words-restore-cancelled-offer-is-sold | fixed | [words-restore-cancelled-offer-is-sold.md](bugs/words-restore-cancelled-offer-is-sold.md) | `crates/wallet/tests/trading/versions.rs::a_restored_wallets_cancelled_offer_stays_cancelled_if_a_fork_mines_its_other_opening` |
 | words-with-a-title-are-refused | fixed | [words-with-a-title-are-refused.md](bugs/words-with-a-title-are-refused.md) | `crates/wallet/tests/words.rs::a_title_on_the_same_line_and_a_closing_note_are_passed_over` |
 | wrong-block-condemns-true-release | fixed | [wrong-block-condemns-true-release.md](bugs/wrong-block-condemns-true-release.md) | `crates/provider/tests/together/release/audits.rs::a_wrong_block_in_the_network_file_does_not_make_a_true_snapshot_false`, `crates/provider/tests/together/release/audits.rs::a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again`, `tests/snapshot.rs::two_unlike_nodes_build_the_same_bytes_and_verify_accepts_only_those` |
-| yes-signs-on-hurried-preview | fixed | [yes-signs-on-hurried-preview.md](bugs/yes-signs-on-hurried-preview.md) | `crates/market/tests/market/trading/waits.rs::a_preview_that_leaves_the_honest_provider_behind_is_provisional_and_its_repeat_waits` and `tests/market/slips.rs::yes_repeats_a_provisional_preview_and_signs_nothing_on_one` |
+| yes-buys-at-far-price-after-lost-race | fixed | [yes-buys-at-far-price-after-lost-race.md](bugs/yes-buys-at-far-price-after-lost-race.md) | `tests/market/slips.rs::yes_signs_no_far_swap_behind_cheap_ones_or_in_place_of_a_row_that_has_gone` |
+| yes-refuses-to-raise-stale-ask | fixed | [yes-refuses-to-raise-stale-ask.md](bugs/yes-refuses-to-raise-stale-ask.md) | `tests/market/easing.rs::a_script_may_raise_an_ask_that_stays_far_under_the_market` |
 | young-network-signs-short-digest | fixed | [young-network-signs-short-digest.md](bugs/young-network-signs-short-digest.md) | `crates/provider/tests/together/roots.rs::a_failed_read_of_the_genesis_block_does_not_shorten_a_young_networks_root` |
 | zero-budget-quote-is-split | fixed | [zero-budget-quote-is-split.md](bugs/zero-budget-quote-is-split.md) | `crates/wallet/tests/trading/changes.rs::one_quotes_budget_pays_for_no_split_that_only_another_needs` |

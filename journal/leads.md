@@ -137,8 +137,53 @@ None of these has a test yet.
 - Beside 0.6.0, the median reorganisation on a good day is 7 to 30% slower, in void runs. A node sends two to three times the bytes for a mean block. [Neither is cured](reorganisation-cost.md#why-070-seemed-slower).
 - `home-fleet-outage` with 2,400 nodes on saturated machines left nodes unsynced for over 120 s 139 times.
 - The lab's `host_loss` does not see a tunnel's loss.
-- The feed of deposits lists a recovery's 330 units as a deposit of base coin, which `received` leaves out.
-- After a table is damaged, balances can say `local_fault` while the status says `catching_up`.
 - Fast blocks also leave a node unsynced while half of the providers have lost their full nodes. Promise 2's limit names only those that hang or are out of reach.
 - In the model's `all-wake` at 10,000 nodes, a provider sent 228 copies of a block.
 - Some notices are dated by their order.
+
+## Since 0.7.0
+
+Ids such as W47 are those of the testers' list of promises.
+
+- Liars can stretch a dispute past one deadline (C32). The node sends its nonce only to the bystander that it heard last (`ProofGuard::review`). If that one ignores it, the 10 s can start again.
+- By reading, one liar can show *mined* ancestors for any refused swap (`Wallet::trace` takes every true ancestor). Each time, up to 8, the search goes back 1,400 blocks, and orders get `rescanning` (C50).
+- For up to 30 s after a fill dies with its taker's parent, the maker offers that fill's change. The next taker gets `no_match` ("the maker's coins are spent"), and its book lacked the quote for over 20 s.
+- Not traced: M16 "an open quote is listed" (seeds 81002 and 81003), W47's lag of over 8 tips (81002), and M11 in a wallet that was still restoring (81004).
+- No time for: proofs beside a release snapshot or a pruned provider, disk faults while a node goes back below its proofs, and a shorter, heavier fork into proven blocks.
+- An offer that a full book pushes out between blocks says nothing until the next block. No preview warns that a full book will not list a new offer, so its fee is paid for nothing.
+- If `cancel` comes after an offer's end by median time, the provider's ending replaces it, and `offer remake` then fails or its new offer reads `conflicted`. It was seen only because regtest's median time ran ahead of the clock.
+- Above 100 units, `buy --rest --yes` is refused as underpaying even if it would only post a free live bid.
+- In a real spike, the call that api.md gives for `stuck` gets `changed` whenever the dropped item has a later child, since it needs `agreed.stops`.
+- A restore from words, after the tokens have left, reads a deposit that came inside a purchase of the wallet's offer as a `sell` with no amount or claim. That blocks the tax export even with `--claims`.
+- `pending` against the items (71010, 9102): the checker leaves out `signed` offers. An offer that has taken the coin of a once refused purchase outranks it, and if providers with differing mempools accept both, the purchase is `pending` with no refusal and in no balance (history/view/settle.rs, `own_footing`). Taking one's own offer is not the cause, as it is refused.
+- If no provider answers the check at an offer's end, the node sends the ending, which can outbid a purchase that came in time (trading/unspent.rs, `poll_majority`; M62).
+- A full book drops dormant listings first, so a fork does not bring back an absent seller's offer (M30).
+- A provider with no estimate is left out of the median, so on a quiet chain one liar sets the rate to 100 and makes `underpays` true.
+- The signer warns of detaching only in a purchase or a plain spend. A lying node can also void a plain payment by overstating the change, which detaches the tokens.
+- T8/W46: in a watch-only copy, a limit order that had read `cancelled` became `reorged`, and gained two parts that another copy had signed.
+- W47: a deposit whose ancestor, three transactions up, was replaced still read `reorged` 15 blocks later.
+- W25: after a fork, a copy's own sale had a null `fee` for a moment, beside a coin leg that leaves the fee out. It may be the checker.
+- W10: one balance took 3 s, on busy cores.
+- A node whose own replay refutes a release (O36) saves no verdict. If it loses that table, or a fork takes it below the release's height, the next start probably uses the false release. It also seems to keep that release's pin of the index.
+- After a revocation, the news and `prices.candles` probably keep what the false ledger gave, as the feed does.
+- `rescan --more-keys` in a copy that has replayed another copy's migration has the cause of opened-standby-proves-swept-deposit-empty. That may be the certainty lead "a migration that is counted twice".
+- The tokens lead "own transaction reads as a `buy` that claims 950": `likely_on` (facts/amounts.rs) takes a remainder on a coin-change key for 0 if its transaction spends an own output. A stranger who takes an offer and puts the remainder on the price's output fits that.
+- A node with no `news-seen.cursor` dates notices by their order, so it omits today's failure or end of an item that is over a week old.
+- Going back to the *original* folder after its copy was used (`mv data old; cp -a old data`, and later the reverse) goes unnoticed, as the hard-link clone does.
+- The audit's `twins` run failed two rules that nobody traced: `deposit_rows_are_true` on a recovery's row, perhaps with a program older than the rule, and `fills_add_up` on a market purchase whose `fee` was null.
+- `busy` is answered before a key is looked up, when 256 market orders are at work.
+- A key that is repeated at a higher fee in a restore from words still evicts the lost copy's later payments.
+- A restored desk with 20,000 deposits answers in 0.40 s, and the original in 0.05 s. Its exports and feed prove each row with a reader of their own.
+- A wallet that is restored from words knows no ends, so its `remake` makes an offer with none.
+- A step back still gives a `reorganisation` event and `reorged` rows. A payment from other software with several inputs, in a swap's shape, is still charted.
+- A copy with too few deposit addresses can't tell a sweep that has no input which it knows. A restored desk that never swept exports without its unswept deposits.
+- `credit.py` keeps a revoked amount if the new row's is null. A label that changes sends no row.
+- The flooded monitor that called honest providers `unproved` was neither reproduced nor ruled out. Its suspected cause is fixed.
+- One liar can still hold a total for up to 121 s, against a target of 10. Junk on calls that are already open is still received.
+- A dead responder or signer stops the node, probably with exit code 0, which a service manager may not restart.
+- A panic in the wallet's `follow` would stop the node at each start, and keep the owner from a backup. No trigger is known.
+- A disk image that is put back revives revoked tokens, as did a clone of hard links once. On Windows, a hung hook's children survive it, and a node in the foreground keeps the passphrase's variables.
+- A mirror that keeps a marker of 0.5.0 may give the error of two journals after a change of passphrase.
+- A host without root keys that carries a delegation with a new release key also sends the old key's notice, so nodes with the new file would refuse both.
+- `roster drop` does not say when it leaves no provider to spare for a certificate.
+- The page: a paused limit order's advice was reported to name the wrong cause and a missing button, which was not reproduced. A warning past the newest 50 notices is cleared unread. A phone's preview does not check the day's fees.

@@ -1,6 +1,6 @@
 # copy-replaces-acknowledged-payment: a running copy replaces another's acknowledged payment, although it has a free coin
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy`
 - **Found by:** a model that followed leads
 

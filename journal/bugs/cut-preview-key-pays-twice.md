@@ -1,6 +1,6 @@
 # cut-preview-key-pays-twice: a preview's key that has lost eight letters pays again
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it`
 - **Found by:** a model that followed up leads
 

@@ -1,6 +1,6 @@
 # disk-image-pays-bare-key-twice: A disk image pays a bare key twice after the full node loses its mempool
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`
 - **Found by:** a model that followed up leads
 

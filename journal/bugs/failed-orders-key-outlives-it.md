@@ -1,6 +1,6 @@
 # failed-orders-key-outlives-it: another copy carries out a failed order whose coin is still free
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free`
 - **Found by:** a model that extended the exhaustive search of keys
 

@@ -1,6 +1,6 @@
 # first-lap-restore-repeats-invoice: a restore gives out an open invoice's address
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume`
 - **Found by:** a model that reviewed the wallet
 

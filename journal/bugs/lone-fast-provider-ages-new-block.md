@@ -1,6 +1,6 @@
 # lone-fast-provider-ages-new-block: a lone provider with a fast clock unsyncs a node whose own is right
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block`
 - **Found by:** a model that tried to break a fix
 

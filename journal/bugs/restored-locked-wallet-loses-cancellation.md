@@ -1,6 +1,6 @@
 # restored-locked-wallet-loses-cancellation: a restored wallet that is locked lets a cancelled offer be sold
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone`
 - **Found by:** a model that wrote none of the code
 

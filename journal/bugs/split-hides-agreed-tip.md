@@ -1,6 +1,6 @@
 # split-hides-agreed-tip: liars that name the honest tip until a split keep a node from fetching its header
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it`
 - **Found by:** a model that tested the fix of [split-hides-answered-tips](split-hides-answered-tips.md)
 

@@ -1,6 +1,6 @@
 # standbys-echo-lying-carrier: one lying carrier made an empty book read as complete
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/market/tests/market/standby.rs::liars_hide_nothing_behind_neighbours_that_have_only_the_same_carriers_or_none`
 - **Found by:** a model that read the change a second time
 

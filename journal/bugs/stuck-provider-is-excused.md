@@ -1,6 +1,6 @@
 # stuck-provider-is-excused: a stuck provider's dissent made a node believe it, below the node's own block
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_admits_to_lacking_a_block_is_stale`, `crates/protocol/tests/rules/stale_minority.rs::a_stuck_providers_dissent_does_not_excuse_a_frozen_one`
 - **Found by:** a model that read the code; it has not been shown on real nodes
 

@@ -1,6 +1,6 @@
 # usual-address-is-an-invoices: a plain `receive` gives the address of an unlabelled invoice
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/addresses.rs::the_usual_address_is_no_invoices_and_changes_once_paid_until_none_is_left`
 - **Found by:** a model that reviewed the wallet
 

@@ -1,6 +1,6 @@
 # yes-signs-on-hurried-preview: `--yes` signed at a far price although its preview lacked the recent swaps
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/market/tests/market/trading/waits.rs::a_preview_that_leaves_the_honest_provider_behind_is_provisional_and_its_repeat_waits` and `tests/market/slips.rs::yes_repeats_a_provisional_preview_and_signs_nothing_on_one`
 - **Found by:** a model that read the code
 
