@@ -127,3 +127,24 @@ fn a_change_leaves_no_file_aside_with_the_old_passphrase_and_removes_no_other_se
     reseal(&mut file, &owner, "new", [0xc3; 24]).unwrap();
     assert_eq!(seals_on(&disk), [false, true]);
 }
+
+#[test]
+fn a_change_that_finds_no_room_leaves_a_replaced_wallet_as_it_was() {
+    let ((world, owner, other), before) = (market(), MemoryDisk::new());
+    reseal(&mut file_of(&world, &owner, &before), &owner, "old", SALTS[0]).unwrap();
+    let (name, kept) = ("replaced-1.backup", backup::encode(&other.writes));
+    before.create(name).unwrap().append(kept.as_bytes()).unwrap();
+    let is_changed = |room| {
+        let disk = before.fork();
+        let mut file = WalletFile::new(Arc::new(disk.clone()), world.network);
+        file.saved().unwrap();
+        disk.set_capacity(Some(disk.used_bytes() + room));
+        let sealed = |of: &Trader| Vault::seal(&of.seed(), "", 8, SALTS[1]).unwrap();
+        let own = (sealed(&owner), Signer::new(&owner.seed(), 1));
+        let is_changed = file.reseal(own, |_| Ok(Some(sealed(&other)))).is_ok();
+        assert_eq!(disk.map(name).unwrap() != kept, is_changed, "{room}");
+        assert!(disk.list().unwrap().iter().all(|it| !it.name.ends_with(".draft")), "{room}");
+        is_changed
+    };
+    assert!(matches!((0..400).map(|step| step * 500).position(is_changed), Some(2..)));
+}

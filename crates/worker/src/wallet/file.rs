@@ -220,7 +220,7 @@ impl WalletFile {
         let (seal, disk) = (self.saved()?.vault()?.clone(), self.disk.clone());
         leftovers::require_no_orphan_with(&*disk, &seal)?;
         leftovers::remove_unused_with(&*disk, &seal)?;
-        leftovers::reseal_replaced(&*disk, reseal_other)?;
+        let others = leftovers::Resealed::draft(&*disk, reseal_other)?;
         let (old, mut failure) = (self.map()?, None);
         let Self { journal: Some(journal), wallet: Some(wallet), .. } = self else {
             return Err(Error::NoWallet);
@@ -232,7 +232,7 @@ impl WalletFile {
         let resealed = wallet.reseal(&old, (vault, signer), rewrite);
         failure.map_or(resealed, |error| Err(self.refusal(error)))?;
         // The rewrite sets aside a file that it has failed to read.
-        if let Err(error) = leftovers::remove_unused_with(&*disk, &seal) {
+        if let Err(error) = others.publish().and(leftovers::remove_unused_with(&*disk, &seal)) {
             tracing::warn!(%error, "a file with the old passphrase is left in the data folder");
         }
         Ok(())

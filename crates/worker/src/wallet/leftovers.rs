@@ -2,10 +2,12 @@
 
 use std::io;
 
-use kestrel_store::{Disk, Journal, map_with_retries, replace_file};
+use kestrel_store::{Disk, Journal, map_with_retries};
 use kestrel_wallet::{Error, Vault, backup, resealed};
 
 use super::file::{NAME, REPLACED};
+
+const DRAFT: &str = ".draft";
 
 fn failed(cause: io::Error) -> Error {
     Error::Storage(cause.to_string())
@@ -42,25 +44,54 @@ fn with_seal(disk: &dyn Disk, mut names: Vec<String>, seal: &Vault) -> Vec<Strin
     names
 }
 
-/// Seals the backups of replaced wallets anew, if `reseal` can open them. They often have the wallet's own words.
-pub(super) fn reseal_replaced(
-    disk: &dyn Disk,
-    reseal: impl Fn(&Vault) -> Result<Option<Vault>, Error>,
-) -> Result<(), Error> {
-    let mut files = disk.list().map_err(failed)?;
-    files.retain(|file| file.name.starts_with(REPLACED));
-    // What a draft has is still in its backup, or in the wallet that it did not replace.
-    for draft in files.extract_if(.., |file| file.name.ends_with(".draft")) {
-        disk.remove(&draft.name).map_err(failed)?;
-    }
-    for file in files {
-        let text = map_with_retries(disk, &file.name).map_err(failed)?;
-        let Ok(writes) = backup::decode(&String::from_utf8_lossy(&text)) else { continue };
-        let Some(Ok(old)) = writes.first().map(|first| backup::vault_in(first)) else { continue };
-        if let Some(vault) = reseal(&old)? {
+/// The backups of replaced wallets under the new passphrase. They are drafts until the wallet has it
+/// too, and are removed if it never does.
+pub(super) struct Resealed<'a> {
+    disk: &'a dyn Disk,
+    backups: Vec<String>,
+}
+
+impl<'a> Resealed<'a> {
+    /// It covers those that `reseal` can open. They often have the wallet's own words.
+    pub fn draft(
+        disk: &'a dyn Disk,
+        reseal: impl Fn(&Vault) -> Result<Option<Vault>, Error>,
+    ) -> Result<Self, Error> {
+        let mut files = disk.list().map_err(failed)?;
+        files.retain(|file| file.name.starts_with(REPLACED));
+        // What a draft has is still in its backup, or in the wallet that it did not replace.
+        for draft in files.extract_if(.., |file| file.name.ends_with(DRAFT)) {
+            disk.remove(&draft.name).map_err(failed)?;
+        }
+        let mut drafts = Self { disk, backups: Vec::new() };
+        for file in files {
+            let text = map_with_retries(disk, &file.name).map_err(failed)?;
+            let Ok(writes) = backup::decode(&String::from_utf8_lossy(&text)) else { continue };
+            let Some(Ok(old)) = writes.first().map(|it| backup::vault_in(it)) else { continue };
+            let Some(vault) = reseal(&old)? else { continue };
             let text = backup::encode(&resealed(&writes, vault)?);
-            replace_file(disk, &file.name, text.as_bytes()).map_err(failed)?;
+            let mut draft = disk.create(&format!("{}{DRAFT}", file.name)).map_err(failed)?;
+            drafts.backups.push(file.name);
+            draft.append(text.as_bytes()).and_then(|()| draft.sync()).map_err(failed)?;
+        }
+        Ok(drafts)
+    }
+
+    /// It needs no room.
+    pub fn publish(mut self) -> Result<(), Error> {
+        while let Some(name) = self.backups.last() {
+            let renamed = self.disk.rename(&format!("{name}{DRAFT}"), name);
+            renamed.and_then(|()| self.disk.sync_names()).map_err(failed)?;
+            self.backups.pop();
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Resealed<'_> {
+    fn drop(&mut self) {
+        for name in &self.backups {
+            let _ = self.disk.remove(&format!("{name}{DRAFT}"));
         }
     }
-    Ok(())
 }
