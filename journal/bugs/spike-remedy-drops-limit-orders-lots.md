@@ -8,4 +8,4 @@ A spike dropped an order's four lots from the mempools. The bump that `stuck` na
 
 **Cause.** The later lots were among the items that the bump stops, and an order makes up for nothing that its owner has agreed to stop.
 
-**Fix.** While the order still makes up for failed parts, a bump of one part does not list the later ones as stopped. They fail, and the order places their amount anew from its line. After the order's hour, the preview lists them as before.
+**Fix.** While the order still makes up for failed parts, a bump of one part does not list the later ones as stopped. They fail, and the order places their amount anew from its line. What a bump adds to a lot's fee was agreed by itself, and so does not use up the order's `max_fee`. The new lots pay the order's own rate, so they wait for the spike to pass or for a bump of their own. After the order's hour, the preview lists them as before.

@@ -112,7 +112,20 @@ impl<'a> Listings<'a> {
         let lots = open.filter_map(|(_, part)| Some(self.listing(part)?.0));
         let lots = lots.filter(|lot| self.is_mined_or_leading(lot.txid));
         let to_end: u64 = lots.filter_map(|lot| self.endings.fee(&lot)).sum();
-        Some(most.saturating_sub(paid.unwrap_or(most)).saturating_sub(to_end))
+        let most = paid
+            .map_or(0, |paid| most.saturating_add(self.bumps_of_lots(order)).saturating_sub(paid));
+        Some(most.saturating_sub(to_end))
+    }
+
+    /// What the owner has added to the fees of an order's lots. Each bump was agreed by itself.
+    fn bumps_of_lots(&self, order: u64) -> u64 {
+        let added = self.parts(order).filter_map(|(_, part)| {
+            let (_, first) = part.versions(self.graph, Role::Split).next()?;
+            let (txid, last) = self.read(part).version(Role::Split)?;
+            let more = last.made.as_ref()?.fee.checked_sub(first.made.as_ref()?.fee);
+            more.filter(|_| self.is_mined_or_leading(txid))
+        });
+        added.sum()
     }
 
     /// An order is open while it can still trade. After that it is as far as its slowest part.

@@ -351,12 +351,14 @@ fn an_order_has_one_event_when_its_lots_become_stuck() {
 #[test]
 fn an_order_places_anew_the_lots_that_a_bump_of_its_first_one_replaces() {
     let mut floor = floor_with_coins(&[1_000_000]);
-    floor.rest_sale(lots(4));
+    let preview = floor.place_order(TAKER, Side::Sell, Order { dry_run: true, ..lots(4) });
+    floor.rest_sale(Order { max_fee: preview.unwrap().max_fee, ..lots(4) });
     let first = floor.own_order().order.unwrap().parts[0];
     let taker = &mut floor.nodes[TAKER].trader;
     let opening = taker.wallet.activity(first).unwrap().offer.unwrap().outpoint.txid;
     taker.wallet.submitted(opening, Some("mempool min fee not met"));
-    taker.place(&mut floor.world, Action::Bump(first));
+    let bump = kestrel_wallet::Order { fee_rate: Some(30.0), ..Action::Bump(first).into() };
+    taker.place(&mut floor.world, bump);
     for _ in 0..3 {
         floor.mine();
         floor.run(seconds(20.0));
