@@ -6,3 +6,5 @@
 
 An opening was charged before it was checked, to the signers of the root that had first needed its table. Now only one that verifies is, and a false one counts against its sender, even if it comes late.
 The same holds for false proofs, headers and objects. The case passes.
+
+The test first had three liars, and passed even when a planted fault charged false openings to the root's signers. With seven, an equal share of the junk is more than an allowance, which the test asserts. It now fails with that fault.

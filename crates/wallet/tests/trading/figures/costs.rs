@@ -7,7 +7,7 @@ use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Archive, Subject};
 
 use super::forgeries::{FRAME_BYTES, Forged, made_up_proofs, made_up_root};
-use super::{ALL, SECOND, is_current, is_opening, listen, missed, pass};
+use super::{ALL, SECOND, hiding_above, is_current, is_opening, listen, missed, pass};
 use crate::providers::{Line, Provider};
 use crate::trader::{Trader, market};
 use crate::world::{Shown, World};
@@ -125,26 +125,37 @@ fn a_search_that_has_spent_its_allowance_goes_on_at_the_allowed_rate() {
     assert!(line.bytes < 25_000_000 + 8_000 * line.now.as_secs() as usize);
 }
 
+/// Any signer with credit can pay for a root, so the honest provider must sign the last one alone.
 #[test]
 fn false_openings_cost_only_their_senders_who_are_then_not_asked() {
+    const LIARS: usize = 7;
     let (mut world, lost) = missed(false, 4_400);
     let junk = Answer::Opening(vec![0; FRAME_BYTES].into());
-    let liar = || {
-        let junk = junk.clone();
-        Provider::new(move |world, query| match is_opening(query) {
+    let liar = |_| {
+        // It signs the true root until the next block.
+        let (mut liar, junk) = (hiding_above(world.height()), junk.clone());
+        let mut answer = liar.behaviour;
+        liar.behaviour = Box::new(move |world, query| match is_opening(query) {
             true => Some(junk.clone()),
-            false => world.answer(query),
-        })
+            false => answer(world, query),
+        });
+        liar
     };
-    let mut line = Line::to([liar(), liar(), liar(), Provider::honest()]);
-    let mut trader = lost.restored_unsynced(&world, 0);
-    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 10);
+    let mut line = Line::to((0..LIARS).map(liar).chain([Provider::honest()]));
+    let (mut trader, all) = (lost.restored_unsynced(&world, 0), Vec::from_iter(0..=LIARS));
+    pass(&mut line, &world, &mut trader, &all, 10);
     assert!(is_current(&world, &mut trader));
-    // The honest root's next table is fetched at once, so no block is read in its place.
+    assert!(line.providers.iter().all(|it| it.roots == line.providers[LIARS].roots));
+    // An equal share of the junk is more than an allowance.
+    assert!(line.bytes / all.len() > 28_000_000, "{}", line.bytes);
+
+    world.pay(&trader.wallet.receive(false).coin_script, 7_000, 0);
     world.mine(1);
-    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 3);
-    assert!(is_current(&world, &mut trader) && line.whole_blocks() == 0);
-    for liar in &line.providers[..3] {
+    pass(&mut line, &world, &mut trader, &all, 3);
+    assert!(is_current(&world, &mut trader));
+    assert_eq!(line.whole_blocks(), 0);
+    for liar in &line.providers[..LIARS] {
+        assert_ne!(liar.roots[0], line.providers[LIARS].roots[0]);
         assert!((1..=8).contains(&liar.asked.iter().filter(|it| is_opening(it)).count()));
     }
 }
