@@ -58,7 +58,7 @@ impl Prices {
         preview: &mut Traded,
     ) {
         let benchmarks = self.benchmarks(rows, (side, Tokens(preview.tokens.0 as u64)));
-        let Some(edge) = benchmarks.edge(side) else { return };
+        let Some(edge) = benchmarks.edge_for_a_swap(side) else { return };
         let whole = edge * wanted.0 as f64;
         let whole = if side == Side::Buy { whole.floor() } else { whole.ceil() };
         preview.far_limit = Some((whole as u64).into());
@@ -102,6 +102,17 @@ impl Benchmarks {
     fn edge(&self, side: Side) -> Option<f64> {
         let edges = self.median.into_iter().chain(self.book).map(|usual| edge_of(side, usual));
         edges.reduce(if side == Side::Buy { f64::min } else { f64::max })
+    }
+
+    /// The same for one swap of a market order. The book's price is the mean of that order's own swaps, and a
+    /// bargain among them must not make the median's price far.
+    fn edge_for_a_swap(&self, side: Side) -> Option<f64> {
+        let edge = self.edge(side)?;
+        Some(match (self.median, side) {
+            (Some(median), Side::Buy) => edge.max(median * (1.0 + ODD_PRICE_SHARE)),
+            (Some(median), Side::Sell) => edge.min(median * (1.0 - ODD_PRICE_SHARE)),
+            (None, _) => edge,
+        })
     }
 
     /// Warns of a `unit_price` that is much worse for `side`, and says whether it is far worse.
@@ -183,6 +194,17 @@ mod tests {
         }
         let purchase = |price| weigh(Side::Buy, price, &[200.0], [none; 2]).far_price;
         assert_eq!([1.0, 299.0, 301.0].map(purchase), [false, false, true]);
+    }
+
+    #[test]
+    fn a_bargain_in_the_book_makes_no_swap_at_the_median_far() {
+        for (side, book, usual, far) in
+            [(Side::Buy, 40.0, 105.0, 120.0), (Side::Sell, 400.0, 95.0, 80.0)]
+        {
+            let edge =
+                Benchmarks::new(vec![100.0], Some(book), None).edge_for_a_swap(side).unwrap();
+            assert_eq!([usual, far].map(|price| is_beyond(side, price, edge)), [false, true]);
+        }
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub(crate) struct Outlook {
     pub tokens: u64,
     /// Whether it ends short for lack of swaps, and not of rows.
     pub is_cramped: bool,
+    /// Whether it finishes only by a mix that pays no heed to prices.
+    is_mixed: bool,
 }
 
 impl Sizes {
@@ -52,9 +54,14 @@ impl Sizes {
         Self { best_first, largest_first, wanted, swaps, divisible, finishes, steps_left }
     }
 
-    /// It goes on with the best rows, with the largest, or else with any mix that finishes it. So an order
-    /// that the best would finish takes those.
-    pub fn after(&self, first: RowId, tokens: Tokens) -> Outlook {
+    /// Whether an order that begins with this fill gets as far as the chosen one, and needs no mix that it spares.
+    pub fn gets_as_far(&self, first: RowId, tokens: Tokens, chosen: Outlook) -> bool {
+        self.after(first, tokens, chosen.is_mixed).tokens >= chosen.tokens
+    }
+
+    /// It goes on with the best rows, with the largest, or else with any mix that finishes it, if it `may_mix`.
+    /// So an order that the best would finish takes those.
+    fn after(&self, first: RowId, tokens: Tokens, may_mix: bool) -> Outlook {
         let go_on = |rows: &[Size]| {
             let (mut left, mut swaps) = (self.wanted.0 - tokens.0, self.swaps - 1);
             for &(most, least, id) in rows {
@@ -65,7 +72,11 @@ impl Sizes {
                     (left, swaps) = (left - most.0.min(left), swaps - 1);
                 }
             }
-            Outlook { tokens: self.wanted.0 - left, is_cramped: left > 0 && swaps == 0 }
+            Outlook {
+                tokens: self.wanted.0 - left,
+                is_cramped: left > 0 && swaps == 0,
+                is_mixed: false,
+            }
         };
         let greedy = [&self.best_first, &self.largest_first].map(|rows| go_on(rows));
         let greedy = std::cmp::max_by_key(greedy[0], greedy[1], |it| it.tokens);
@@ -74,8 +85,8 @@ impl Sizes {
             true => *self.finishes.borrow_mut().entry(tokens).or_insert_with(search),
             false => search(),
         };
-        match greedy.tokens < self.wanted.0 && finishes() {
-            true => Outlook { tokens: self.wanted.0, is_cramped: false },
+        match may_mix && greedy.tokens < self.wanted.0 && finishes() {
+            true => Outlook { tokens: self.wanted.0, is_cramped: false, is_mixed: true },
             false => greedy,
         }
     }
@@ -123,7 +134,13 @@ impl Sizes {
     }
 
     /// The place of the first of some fills after which the order gets furthest. They come best first.
+    /// A mix is the last resort, since dear lots could otherwise make an order worse merely by being listed.
     pub fn choose(&self, fills: &[(RowId, Tokens)]) -> Option<(usize, Outlook)> {
+        let plain = self.furthest(fills, false);
+        plain.filter(|(_, it)| it.tokens == self.wanted.0).or_else(|| self.furthest(fills, true))
+    }
+
+    fn furthest(&self, fills: &[(RowId, Tokens)], may_mix: bool) -> Option<(usize, Outlook)> {
         let largest = fills.iter().map(|(_, tokens)| *tokens).max()?;
         let (mut tried, mut best) = (BTreeSet::new(), None::<(usize, Outlook)>);
         for (place, &(row, tokens)) in fills.iter().enumerate() {
@@ -133,7 +150,7 @@ impl Sizes {
             {
                 continue;
             }
-            let outlook = self.after(row, tokens);
+            let outlook = self.after(row, tokens, may_mix);
             if best.is_none_or(|(_, best)| best.tokens < outlook.tokens) {
                 best = Some((place, outlook));
             }
@@ -151,6 +168,16 @@ mod tests {
     use bitcoin::{OutPoint, Txid};
 
     use super::*;
+
+    #[test]
+    fn a_cheap_lot_that_only_dear_ones_complete_is_passed_over_for_those_that_finish_by_themselves()
+    {
+        let id = |nth| RowId { outpoint: OutPoint::new(Txid::all_zeros(), nth), quote: None };
+        let lots = (0..).zip([30, 50, 50, 40, 30]);
+        let rows = Vec::from_iter(lots.map(|(nth, size)| (Tokens(size), Tokens(size), id(nth))));
+        let fills = Vec::from_iter(rows.iter().map(|&(most, _, id)| (id, most)));
+        assert_eq!(Sizes::of(rows, Tokens(100), 4).choose(&fills).unwrap().0, 1);
+    }
 
     /// Every book of five lots with these sizes, and every amount.
     #[test]

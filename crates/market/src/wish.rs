@@ -170,7 +170,7 @@ impl Wish {
             let suits =
                 terms.tokens == best.1.0.tokens || reach.is_wide() && best.1.0.tokens < self.left;
             let gets_as_far = |(sizes, outlook): &(Sizes, Outlook)| {
-                sizes.after(row.id, terms.tokens).tokens >= outlook.tokens
+                sizes.gets_as_far(row.id, terms.tokens, *outlook)
             };
             suits
                 && row.id.quote.or(best.0.id.quote).is_none()
