@@ -1,7 +1,7 @@
 //! Keeps a provider that changes its word from taking the node back and forth.
 //!
-//! The node follows the choice back, and forward again once. After a second retreat under the same heaviest header,
-//! it stays there until the next one. That block has passed and is near, so the node stays synced and right.
+//! The node follows the choice back, and forward again once. After a second retreat under one heaviest header,
+//! it stays where the two choices part, until the next one. That block has passed and is near, so the node stays synced and right.
 
 use kestrel_chain::{BlockId, Chain};
 
@@ -26,17 +26,16 @@ impl Retreats {
             (self.heaviest, self.count) = (heaviest, 0);
         }
         let Some(chosen) = verdict.chosen.as_mut().filter(|_| verdict.is_near) else { return };
-        let is_near = |block: &&Chain| !tree.tips().iter().any(|tip| outruns(tip, block));
-        match self.chosen.as_ref().filter(is_near) {
-            Some(last) if self.count >= RETREATS_TO_STAY && chosen.contains(last.id()) => {
-                *chosen = last.clone();
+        if let Some(last) = &self.chosen {
+            let has_retreated = last != chosen && chosen.work() <= last.work();
+            self.count = self.count.saturating_add(has_retreated.into());
+            let is_near = |block: &&Chain| !tree.tips().iter().any(|tip| outruns(tip, block));
+            let shared = last.fork_point(chosen).filter(|_| self.count >= RETREATS_TO_STAY);
+            if let Some(shared) = shared.filter(is_near) {
+                *chosen = shared.clone();
                 // The ledger would still go back and forth with a brake.
                 verdict.holds.retain(|hold| !hold.is_brake);
             }
-            Some(last) if last != chosen && last.contains(chosen.id()) => {
-                self.count = self.count.saturating_add(1);
-            }
-            _ => {}
         }
         self.chosen = Some(chosen.clone());
     }

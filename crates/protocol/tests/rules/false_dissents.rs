@@ -112,6 +112,23 @@ fn no_word_that_flips_takes_a_node_back_over_twice_for_each_block() {
 }
 
 #[test]
+fn a_provider_that_backs_two_rival_blocks_by_turns_leaves_a_node_at_their_parent() {
+    let mut bench = Bench::synced(5);
+    bench.fork("b", "a1", 2);
+    bench.reach(1..3, "a2");
+    bench.reach(3..5, "b2");
+    let mut shown = Vec::from_iter(["a2", "b2"].repeat(20).into_iter().map(|tip| {
+        bench.reach(0..1, tip);
+        bench.wait_tenths(3);
+        bench.shows().unwrap().to_owned()
+    }));
+    shown.dedup();
+    assert_eq!(shown, ["a2", "b2", "a1"]);
+    bench.reach(0..5, "b3");
+    assert_eq!(bench.shows(), Ok("b3"));
+}
+
+#[test]
 fn a_dissent_counts_although_the_latest_statement_never_names_it() {
     let mut bench = Bench::synced(4);
     let shown = ["a2", "a3", "a4"].map(|block| {
