@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 not a bug, 1,208 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 27 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,210 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,6 +9,7 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| copy-from-last-release-revives-revoked-token | open | [copy-from-last-release-revives-revoked-token.md](bugs/copy-from-last-release-revives-revoked-token.md) | `tests/open-bugs/tokens/copy-from-last-release-revives-revoked-token.py` |
 | dead-provider-floods-slow-lines | open | [dead-provider-floods-slow-lines.md](bugs/dead-provider-floods-slow-lines.md) | `tests/open-bugs/lines/dead-provider-floods-slow-lines.py`, which is run by hand |
 | dead-providers-hold-node-for-400-blocks | open | [dead-providers-hold-node-for-400-blocks.md](bugs/dead-providers-hold-node-for-400-blocks.md) | `crates/protocol/tests/rules/noes.rs::providers_that_die_on_the_losing_side_of_a_fork_hold_a_node_for_110_blocks_at_most` |
 | disputes-rush-at-each-block | open | [disputes-rush-at-each-block.md](bugs/disputes-rush-at-each-block.md) | `lab/model/tests/overload.rs::a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice` |
@@ -17,7 +18,13 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | feed-calls-cut-deposits-whole | open | [feed-calls-cut-deposits-whole.md](bugs/feed-calls-cut-deposits-whole.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | hard-links-back-in-their-own-folder | open | [hard-links-back-in-their-own-folder.md](bugs/hard-links-back-in-their-own-folder.md) | `crates/store/tests/journal_copies.rs::hard_links_that_return_to_their_own_folder_are_a_copy` is expected to fail |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
+| kill-in-passphrase-change-deletes-put-back-copy | open | [kill-in-passphrase-change-deletes-put-back-copy.md](bugs/kill-in-passphrase-change-deletes-put-back-copy.md) | `tests/open-bugs/tokens/kill-in-passphrase-change-deletes-put-back-copy.py` |
+| last-release-cannot-cancel-at-new-provider | open | [last-release-cannot-cancel-at-new-provider.md](bugs/last-release-cannot-cancel-at-new-provider.md) | `tests/open-bugs/trade/last-release-cannot-cancel-at-new-provider.py`, which is run by hand |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. The stall itself takes crowded machines |
+| limit-order-passes-daily-fees-swap-after-swap | open | [limit-order-passes-daily-fees-swap-after-swap.md](bugs/limit-order-passes-daily-fees-swap-after-swap.md) | `tests/open-bugs/tokens/limit-order-passes-daily-fees-swap-after-swap.py` |
+| migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `tests/open-bugs/certainty/migration-bars-restored-exports.py`, which is run by hand |
+| one-provider-keeps-ended-offer-on-sale | open | [one-provider-keeps-ended-offer-on-sale.md](bugs/one-provider-keeps-ended-offer-on-sale.md) | `tests/open-bugs/trade/one-provider-keeps-ended-offer-on-sale.py`, which is run by hand |
+| pruned-vouchers-let-one-liar-cut-total | open | [pruned-vouchers-let-one-liar-cut-total.md](bugs/pruned-vouchers-let-one-liar-cut-total.md) | `tests/open-bugs/certainty/pruned-vouchers-let-one-liar-cut-total.py`, which is run by hand |
 | recovery-is-not-relayed-by-default | open | [recovery-is-not-relayed-by-default.md](bugs/recovery-is-not-relayed-by-default.md) | `crates/wallet/tests/trading/fees.rs::a_recovery_fits_the_data_output_that_default_full_nodes_relay` |
 | snapshot-fetch-never-ends-on-slow-line | open | [snapshot-fetch-never-ends-on-slow-line.md](bugs/snapshot-fetch-never-ends-on-slow-line.md) | `tests/open-bugs/lines/snapshot-fetch-never-ends-on-slow-line.py`, which is run by hand |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
@@ -28,8 +35,10 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | copy-replaces-acknowledged-payment | fixed in part | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy` |
 | cut-preview-key-pays-twice | fixed in part | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it` |
 | disk-image-pays-bare-key-twice | fixed in part | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
+| ended-offer-stays-in-book | fixed in part | [ended-offer-stays-in-book.md](bugs/ended-offer-stays-in-book.md) | `tests/market/absence.rs::an_offer_leaves_the_book_at_its_end_while_its_seller_is_off` |
 | first-lap-restore-repeats-invoice | fixed in part | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
 | lone-fast-provider-ages-new-block | fixed in part | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
+| older-blocks-wait-for-monitors | fixed in part | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
 | restored-locked-wallet-loses-cancellation | fixed in part | [restored-locked-wallet-loses-cancellation.md](bugs/restored-locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone` |
 | split-hides-agreed-tip | fixed in part | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
 | standbys-echo-lying-carrier | fixed in part | [standbys-echo-lying-carrier.md](bugs/standbys-echo-lying-carrier.md) | `crates/market/tests/market/standby.rs::liars_hide_nothing_behind_neighbours_that_have_only_the_same_carriers_or_none` |
@@ -196,6 +205,7 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | bare-key-ties-up-the-largest-coin | fixed | [bare-key-ties-up-the-largest-coin.md](bugs/bare-key-ties-up-the-largest-coin.md) | `crates/wallet/tests/trading/repeats.rs::a_small_order_with_a_bare_key_leaves_the_coin_that_a_large_preview_needs` |
 | bare-keys-repeat-reads-key-reused | fixed | [bare-keys-repeat-reads-key-reused.md](bugs/bare-keys-repeat-reads-key-reused.md) | `tests/market/kinds.rs::a_bare_key_shows_its_order_to_the_first_dry_run_whatever_fee_and_limit_that_suggested` |
 | bare-market-order-is-changed-for-ever | fixed | [bare-market-order-is-changed-for-ever.md](bugs/bare-market-order-is-changed-for-ever.md) | `crates/wallet/tests/trading/repeats.rs::a_bare_key_changes_no_orders_coins` |
+| bargain-makes-market-price-far | fixed | [bargain-makes-market-price-far.md](bugs/bargain-makes-market-price-far.md) | `crates/market/src/price.rs::a_bargain_in_the_book_makes_no_swap_at_the_median_far` |
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batch-blanks-restored-amounts | fixed | [batch-blanks-restored-amounts.md](bugs/batch-blanks-restored-amounts.md) | `crates/wallet/tests/trading/batches.rs::two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
@@ -389,7 +399,6 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | empty-clearing-forgets-its-key | fixed | [empty-clearing-forgets-its-key.md](bugs/empty-clearing-forgets-its-key.md) | `crates/wallet/tests/trading/ladders.rs::the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder` |
 | empty-items-swell-answers | fixed | [empty-items-swell-answers.md](bugs/empty-items-swell-answers.md) | `crates/messages/src/bounded.rs::an_answer_with_more_empty_items_than_any_query_draws_is_not_decoded` |
 | ended-child-is-mined | fixed | [ended-child-is-mined.md](bugs/ended-child-is-mined.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_child_that_has_ended_is_never_mined` |
-| ended-offer-stays-in-book | fixed | [ended-offer-stays-in-book.md](bugs/ended-offer-stays-in-book.md) | `tests/market/absence.rs::an_offer_leaves_the_book_at_its_end_while_its_seller_is_off` |
 | ended-order-returns-if-cancel-loses | fixed | [ended-order-returns-if-cancel-loses.md](bugs/ended-order-returns-if-cancel-loses.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_a_cancellation_ends_stays_ended_if_that_loses` |
 | ended-token-finishes-slow-request | fixed | [ended-token-finishes-slow-request.md](bugs/ended-token-finishes-slow-request.md) | `tests/market/revoking.rs::no_route_takes_a_body_that_comes_after_its_token_has_ended`, `tests/market/revoking.rs::work_that_waits_for_the_wallet_ends_with_its_token` |
 | ending-costs-more-than-previewed | fixed | [ending-costs-more-than-previewed.md](bugs/ending-costs-more-than-previewed.md) | `crates/wallet/tests/trading/endings.rs::an_offer_whose_ending_would_cost_more_than_agreed_is_refused` |
@@ -411,6 +420,7 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | failed-batch-names-no-payees | fixed | [failed-batch-names-no-payees.md](bugs/failed-batch-names-no-payees.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_saw_a_list_fail_gives_no_item_without_payees` |
 | failed-listing-undoes-put-back | fixed | [failed-listing-undoes-put-back.md](bugs/failed-listing-undoes-put-back.md) | `crates/store/tests/journal_put_back.rs::no_single_fault_in_the_first_write_undoes_the_choice` |
 | failed-orders-coin-spoils-a-split | fixed | [failed-orders-coin-spoils-a-split.md](bugs/failed-orders-coin-spoils-a-split.md) | `crates/wallet/tests/trading/preview_keys.rs::a_split_leaves_the_coin_of_a_failed_order_alone` |
+| failed-passphrase-change-reseals-replaced-wallet | fixed | [failed-passphrase-change-reseals-replaced-wallet.md](bugs/failed-passphrase-change-reseals-replaced-wallet.md) | `crates/wallet/tests/trading/passphrases.rs::a_change_that_finds_no_room_leaves_a_replaced_wallet_as_it_was` |
 | failed-pin-replaces-snapshot | fixed | [failed-pin-replaces-snapshot.md](bugs/failed-pin-replaces-snapshot.md) | `tests/snapshot.rs::a_build_that_cannot_write_its_pin_leaves_the_earlier_snapshot` |
 | failed-preview-skips-price-check | fixed | [failed-preview-skips-price-check.md](bugs/failed-preview-skips-price-check.md) | `tests/market/slips.rs::yes_signs_no_trade_whose_price_was_never_checked` |
 | failed-roster-drop-takes-effect | fixed | [failed-roster-drop-takes-effect.md](bugs/failed-roster-drop-takes-effect.md) | `tests/operator/full_disk.rs::a_roster_that_the_node_spreads_but_cannot_save_goes_into_the_network_file` |
@@ -656,6 +666,7 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | mistyped-earlier-pin-reads-revoked | fixed | [mistyped-earlier-pin-reads-revoked.md](bugs/mistyped-earlier-pin-reads-revoked.md) | `tests/snapshot.rs::revoke_takes_an_earlier_pin_only_as_it_was_pinned` |
 | mistyped-revocation-succeeds | fixed | [mistyped-revocation-succeeds.md](bugs/mistyped-revocation-succeeds.md) | `tests/snapshot.rs::revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned` |
 | mistyped-roster-strands-nodes | fixed | [mistyped-roster-strands-nodes.md](bugs/mistyped-roster-strands-nodes.md) | `tests/operator/main.rs::a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly` |
+| mix-search-buys-dearer-lots | fixed | [mix-search-buys-dearer-lots.md](bugs/mix-search-buys-dearer-lots.md) | `crates/market/src/sizes.rs::a_cheap_lot_that_only_dear_ones_complete_is_passed_over_for_those_that_finish_by_themselves` |
 | mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
 | modelled-line-queues-callers | fixed | [modelled-line-queues-callers.md](bugs/modelled-line-queues-callers.md) | `lab/model/src/line/overflow.rs::a_full_line_lets_no_more_callers_through_than_it_can_carry` |
 | monitor-calls-heaviest-providers-behind | fixed | [monitor-calls-heaviest-providers-behind.md](bugs/monitor-calls-heaviest-providers-behind.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_on_the_heaviest_chain_is_not_behind_those_that_only_lack_it` |
@@ -709,7 +720,6 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | old-tips-vouch-after-a-wake | fixed | [old-tips-vouch-after-a-wake.md](bugs/old-tips-vouch-after-a-wake.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_owe_their_headers_make_no_majority_with_a_stale_minority`, `crates/protocol/tests/rules/stale_minority.rs::a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_the_sleep` |
 | old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
 | old-verdict-returns-with-late-signatures | fixed | [old-verdict-returns-with-late-signatures.md](bugs/old-verdict-returns-with-late-signatures.md) | `crates/provider/tests/together/release/audits.rs::nor_does_it_once_that_release_has_waited_for_its_signatures` |
-| older-blocks-wait-for-monitors | fixed | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
 | older-folder-erases-a-withdrawal | fixed | [older-folder-erases-a-withdrawal.md](bugs/older-folder-erases-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | older-payment-credited-to-new-payer | fixed | [older-payment-credited-to-new-payer.md](bugs/older-payment-credited-to-new-payer.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since` |
 | older-payment-frees-unpaid-invoice | fixed | [older-payment-frees-unpaid-invoice.md](bugs/older-payment-frees-unpaid-invoice.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_frees_no_address_that_awaits_its_payer` |
@@ -1056,6 +1066,7 @@ The index of every known bug: 20 open, 12 fixed in part, 27 no fix possible, 17 
 | shortlists-fill-providers-lines | fixed | [shortlists-fill-providers-lines.md](bugs/shortlists-fill-providers-lines.md) | `crates/market/tests/market/shortlists.rs::a_preview_and_its_order_ask_providers_once_and_get_each_listing_once_at_most` |
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
 | shut-out-fill-stays-pending | fixed | [shut-out-fill-stays-pending.md](bugs/shut-out-fill-stays-pending.md) | `crates/wallet/tests/trading/second_orders.rs::a_fill_whose_coin_a_later_fill_has_taken_says_so_and_gives_its_amount_back` |
+| sideways-flips-without-bound | fixed | [sideways-flips-without-bound.md](bugs/sideways-flips-without-bound.md) | `crates/protocol/tests/rules/false_dissents.rs::a_provider_that_backs_two_rival_blocks_by_turns_leaves_a_node_at_their_parent` |
 | signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
 | signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
 | signer-prints-file-names-escapes | fixed | [signer-prints-file-names-escapes.md](bugs/signer-prints-file-names-escapes.md) | `tests/launch/outside_signers.rs::kestrel_signs_on_a_machine_with_no_network` |

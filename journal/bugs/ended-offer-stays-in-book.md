@@ -1,6 +1,6 @@
 # ended-offer-stays-in-book: an offer stays in the book after its end while its seller is off
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `tests/market/absence.rs::an_offer_leaves_the_book_at_its_end_while_its_seller_is_off`
 - **Found by:** a model that tested orders on the real programs
 

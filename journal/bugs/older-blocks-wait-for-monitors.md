@@ -1,6 +1,6 @@
 # older-blocks-wait-for-monitors: Without monitors, one provider holds a restore's base-coin total for ever
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total`
 - **Found by:** a model that gave [the monitors' root](../monitors-root.md) a second reading
 

@@ -12,7 +12,8 @@ use crate::intents::Offer;
 use crate::keys::{Branch, KeyId};
 
 const LACKS_ADDRESSES: &str = "One of the wallet's transactions looks like a sweep of deposit addresses that this \
-    copy lacks. Run `kestrel deposits open` with their number, or with 1 if it has had none.";
+    copy lacks. Run `kestrel deposits open` with their number, or with 1 if it has had none. \
+    If that was a `wallet migrate`, run `kestrel wallet rescan --more-keys COUNT`.";
 
 impl Reader<'_> {
     pub fn find_gap(&self) -> Option<Gap> {
