@@ -813,3 +813,17 @@ A second model read each change below.
 | The audit's act with proofs | A tester's patch mined a block after any wait of 8 s, and tripled the prover's time | Weaker, since it hides a node that is stuck until the next block. It was taken out again, so that act can still fail to reach its end |
 
 The page's tests now fail on a lapse that no start, restore, block or measured stall explains. A node that was paused unannounced was caught twice, with the excuse for stalls turned off. On a busy machine that excuse covers most lapses.
+
+## The checks that changed with the last sure block, the final height and the one path of orders
+
+Models that wrote none of these changes read them. Each change follows from its fix. These are weaker than they need be, and are still to be tightened:
+
+| Check | What it no longer holds |
+|---|---|
+| `figures::pass` | `spendable` is held only to the wallet's own `found`, when that is newer than the total |
+| The audit's `exports_add_up` | A cut export's sums. No rule holds `found` to the truth |
+| The audit's `credited_deposits_are_buried` | The depth of a `final` row after a shorter, heavier fork |
+| `a_sale_whose_amount_is_only_claimed_...` | It shows that there is no gap only by the absence of some words |
+| `one_slow_honest_provider_among_thirteen_quick_liars_...` | The history and the older total, for three kinds of liar |
+| `so_may_that_of_a_ladder...` | That the last row's repeat gives the same item |
+| `lose_cancellation_without_reserve` | Which refusal its set-up gets |

@@ -187,3 +187,6 @@ Ids such as W47 are those of the testers' list of promises.
 - A host without root keys that carries a delegation with a new release key also sends the old key's notice, so nodes with the new file would refuse both.
 - `roster drop` does not say when it leaves no provider to spare for a certificate.
 - The page: a paused limit order's advice was reported to name the wrong cause and a missing button, which was not reproduced. A warning past the newest 50 notices is cleared unread. A phone's preview does not check the day's fees.
+- A stranger's dust to a restored trader's change address should bar its exports until `deposits open 1`.
+- One pruned or dead provider may leave a payload's empty remainder null for good. A stuck provider's wait ignores the monitors' root.
+- A replacement that names over 64 rivals loses the guard against evicting another copy's payment.

@@ -7,7 +7,7 @@ from rig_outside import *
 
 def case(r):
     issuer = r.launch()
-    rig.BIN = os.environ.get("RELEASES", "/work/releases") + "/kestrel-73fd7b9c"
+    rig.BIN = os.environ["RELEASES"] + "/kestrel-73fd7b9c"
     t = Trader(r, "trader")
     fund(r, issuer, t)
     sent = [t.send(r.rpc("getnewaddress"), 1000000, fee_rate=2) for _ in range(1 if CONTROL else 2)]

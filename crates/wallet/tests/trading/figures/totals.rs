@@ -20,8 +20,9 @@ fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
             let (world, mut trader) = missed(is_spend, blocks);
             let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]);
             pass(&mut line, &world, &mut trader, heard, seconds);
-            assert!(trader.wallet.history(None, 1, false).incomplete_from.is_some());
-            assert!(trader.wallet.csv().ok().is_none_or(|it| it.contains(",cut,")));
+            let whole = trader.wallet.history(None, 1, false).incomplete_from.unwrap() - 1;
+            let cut = format!(",,cut,,,,,,{whole},,,,,,,,,,,\n");
+            assert!(trader.wallet.csv().ok().is_none_or(|it| it.ends_with(&cut)));
 
             // A restart forgets none of that.
             trader.save();
