@@ -28,7 +28,14 @@ Looking the key up in the guard would have copied the rules for keys, such as th
 | No rate over twice the usual | A preview's rate leaves out what it pays to outbid. And a quote's fills could be cancelled for ever at the usual rate |
 | **It fits the day's fees, or adds at most 400 vbytes at twice the usual rate to what its item counts for already. Fills get no such exception** | Chosen. Each exception takes an earlier order, which the bounds admitted |
 
-The day's sum goes by an item's time, so an older item gets only the exception. What a saved limit order does later, and a cancellation that the node renews by itself, are not weighed, since the wallet does not save whose order it is.
+The day's sum goes by an item's time, so an older item gets only the exception. A cancellation that the node makes or renews by itself is not weighed.
+
+| A limit order, which goes on after its reply | Verdict |
+|---|---|
+| End it when its warrant refuses | An order that pauses for another cause, such as its 20th swap, would still go on unbounded |
+| Give it a `max_fee` of what the day leaves | Each order would get that sum anew, and the swap that may come on top would be refused |
+| Keep its warrant in memory | A restart would lift the bound, and the order would hold its token's turn |
+| **Save the token's daily fees with it, and weigh them in each turn that could sign** | Chosen. Resumed orders run side by side, so a check at the choice of a row would come too early |
 
 ## Shares
 

@@ -65,6 +65,31 @@ fn an_order_stops_before_the_swap_that_follows_the_days_fees() {
 }
 
 #[test]
+fn a_limit_order_stays_held_by_the_days_fees_after_a_restart() {
+    let floor = Floor::new();
+    let [maker, mut buyer] = floor.traders(["maker", "buyer"]);
+    for price in ["0.0008", "0.0009"] {
+        maker.run::<Activity>(&format!("sell 100 --for {price} --live --fee-budget 0 --yes"));
+    }
+    buyer.expect_book(&[(100, 80_000), (100, 90_000)], &[]);
+    let token = buyer.token(&format!("{TRADE} 0.00000001"));
+    let order = json!({"tokens": "200", "limit": "180000", "rest": {}});
+    let id = post(&buyer, &token, "/market/buy", None, &order)["order"]["id"].as_u64().unwrap();
+    floor.await_mempool(1);
+    buyer.stop();
+    buyer.start();
+    floor.mine(1);
+    // An obstacle is not saved, so this one shows that the order has tried to go on.
+    let parts = eventually(|| {
+        let Activity { order, paused, .. } = buyer.item(id);
+        let parts = order.unwrap().parts;
+        let is_held = paused.as_ref().is_some_and(|why| why.contains("this token stops at"));
+        (is_held || parts.len() > 1).then_some(parts).ok_or(format!("{paused:?}"))
+    });
+    assert_eq!(parts.len(), 1);
+}
+
+#[test]
 fn a_trade_token_cancels_its_limit_orders_even_past_the_days_fees() {
     let floor = Floor::new();
     let [owner] = floor.traders(["owner"]);

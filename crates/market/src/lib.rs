@@ -54,5 +54,5 @@ pub use taken::TakenNote;
 pub use trade::Trade;
 pub use trading::{Effect, OrderError, OwnSwaps, Situation, Trading, find_own};
 pub use vetting::Inquiry;
-pub use warrant::{Foreseen, Warrant};
+pub use warrant::{DAY_SECONDS, DailyFees, Foreseen, Warrant};
 pub use wish::{Fill, Wish};

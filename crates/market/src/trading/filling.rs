@@ -274,7 +274,9 @@ impl Filling {
             match &self.stage {
                 Stage::Sending(..) => {}
                 Stage::Swapping(_, swap) if swap.is_signed() => {}
-                _ => ticket.require_in_force()?,
+                Stage::Syncing | Stage::Choosing => ticket.require_in_force()?,
+                // Another order may have signed since the row was chosen.
+                _ => ticket.require_within_bounds(turn)?,
             }
             let (fill, made) = match &mut self.stage {
                 Stage::Syncing | Stage::Choosing if turn.is_closing && !self.wish.is_filled() => {
@@ -295,7 +297,6 @@ impl Filling {
                     let Some(choice) = ready!(self.choose(turn)) else {
                         return Poll::Ready(Ok(()));
                     };
-                    ticket.require_within_bounds(turn)?;
                     self.begin(turn, ticket, choice);
                     continue;
                 }

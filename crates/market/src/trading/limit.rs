@@ -8,6 +8,7 @@ use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet};
 use super::filling::Filling;
 use super::order::{Progress, Ticket};
 use super::{OrderError, Turn};
+use crate::DailyFees;
 use crate::api::{Fill, Rest, Resting, RowKind, Traded};
 use crate::limits::{LIVE_VBYTES, MAX_FILLS};
 
@@ -198,7 +199,7 @@ impl Progress {
         why
     }
 
-    /// Reads a saved order's item, and ties the ticket's key to it in the write that holds its first part.
+    /// Reads a saved order's item, and ties the ticket's key and bound to it in the write that holds its first part.
     pub fn note_order(
         &mut self,
         wallet: &mut Wallet,
@@ -207,6 +208,9 @@ impl Progress {
     ) -> Result<(), Error> {
         let item = wallet.activity(order)?;
         if self.order.is_none() {
+            if let Some(DailyFees(most)) = ticket.warrant.as_ref().and_then(|it| it.daily_fees()) {
+                wallet.cap_order(order, most);
+            }
             // If the first part is a quote, only its fills can carry the key's tag to the chain.
             let first = item.order.iter().filter_map(|order| order.parts.first());
             for &id in first.chain([&order]) {

@@ -375,7 +375,10 @@ impl Entry {
                     return Poll::Ready(done.repeat(ticket.order.dry_run));
                 }
                 ready!(self.before.poll(turn));
-                ticket.require_within_bounds(turn)?;
+                // A saved order is held at its next step, so that the history says why.
+                if ticket.resumes.is_none() {
+                    ticket.require_within_bounds(turn)?;
+                }
                 if let Some(rest) = ticket.order.rest {
                     ticket.mandate = Some(limit::admit(turn, ticket, rest, max_fee)?);
                 }

@@ -4,6 +4,7 @@
 //! undoes one are all the same case.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
@@ -13,6 +14,7 @@ use kestrel_wallet::limits::WORKING_SECONDS;
 
 use super::Turn;
 use super::order::Ticket;
+use crate::DailyFees;
 use crate::api::Order;
 use crate::limits::SEARCH_POLL;
 
@@ -54,7 +56,8 @@ impl Resumer {
             let refusal = turn.wallet.reclaim_lots(turn.ledger, turn.time(), id).err();
             turn.wallet.set_order_obstacle(id, refusal.map(|why| why.to_string()));
         }
-        let Unplaced { mandate, terms, worst_price, max_fee, coin } = turn.wallet.unplaced(id)?;
+        let Unplaced { mandate, terms, worst_price, max_fee, daily_fees, coin } =
+            turn.wallet.unplaced(id)?;
         if !can_go_on(turn) || !self.tried.insert((id, coin?)) {
             return None;
         }
@@ -72,7 +75,7 @@ impl Resumer {
             mandate: Some(mandate),
             root: None,
             resumes: Some(id),
-            warrant: None,
+            warrant: daily_fees.map(|most| Arc::new(DailyFees(most)) as _),
         })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use axum::http::StatusCode;
-use kestrel_market::{Foreseen, Warrant};
+use kestrel_market::{DailyFees, Foreseen, Warrant};
 use kestrel_wallet::{Error, Wallet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -139,5 +139,9 @@ impl Warrant for Place {
     fn admit(&self, wallet: &Wallet, time: u64, order: Foreseen) -> Result<(), Error> {
         self.require_in_force()?;
         self.trade().map_or(Ok(()), |trade| trade.admit(wallet, time, order))
+    }
+
+    fn daily_fees(&self) -> Option<DailyFees> {
+        self.trade().map(Trade::daily_fees)
     }
 }

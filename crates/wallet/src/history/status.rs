@@ -19,6 +19,8 @@ pub struct Unplaced {
     /// The limit for the rows that it may take now.
     pub worst_price: u64,
     pub max_fee: Option<u64>,
+    /// Those of the token that placed it.
+    pub daily_fees: Option<u64>,
     /// The coin with which the order would go on, if that is free.
     pub coin: Option<OutPoint>,
 }

@@ -28,6 +28,8 @@ pub(crate) struct Saved {
     /// The first coin of its line.
     pub root: OutPoint,
     pub parts: Vec<u64>,
+    /// Those of the token that placed it.
+    pub daily_fees: Option<u64>,
     /// Why the market's last try left some of it unplaced. It is not saved.
     pub obstacle: Option<String>,
 }
@@ -47,7 +49,8 @@ pub(crate) struct LimitOrders {
 
 impl LimitOrders {
     pub fn open(&mut self, order: u64, mandate: Mandate, root: OutPoint) {
-        self.all.insert(order, Saved { mandate, root, parts: Vec::new(), obstacle: None });
+        let (parts, daily_fees, obstacle) = Default::default();
+        self.all.insert(order, Saved { mandate, root, parts, daily_fees, obstacle });
         self.working.insert(order);
     }
 

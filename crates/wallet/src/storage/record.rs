@@ -326,6 +326,11 @@ pub(crate) enum Record {
     },
     /// The blocks that the node has stepped back from, and that no others have replaced.
     SetAside(Vec<BlockId>),
+    /// A limit order was placed with a token that has these daily fees.
+    Capped {
+        order: u64,
+        daily_fees: u64,
+    },
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

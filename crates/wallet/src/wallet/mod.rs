@@ -297,6 +297,9 @@ impl Wallet {
                 self.limit_orders.open(order, mandate, root);
             }
             Record::Joined { order, part } => self.limit_orders.join(order, part)?,
+            Record::Capped { order, daily_fees } => {
+                self.limit_orders.all.get_mut(&order)?.daily_fees = Some(daily_fees);
+            }
             Record::Stopped { order } => self.limit_orders.stop(order),
             Record::RanOut { order } => _ = self.limit_orders.ran_out.insert(order),
             Record::Ending(ending) => self.endings.insert(*ending)?,

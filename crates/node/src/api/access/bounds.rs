@@ -3,13 +3,12 @@
 //! Its thief can trade with an accomplice. So it sells only at or above one price, and buys only at or below
 //! another that is no higher. No number of round trips can then lose anything but fees, and those have a cap.
 
-use kestrel_market::Foreseen;
+use kestrel_market::{DAY_SECONDS, DailyFees, Foreseen};
 use kestrel_wallet::api::{Activity, Kind, Units};
 use kestrel_wallet::{Asset, Error, Side, Wallet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-const DAY_SECONDS: u64 = 86_400;
 /// The estimate may fall between a preview and its order.
 const MOST_FEE_RATE_OVER_USUAL: f64 = 2.0;
 /// More than a cancellation takes that outbids nothing.
@@ -62,6 +61,10 @@ impl Bounds {
         price.map(|price| (price, self.per.unwrap_or(Units(1))))
     }
 
+    fn cap(&self) -> DailyFees {
+        DailyFees(self.daily_fees.0.max(0).try_into().unwrap_or(u64::MAX))
+    }
+
     pub(super) fn is_sound(&self) -> bool {
         let prices = Vec::from_iter([Side::Buy, Side::Sell].into_iter().flat_map(|it| self.of(it)));
         let is_price = |&it: &(Units, Units)| it.0.0 > 0 && is_at_most(it, it);
@@ -105,12 +108,7 @@ impl Bounds {
                 "this token can't name a `fee_budget` other than 0".into()
             }
             _ if ask.max_fee > Some(cap) => "`max_fee` is over this token's fees for a day".into(),
-            _ if let Some(fees_today) = fees_today.filter(|&fees| fees >= cap) => format!(
-                "the last day's trades can cost {} in fees, and this token stops at {}",
-                fees_today.named(Asset::COIN),
-                cap.named(Asset::COIN)
-            ),
-            _ => return Ok(()),
+            _ => return fees_today.map_or(Ok(()), |fees| self.cap().check(fees)),
         })
     }
 }
@@ -126,6 +124,10 @@ pub(in crate::api) struct Trade {
 impl Trade {
     pub fn needs_preview(&self) -> bool {
         self.ask.has_preview
+    }
+
+    pub fn daily_fees(&self) -> DailyFees {
+        self.bounds.cap()
     }
 
     pub fn admit(

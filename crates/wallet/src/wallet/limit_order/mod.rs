@@ -13,7 +13,7 @@ pub use self::rest::*;
 use crate::api::{self, Kind, State, Units};
 use crate::base::{Error, Result, Terms, WORKING_SECONDS};
 use crate::history::Unplaced;
-use crate::intents::{Mandate, Part};
+use crate::intents::{Mandate, Part, Saved};
 use crate::storage::Record;
 use crate::wallet::{Ties, Wallet};
 
@@ -45,6 +45,13 @@ impl Wallet {
         self.record(Record::Joined { order, part });
         self.restate();
         Ok(order)
+    }
+
+    /// Saves the daily fees of the token that placed an order. Call it before the save that holds the order.
+    pub fn cap_order(&mut self, order: u64, daily_fees: u64) {
+        if self.limit_orders.get(order).is_ok_and(|saved| saved.daily_fees.is_none()) {
+            self.record(Record::Capped { order, daily_fees });
+        }
     }
 
     /// The key to tag a new swap or lot with.
@@ -138,14 +145,14 @@ impl Wallet {
 
     pub fn unplaced(&self, order: u64) -> Option<Unplaced> {
         let purse = self.purse();
-        let mandate = self.limit_orders.get(order).ok()?.mandate;
+        let &Saved { mandate, daily_fees, .. } = self.limit_orders.get(order).ok()?;
         let terms = mandate.terms.part(purse.unplaced_tokens(order)?);
         let awaited = purse.awaited_row(order).map(|row| row.part(terms.tokens));
         // A row's price is rounded in its maker's favour, which may pass the limit.
         let awaited = awaited.filter(|row| row.cmp_for_taker(terms.mirrored()).is_lt());
         let worst_price = awaited.unwrap_or(terms).price;
         let (max_fee, coin) = (purse.fees_left(order), purse.line_coin(order).ok());
-        Some(Unplaced { mandate, terms, worst_price, max_fee, coin })
+        Some(Unplaced { mandate, terms, worst_price, max_fee, daily_fees, coin })
     }
 
     /// The makers' terms in an order's swaps that providers refuse, though no rival has beaten them.
