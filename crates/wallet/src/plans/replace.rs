@@ -197,14 +197,16 @@ impl Planner<'_> {
         Ok(Plan { least, offer, ends, stops, warnings, later, ..plan })
     }
 
-    /// The parts of an item's limit order that rest on its transaction, if the order makes up for failed ones.
+    /// The lots of an item's limit order that rest on its transaction, if the order makes up for failed ones.
     fn later_parts_of_order(&self, id: u64, txid: Txid) -> Vec<u64> {
         let order = self.limit_orders.order_of(id).filter(|&order| self.is_working(order));
         let later =
             progeny(self.graph, [txid]).into_iter().filter(|it| !self.view().is_withdrawn(*it));
         let mut parts = BTreeSet::from_iter(later.filter_map(|it| self.graph.txs[&it].activity));
         parts.retain(|&it| it != id && order.is_some() && self.limit_orders.order_of(it) == order);
-        Vec::from_iter(parts)
+        // A swap that ends frees its row, and only stopping it keeps the order's rest from crossing that.
+        let are_lots = parts.iter().all(|&it| self.activities.is(it, |it| !it.offers.is_empty()));
+        if are_lots { Vec::from_iter(parts) } else { Vec::new() }
     }
 
     pub fn net_before_fee(&self, txid: Txid, made: &Made) -> Net {

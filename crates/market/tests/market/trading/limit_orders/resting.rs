@@ -366,3 +366,19 @@ fn an_order_places_anew_the_lots_that_a_bump_of_its_first_one_replaces() {
     assert_eq!(floor.progress(), (State::Negotiating, [0, 400, 0]));
     assert_eq!(floor.nodes[TAKER].trader.balance(&floor.world).tokens.offered, Units(400));
 }
+
+#[test]
+fn a_bump_of_an_orders_first_swap_stops_the_later_ones_and_promises_nothing() {
+    let (mut floor, _) = floor_with(&[(100, 8_000), (100, 8_100), (100, 8_200)]);
+    floor.place_order(TAKER, Side::Buy, limit_order(300, 33_000)).unwrap();
+    let parts = floor.own_order().order.unwrap().parts;
+    let wallet = &mut floor.nodes[TAKER].trader.wallet;
+    wallet.submitted(
+        wallet.activity(parts[0]).unwrap().txid.unwrap(),
+        Some("mempool min fee not met"),
+    );
+    let bump = kestrel_wallet::Order { dry_run: true, ..Action::Bump(parts[0]).into() };
+    let outcome = wallet.place(&floor.world.shown(), 0, &bump).unwrap();
+    let kestrel_wallet::api::Outcome::Preview(preview) = outcome else { panic!("it was placed") };
+    assert_eq!((parts.len(), &preview.agreed.stops[..]), (3, &parts[1..]));
+}
