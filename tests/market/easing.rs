@@ -66,3 +66,16 @@ fn a_token_past_the_days_fees_may_only_back_off() {
         assert_eq!(refused.as_deref(), Some("not_allowed"));
     }
 }
+
+#[test]
+fn a_ladder_may_drop_its_small_best_rung_and_raise_the_large_one_across_a_bid() {
+    let floor = Floor::new();
+    let [maker, bidder] = floor.traders(["maker", "bidder"]);
+    maker.run::<Value>("offer ladder --sell 10 0.0002 --sell 100 0.00202 --fee-budget 0 --yes");
+    bidder.run::<Activity>("buy 400 --for 0.01 --live --fee-budget 0 --allow-crossing --yes");
+    maker.expect_book(&[(10, 20_000), (100, 202_000)], &[(400, 1_000_000)]);
+    let more = maker.text("offer ladder --sell 200 0.0048 --yes").unwrap_err();
+    assert!(more.contains("under a bid"), "{more}");
+    maker.run::<Value>("offer ladder --sell 100 0.0024 --yes");
+    bidder.expect_book(&[(100, 240_000)], &[(400, 1_000_000)]);
+}

@@ -1,7 +1,5 @@
 //! One plan for posting, changing and laddering quotes, which is previewed, compared with the book and placed.
 
-use std::cmp::Ordering;
-
 use kestrel_ledger::Tokens;
 
 use crate::api::{Advice, Preview, Units};
@@ -41,21 +39,28 @@ impl QuotePlan {
     /// unless a refusal would also keep another of the plan's prices from moving away from takers.
     pub fn listed(&self, listings: &Listings) -> Relisting {
         let mut listed = listings.listed_without(|quote| self.replaces(listings, quote));
-        let moves = Vec::from_iter(self.quotes.iter().map(|(quote, new)| {
-            let (rate, left) = listings.standing((*quote)?)?;
-            Some((new.quoted.rate.cmp_for_taker(rate), left))
+        let replaced = listings.postings.running().filter(|(it, _)| self.replaces(listings, *it));
+        let mut standing = Vec::from_iter(replaced.filter_map(|(quote, _)| {
+            let (rate, left) = listings.standing(quote)?;
+            Some((quote, rate, left.0))
         }));
-        let retreats = moves.iter().flatten().any(|(way, _)| way.is_gt());
-        for (new @ (quote, settings), moved) in self.quotes.iter().zip(moves) {
-            let backs_off = |way: Ordering| {
-                retreats && way.is_ge()
-                    || quote.is_some_and(|it| listings.gives_nothing_new(it, settings))
-            };
-            let stood = moved.filter(|(way, _)| backs_off(*way)).map_or(0, |(_, left)| left.0);
-            let all = rest(listings, new).tokens.0;
+        let retreats = standing.iter().any(|(quote, rate, _)| {
+            let new = self.quotes.iter().find(|it| it.0 == Some(*quote));
+            new.is_none_or(|(_, new)| new.quoted.rate.cmp_for_taker(*rate).is_gt())
+        });
+        // A rung may stand for any old one that takers liked no less. The best rungs, which have fewest such, go first.
+        for new @ (quote, settings) in &self.quotes {
+            let (all, rate, mut stood) = (rest(listings, new).tokens.0, settings.quoted.rate, 0);
+            for (old, old_rate, left) in &mut standing {
+                let backs_off =
+                    retreats && rate.side == old_rate.side && rate.cmp_for_taker(*old_rate).is_ge()
+                        || *quote == Some(*old) && listings.gives_nothing_new(*old, settings);
+                let drawn = if backs_off { (all - stood).min(*left) } else { 0 };
+                (stood, *left) = (stood + drawn, *left - drawn);
+            }
             let part = |tokens| (tokens > 0).then(|| settings.quoted.rate.part(Tokens(tokens)));
-            listed.eased.extend(part(all.min(stood)));
-            listed.added.extend(part(all.saturating_sub(stood)));
+            listed.eased.extend(part(stood));
+            listed.added.extend(part(all - stood));
         }
         listed
     }
