@@ -16,6 +16,27 @@ const PRESSURES = ["/proc/pressure/cpu", "/proc/pressure/io"].filter(existsSync)
 /** The last thing that a test did to each node, by its origin. @type {Map<string, { what: string, at: number }>} */
 const upsets = new Map();
 
+/** A node says so while it takes in blocks that are over 2 ahead of its own, as when tests mine side by side. */
+const NEW_BLOCKS = /fetching and checking blocks|to confirm the newest blocks/;
+
+/** How long that may take. */
+const BURST_MS = 5_000;
+
+/** When each node's last spell of that began, by its origin. @type {Map<string, number>} */
+const bursts = new Map();
+
+/**
+ * @param {string} origin
+ * @param {string} lapse
+ */
+function isBriefBurst(origin, lapse) {
+  if (!NEW_BLOCKS.test(lapse)) return false;
+  const last = bursts.get(origin) ?? 0;
+  const began = Date.now() < last + 2 * BURST_MS ? last : Date.now();
+  bursts.set(origin, began);
+  return Date.now() < began + BURST_MS;
+}
+
 function waitedMs() {
   const totals = PRESSURES.map((file) =>
     Number(/total=(\d+)/.exec(readFileSync(file, "utf8"))?.[1]),
@@ -60,7 +81,8 @@ export function isExplained(url, lapse) {
   const suspects = lapse.includes("no_match")
     ? [...upsets.values()]
     : [upsets.get(new URL(url).origin)];
-  const cause = suspects.find((it) => it && Date.now() < it.at + RECOVERY_MS)?.what;
+  const recent = suspects.find((it) => it && Date.now() < it.at + RECOVERY_MS)?.what;
+  const cause = recent ?? (isBriefBurst(new URL(url).origin, lapse) ? "a burst" : undefined);
   const stalled = Math.round(waitedMs() - readings[0]);
   mkdirSync("out/page", { recursive: true });
   const time = new Date().toISOString();

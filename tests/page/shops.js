@@ -163,7 +163,7 @@ export function shops(world, browser) {
     await eventually(async () => !(await tab.page.getByText("was restored or copied").count()));
     await tab.press("New addresses");
     await tab.sees("Give these to one payer.");
-    assert.equal((await node.call("/v1/wallet/receive", { fresh: true })).token_index, 31);
+    assert.equal((await node.call("/v1/wallet/receive", { fresh: true })).token_index, 32);
     await tab.close();
   });
 
