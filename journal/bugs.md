@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 27 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,210 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 26 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,214 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -21,7 +21,6 @@ The index of every known bug: 27 open, 14 fixed in part, 27 no fix possible, 17 
 | kill-in-passphrase-change-deletes-put-back-copy | open | [kill-in-passphrase-change-deletes-put-back-copy.md](bugs/kill-in-passphrase-change-deletes-put-back-copy.md) | `tests/open-bugs/tokens/kill-in-passphrase-change-deletes-put-back-copy.py` |
 | last-release-cannot-cancel-at-new-provider | open | [last-release-cannot-cancel-at-new-provider.md](bugs/last-release-cannot-cancel-at-new-provider.md) | `tests/open-bugs/trade/last-release-cannot-cancel-at-new-provider.py`, which is run by hand |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. The stall itself takes crowded machines |
-| limit-order-passes-daily-fees-swap-after-swap | open | [limit-order-passes-daily-fees-swap-after-swap.md](bugs/limit-order-passes-daily-fees-swap-after-swap.md) | `tests/open-bugs/tokens/limit-order-passes-daily-fees-swap-after-swap.py` |
 | migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `tests/open-bugs/certainty/migration-bars-restored-exports.py`, which is run by hand |
 | one-provider-keeps-ended-offer-on-sale | open | [one-provider-keeps-ended-offer-on-sale.md](bugs/one-provider-keeps-ended-offer-on-sale.md) | `tests/open-bugs/trade/one-provider-keeps-ended-offer-on-sale.py`, which is run by hand |
 | pruned-vouchers-let-one-liar-cut-total | open | [pruned-vouchers-let-one-liar-cut-total.md](bugs/pruned-vouchers-let-one-liar-cut-total.md) | `tests/open-bugs/certainty/pruned-vouchers-let-one-liar-cut-total.py`, which is run by hand |
@@ -228,6 +227,8 @@ The index of every known bug: 27 open, 14 fixed in part, 27 no fix possible, 17 
 | bump-evicts-other-copys-payment | fixed | [bump-evicts-other-copys-payment.md](bugs/bump-evicts-other-copys-payment.md) | `crates/wallet/tests/trading/copies.rs::a_backup_replaces_no_payment_that_a_later_order_of_the_original_rests_on` |
 | bump-skips-lists-later-parts | fixed | [bump-skips-lists-later-parts.md](bugs/bump-skips-lists-later-parts.md) | `crates/wallet/tests/trading/batches.rs::a_bump_reaches_the_last_part_of_a_list_that_pays_the_wallet_itself` |
 | bumped-last-part-reads-unpaid | fixed | [bumped-last-part-reads-unpaid.md](bugs/bumped-last-part-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::a_last_part_whose_higher_fee_has_used_up_its_change_is_still_a_part` |
+| bumped-limit-buy-bids-across-book | fixed | [bumped-limit-buy-bids-across-book.md](bugs/bumped-limit-buy-bids-across-book.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_bump_of_an_orders_first_swap_stops_the_later_ones_and_promises_nothing` |
+| bumped-limit-buy-never-places-anew | fixed | [bumped-limit-buy-never-places-anew.md](bugs/bumped-limit-buy-never-places-anew.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_bump_of_an_orders_first_swap_stops_the_later_ones_and_promises_nothing` |
 | bumped-offer-is-not-listed-if-seller-leaves | fixed | [bumped-offer-is-not-listed-if-seller-leaves.md](bugs/bumped-offer-is-not-listed-if-seller-leaves.md) | `tests/market/providers.rs::providers_expect_an_offer_whose_opening_has_got_a_higher_fee` |
 | burst-bars-honest-providers | fixed | [burst-bars-honest-providers.md](bugs/burst-bars-honest-providers.md) | `crates/protocol/tests/rules/bursts.rs::providers_that_trail_a_burst_of_valid_blocks_keep_their_noes`, `crates/protocol/tests/rules/bursts.rs::short_lags_never_add_up_to_a_count`, `crates/protocol/tests/rules/bursts.rs::a_saved_bar_that_no_wait_backs_is_void`. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps |
 | burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults/silence.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
@@ -566,6 +567,7 @@ The index of every known bug: 27 open, 14 fixed in part, 27 no fix possible, 17 
 | lab-disk-hides-births | fixed | [lab-disk-hides-births.md](bugs/lab-disk-hides-births.md) | `lab/runner/src/child/disk.rs::a_journal_that_the_product_wrote_is_no_copy_on_the_labs_disk` |
 | label-route-passes-its-limit | fixed | [label-route-passes-its-limit.md](bugs/label-route-passes-its-limit.md) | `crates/wallet/tests/trading/labels.rs::an_import_past_the_limit_of_a_file_is_refused` |
 | labelled-only-burns-other-kind | fixed | [labelled-only-burns-other-kind.md](bugs/labelled-only-burns-other-kind.md) | `crates/wallet/tests/trading/addresses.rs::payers_of_each_kind_in_turn_get_every_address_of_both_rings` |
+| ladder-cannot-drop-its-best-rung | fixed | [ladder-cannot-drop-its-best-rung.md](bugs/ladder-cannot-drop-its-best-rung.md) | `tests/market/easing.rs::a_ladder_may_drop_its_small_best_rung_and_raise_the_large_one_across_a_bid` |
 | ladder-crosses-larger-lot-unwarned | fixed | [ladder-crosses-larger-lot-unwarned.md](bugs/ladder-crosses-larger-lot-unwarned.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | lagging-provider-misses-false-proof | fixed | [lagging-provider-misses-false-proof.md](bugs/lagging-provider-misses-false-proof.md) | `crates/protocol/tests/rules/swarm/runs.rs::only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles` |
 | lapsing-provider-holds-coin-total | fixed | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_provider_that_builds_its_index_holds_a_total_for_four_minutes_at_most`, `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_keeps_lapsing_gains_no_time_by_it` |
@@ -599,6 +601,7 @@ The index of every known bug: 27 open, 14 fixed in part, 27 no fix possible, 17 
 | limit-order-dry-run-forgets-its-key | fixed | [limit-order-dry-run-forgets-its-key.md](bugs/limit-order-dry-run-forgets-its-key.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
 | limit-order-goes-on-after-failed-one | fixed | [limit-order-goes-on-after-failed-one.md](bugs/limit-order-goes-on-after-failed-one.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_limit_order_ends_if_a_fork_mines_the_failed_purchase_that_it_repeats` |
 | limit-order-leaves-failed-key-live | fixed | [limit-order-leaves-failed-key-live.md](bugs/limit-order-leaves-failed-key-live.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_failed_purchase_and_the_limit_order_that_repeats_it_are_never_both_mined` |
+| limit-order-passes-daily-fees-swap-after-swap | fixed | [limit-order-passes-daily-fees-swap-after-swap.md](bugs/limit-order-passes-daily-fees-swap-after-swap.md) | `tests/market/bounds.rs::a_limit_order_stays_held_by_the_days_fees_after_a_restart` |
 | limit-order-repeat-reads-key-reused | fixed | [limit-order-repeat-reads-key-reused.md](bugs/limit-order-repeat-reads-key-reused.md) | `tests/market/kinds.rs::a_repeat_with_a_previews_key_may_name_other_fees_or_another_limit` |
 | limit-order-rests-under-live-bid | fixed | [limit-order-rests-under-live-bid.md](bugs/limit-order-rests-under-live-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_takes_what_a_quote_has_beyond_one_swap` |
 | limit-order-skips-makers-better-quote | fixed | [limit-order-skips-makers-better-quote.md](bugs/limit-order-skips-makers-better-quote.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_that_has_used_up_a_quote_goes_on_with_its_makers_others` |

@@ -170,7 +170,7 @@ Ids such as W47 are those of the testers' list of promises.
 - The tokens lead "own transaction reads as a `buy` that claims 950": `likely_on` (facts/amounts.rs) takes a remainder on a coin-change key for 0 if its transaction spends an own output. A stranger who takes an offer and puts the remainder on the price's output fits that.
 - A node with no `news-seen.cursor` dates notices by their order, so it omits today's failure or end of an item that is over a week old.
 - Going back to the *original* folder after its copy was used (`mv data old; cp -a old data`, and later the reverse) goes unnoticed, as the hard-link clone does.
-- The audit's `twins` run failed two rules that nobody traced: `deposit_rows_are_true` on a recovery's row, perhaps with a program older than the rule, and `fills_add_up` on a market purchase whose `fee` was null.
+- A market order that two copies race can list more than 8 fills when it is repeated. Its sums are right, but the audit's `fills_add_up` then fails, so `twins` can fail by chance.
 - `busy` is answered before a key is looked up, when 256 market orders are at work.
 - A key that is repeated at a higher fee in a restore from words still evicts the lost copy's later payments.
 - A restored desk with 20,000 deposits answers in 0.40 s, and the original in 0.05 s. Its exports and feed prove each row with a reader of their own.
@@ -190,3 +190,7 @@ Ids such as W47 are those of the testers' list of promises.
 - A stranger's dust to a restored trader's change address should bar its exports until `deposits open 1`.
 - One pruned or dead provider may leave a payload's empty remainder null for good. A stuck provider's wait ignores the monitors' root.
 - A replacement that names over 64 rivals loses the guard against evicting another copy's payment.
+- A cancellation that the node makes or renews by itself is not weighed against a token's daily fees. A revoked token's limit order works on for the rest of its hour, within those fees.
+- A token past its daily fees can probably renew a quote for ever, by backing off one unit each time.
+- A ladder with one added rung seems to lose the warning of a far price for its best rung. A top-up is weighed against the book for the added amount only.
+- A bump with a one-order unlock, or near the end of an order's hour, may promise new lots that can't be signed.
