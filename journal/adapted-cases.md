@@ -1,5 +1,16 @@
 # Outside reproductions that the product's changes broke
 
+## After the last sure block
+
+A model ran 280 of the 283 fixed cases on a debug build of about 2eb4b2e1, and left out the three that run a scaled fleet. Of these, 273 passed, and two are stated limits that fail on 0.7.0 too. [Adapted copies](attempts/adapted-cases-after-0.7.0.patch) of the other five pass.
+
+| Case | Why the original no longer passes |
+|---|---|
+| payees-deposit-replaces-lists-part | It takes the new warning of a repeated payment for a split list |
+| large-mempool-hides-keyed-order | The wallet now notices that its folder was swapped |
+| lapsing-provider-holds-coin-total, returning-provider-holds-coin-total | No long gap is read whole. Without monitors the total waits, and the copies check `found`. That is the design's cost, and these copies demand less |
+| downloading-full-node-refuses-swaps | Two providers of three have no full node, so the total waits. The copy checks `found_at`, and demands less too |
+
 ## Wire 7
 
 A model ran 259 of the 262 outside reproductions on a release build of 5e815066, eight at a time. It left out the three that run a scaled fleet, and did not run the record under faults or any control.

@@ -194,3 +194,4 @@ Ids such as W47 are those of the testers' list of promises.
 - A token past its daily fees can probably renew a quote for ever, by backing off one unit each time.
 - A ladder with one added rung seems to lose the warning of a far price for its best rung. A top-up is weighed against the book for the added amount only.
 - A bump with a one-order unlock, or near the end of an order's hour, may promise new lots that can't be signed.
+- With two of three providers lacking their full nodes, the total stayed one block behind for 150 s. The quorum explains that, but "Short gaps" in the search's spec says that the wallet reads such a block itself.

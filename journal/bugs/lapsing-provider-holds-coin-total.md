@@ -17,3 +17,5 @@ In return, a search of under 425 blocks is read whole sooner beside a very slow 
 That bug's case allows no whole block of 500 within 241 s, so no one patience passes both at that size.
 
 **Fix.** [The monitors' root](../monitors-root.md) ends the wait at any length of gap, with no whole block. Without monitors the wallet reads the blocks, by a stopwatch that stands during a lapse.
+
+Since [the last sure block](../last-sure-block.md), the wallet reads no long gap whole. `found` and payments go on, and without two monitors the total waits, as [older-blocks-wait-for-monitors](older-blocks-wait-for-monitors.md) says.

@@ -12,3 +12,5 @@ A provider returned after 1,100 blocks without its index. The total went back to
 
 **Fix.** With [one search of tables](../search-by-tables.md), a provider that returns with the root that the wallet has searched vouches for its whole absence at once.
 One that returns without its index holds the total until [somebody has read those blocks](../monitors-root.md). With monitors that takes about 5 s. Without them the wallet begins after a minute, on a ration of bytes that doubles each minute, so 1,100 blocks of 0.3 MB would take twelve minutes or more.
+
+Since [the last sure block](../last-sure-block.md), the wallet reads no long gap whole. `found` and payments go on, and without two monitors the total waits, as [older-blocks-wait-for-monitors](older-blocks-wait-for-monitors.md) says.
