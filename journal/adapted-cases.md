@@ -11,6 +11,8 @@ A model ran 280 of the 283 fixed cases on a debug build of about 2eb4b2e1, and l
 | lapsing-provider-holds-coin-total, returning-provider-holds-coin-total | No long gap is read whole. Without monitors the total waits, and the copies check `found`. That is the design's cost, and these copies demand less |
 | downloading-full-node-refuses-swaps | Two providers of three have no full node, so the total waits. The copy checks `found_at`, and demands less too |
 
+The same patch adapts two cases of 0.7.0's bugs. Both copies fail on 0.7.0 and pass on ac6b2fbd. That of sweep-takes-uncertified-deposits waits for `found`, since two providers of three are down. That of flipping-dissent-swells-wallet mines a block after the flips, since the node stays a block back until then.
+
 ## Wire 7
 
 A model ran 259 of the 262 outside reproductions on a release build of 5e815066, eight at a time. It left out the three that run a scaled fleet, and did not run the record under faults or any control.
