@@ -15,7 +15,7 @@ use crate::{
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
 /// New messages, services and final fields need no new version, because older nodes skip them.
-pub const VERSION: u16 = 8;
+pub const VERSION: u16 = 9;
 /// The number of [`Message::Hello`] on the wire.
 const HELLO: u8 = 0;
 
