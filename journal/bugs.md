@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 26 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,214 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,215 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -19,7 +19,6 @@ The index of every known bug: 26 open, 14 fixed in part, 27 no fix possible, 17 
 | hard-links-back-in-their-own-folder | open | [hard-links-back-in-their-own-folder.md](bugs/hard-links-back-in-their-own-folder.md) | `crates/store/tests/journal_copies.rs::hard_links_that_return_to_their_own_folder_are_a_copy` is expected to fail |
 | hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | kill-in-passphrase-change-deletes-put-back-copy | open | [kill-in-passphrase-change-deletes-put-back-copy.md](bugs/kill-in-passphrase-change-deletes-put-back-copy.md) | `tests/open-bugs/tokens/kill-in-passphrase-change-deletes-put-back-copy.py` |
-| last-release-cannot-cancel-at-new-provider | open | [last-release-cannot-cancel-at-new-provider.md](bugs/last-release-cannot-cancel-at-new-provider.md) | `tests/open-bugs/trade/last-release-cannot-cancel-at-new-provider.py`, which is run by hand |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. The stall itself takes crowded machines |
 | migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `tests/open-bugs/certainty/migration-bars-restored-exports.py`, which is run by hand |
 | one-provider-keeps-ended-offer-on-sale | open | [one-provider-keeps-ended-offer-on-sale.md](bugs/one-provider-keeps-ended-offer-on-sale.md) | `tests/open-bugs/trade/one-provider-keeps-ended-offer-on-sale.py`, which is run by hand |
@@ -576,6 +575,7 @@ The index of every known bug: 26 open, 14 fixed in part, 27 no fix possible, 17 
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
 | large-spend-leaves-offer-listed | fixed | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown`, `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
+| last-release-cannot-cancel-at-new-provider | fixed | [last-release-cannot-cancel-at-new-provider.md](bugs/last-release-cannot-cancel-at-new-provider.md) | `crates/protocol/tests/rules/provider.rs::a_node_of_release_0_7_0_is_told_to_upgrade` |
 | late-archive-lacks-older-blocks | fixed | [late-archive-lacks-older-blocks.md](bugs/late-archive-lacks-older-blocks.md) | `tests/operator/archives.rs::a_lite_node_that_becomes_an_archive_late_gets_the_older_blocks` |
 | late-commitment-doubles-liars-time | fixed | [late-commitment-doubles-liars-time.md](bugs/late-commitment-doubles-liars-time.md) | `crates/wallet/tests/trading/figures/liars.rs::a_liar_that_commits_late_and_draws_out_its_hearing_holds_no_restore` |
 | late-copy-calls-cancelled-offer-sold | fixed | [late-copy-calls-cancelled-offer-sold.md](bugs/late-copy-calls-cancelled-offer-sold.md) | `crates/wallet/tests/trading/random.rs::a_copy_whose_search_began_late_calls_no_cancelled_offer_sold` |

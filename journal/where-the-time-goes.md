@@ -92,3 +92,53 @@ It is one run of each, with 60 wakes, so the 99% is the last. Every promise held
 Before, the slowest two had each lost over half a second on their last block. After, the slowest lost most on its headers.
 
 So only mobile lines are within twice the limit, and cable is at three and a half times. [Four round trips and small windows](naps.md#what-stands-in-the-way) stand in the way.
+
+## Release 0.7.0, on cores to spare
+
+Outside testers ran `73fd7b9c` once, with 100 nodes and seed 77301, on 18 cores of an AMD EPYC that did nothing else. Every promise held, and **every wait is valid.** This is the starting point for the work on the downlink.
+
+120 returns, of which 0 did not end.
+
+Seconds until the end of each phase, and mean milliseconds in it for the quickest 90%:
+
+| Phase | Half | 90% | 99% | Last | Mean | Computing | On the line | Disk | Queued | Waiting |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Running | 0.00 | 0.00 | 0.01 | 0.01 | 3 | 0 | 0 | 0 | 0 | 3 |
+| First answer | 0.09 | 0.16 | 0.26 | 0.26 | 92 | 7 | 12 | 0 | 0 | 72 |
+| Headers | 0.18 | 0.34 | 0.48 | 0.55 | 100 | 16 | 21 | 2 | 0 | 61 |
+| First data | 0.27 | 0.48 | 0.61 | 0.62 | 75 | 11 | 13 | 1 | 0 | 50 |
+| All data | 0.68 | 1.62 | 1.86 | 1.89 | 397 | 59 | 138 | 1 | 0 | 199 |
+| Synced | 0.68 | 1.62 | 1.86 | 1.89 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Both balances | 0.69 | 1.62 | 1.87 | 1.90 | 8 | 6 | 1 | 0 | 0 | 1 |
+| Preview | 0.78 | 1.78 | 2.03 | 2.06 | 88 | 19 | 7 | 0 | 0 | 62 |
+| Bought | 0.84 | 1.86 | 2.16 | 2.20 | 52 | 13 | 7 | 1 | 0 | 32 |
+| All | | | | | 816 | 16% | 24% | 1% | 0% | 59% |
+
+By line, in seconds, with medians from the limit on:
+
+| Line | Returns | Half | Last | Limit | KB received | KB sent |
+|---|---|---|---|---|---|---|
+| cable | 60 | 0.83 | 1.86 | 0.28 | 1222 | 136 |
+| dsl | 30 | 0.85 | 1.36 | 0.47 | 1224 | 130 |
+| fibre | 18 | 0.52 | 0.67 | 0.16 | 1204 | 118 |
+| mobile | 12 | 2.05 | 2.20 | 1.15 | 1243 | 108 |
+
+The slowest, and each line's, with the phase that lost the most against that line's median:
+
+| Node | From second | Line | Router | Wait | Lost in | Computing | On the line | Disk | Queued | Waiting |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 79 | 98.29 | mobile | RandomPorts | 2.20 | All data +0.15 | 124 | 989 | 1 | 2 | 229 |
+| 96 | 95.30 | mobile | RandomPorts | 2.16 | Headers +0.12 | 17 | 183 | 1 | 0 | 125 |
+| 79 | 213.32 | mobile | RandomPorts | 2.13 | All data +0.16 | 112 | 982 | 1 | 0 | 254 |
+| 99 | 183.18 | mobile | RandomPorts | 2.10 | All data +0.12 | 104 | 946 | 1 | 0 | 255 |
+| 58 | 183.97 | mobile | RandomPorts | 2.08 | All data +0.10 | 89 | 908 | 1 | 2 | 289 |
+| 61 | 107.00 | cable | NoUdp | 1.86 | All data +0.83 | 43 | 86 | 1 | 1 | 1093 |
+| 29 | 187.31 | dsl | NoUdp | 1.36 | All data +0.28 | 51 | 296 | 1 | 0 | 362 |
+| 87 | 90.23 | fibre | Punchable | 0.67 | All data +0.14 | 56 | 30 | 1 | 0 | 293 |
+
+The median is 3.0 times the limit on cable, and 1.8 times on a mobile line. Nodes waited for 59% of the time, mostly for the blocks' last bytes. On cable and DSL the last had no UDP.
+
+| The same run | Half | 90% | 99% | Last | Computing | On the line | Disk | Queued | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Four providers bad, 60 wakes | 0.87 | 1.41 | 2.15 | 2.15 | 15% | 24% | 1% | 0% | 60% |
+| A new process, 60 starts | 0.92 | 1.53 | 2.49 | 2.49 | 21% | 22% | 2% | 0% | 55% |

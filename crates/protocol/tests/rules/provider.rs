@@ -360,3 +360,13 @@ fn no_status_names_a_certified_block_of_the_fork_that_the_provider_has_left() {
         assert!(certified.is_none_or(|it| shown.contains(it)), "{certified:?} beside {block:?}");
     }
 }
+
+#[test]
+fn a_node_of_release_0_7_0_is_told_to_upgrade() {
+    let mut provider = Provider::new();
+    let peer = PeerId(MEMBER.0 + 2);
+    provider.give(Input::Accepted { peer, from: ([11, 0, 0, 3], 1).into() });
+    let hello = Hello { version: 8, network: NETWORK, ..Hello::default() };
+    let sent = provider.hear(peer, Message::Hello(Box::new(hello)));
+    assert!(matches!(sent[..], [Message::WrongVersion { speaks: VERSION }]), "{sent:?}");
+}
