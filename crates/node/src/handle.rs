@@ -1,6 +1,8 @@
 //! How services, the API and an embedding program reach a running node.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -11,7 +13,7 @@ use kestrel_chain::{BlockId, Extent};
 use kestrel_network::{IndexPin, Network, Roster};
 use kestrel_protocol::{
     Annex, CallCounts, Callee, CatchUp, ClockRefusal, Command, Done, Event, Frontier, Observations,
-    PeerId, ProviderReport, ProviderSet, Reach, Reason, Service, Stats, Target,
+    PeerId, ProviderReport, ProviderSet, Reach, Reason, Service, Stats, Target, Terms,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -65,18 +67,30 @@ pub(crate) struct Shared {
 
 pub(crate) enum Request {
     Command(Command),
-    /// `roster` is the number of the one in which `to` has its place, if it is a provider.
-    Ask {
-        to: Callee,
-        roster: u32,
-        service: Service,
-        body: Bytes,
-        reply: oneshot::Sender<Option<Bytes>>,
-    },
+    Ask(Question),
     Report(oneshot::Sender<Report>),
     Errand(Errand),
     Reload,
     ChangeRoster,
+}
+
+/// A service's call to another node.
+pub(crate) struct Question {
+    pub to: Callee,
+    /// The number of the roster in which `to` has its place, if it is a provider.
+    pub roster: u32,
+    pub service: Service,
+    pub body: Bytes,
+    pub terms: Terms,
+    pub reply: oneshot::Sender<Option<Bytes>>,
+    pub watch: Option<Watch>,
+}
+
+/// How a caller follows a call that it may give up.
+pub(crate) struct Watch {
+    pub late: oneshot::Sender<()>,
+    /// It closes when the caller no longer waits.
+    pub waiting: oneshot::Receiver<Infallible>,
 }
 
 /// A lasting connection to another node.
@@ -335,11 +349,44 @@ impl Handle {
         }
     }
 
-    /// Calls a service of another node. `None` if that is unreachable, refuses or takes too long.
+    /// Calls a service of another node for a small answer. `None` if that is unreachable, refuses or takes too
+    /// long. The question is delivered even if nobody waits for the answer any more.
     pub async fn ask(&self, to: Callee, service: Service, body: Bytes) -> Option<Bytes> {
+        self.put(to, service, body, Terms::SMALL, None).await
+    }
+
+    /// The same for an answer that may be large, or that others could give too. `on_late` runs if the callee
+    /// uses up its patience, and the call goes on. Dropping the future withdraws the call.
+    pub async fn call(
+        &self,
+        to: Callee,
+        service: Service,
+        body: Bytes,
+        terms: Terms,
+        on_late: impl FnOnce(),
+    ) -> Option<Bytes> {
+        let ((late, is_late), (_waiting, waiting)) = (oneshot::channel(), oneshot::channel());
+        let mut answer = pin!(self.put(to, service, body, terms, Some(Watch { late, waiting })));
+        tokio::select! {
+            biased;
+            answer = &mut answer => return answer,
+            Ok(()) = is_late => on_late(),
+        }
+        answer.await
+    }
+
+    async fn put(
+        &self,
+        to: Callee,
+        service: Service,
+        body: Bytes,
+        terms: Terms,
+        watch: Option<Watch>,
+    ) -> Option<Bytes> {
         let (reply, answer) = oneshot::channel();
         let roster = self.0.machines_roster.borrow().number;
-        self.0.requests.send(Request::Ask { to, roster, service, body, reply }).await.ok()?;
+        let question = Question { to, roster, service, body, terms, reply, watch };
+        self.0.requests.send(Request::Ask(question)).await.ok()?;
         answer.await.ok()?
     }
 

@@ -6,6 +6,7 @@
 mod boots;
 mod poll;
 mod provider_set;
+mod terms;
 mod timer;
 mod turns;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub use boots::Boots;
 pub use poll::{Poll, Rule};
 pub use provider_set::ProviderSet;
+pub use terms::{Terms, Urgency};
 pub use timer::Timer;
 pub use turns::Turns;
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Annex, Blame, Briefing, ClockOffset, ClockRefusal, ConflictRecord, Done, Job, Listed, Machine,
-    Message, MonitorId, Origin, ProviderId, Questioned, Reach, Service, SocketId, Status,
+    Message, MonitorId, Origin, ProviderId, Questioned, Reach, Service, SocketId, Status, Terms,
     VoteRecord,
 };
 
@@ -233,8 +233,10 @@ pub enum Callee {
 /// What the services above the protocol ask of it.
 #[derive(Clone, Debug)]
 pub enum Command {
-    /// Gets exactly one `Event::Answered`. `call` must differ from every open call.
-    Ask { call: u64, to: Callee, service: Service, body: Bytes },
+    /// Gets exactly one `Event::Answered`, unless it is withdrawn. `call` must differ from every earlier call.
+    Ask { call: u64, to: Callee, service: Service, body: Bytes, terms: Terms },
+    /// The answer is no longer wanted. No event follows for the call, beyond those already put out.
+    Withdraw { call: u64 },
     /// Replies to `Event::Asked`. Every one needs a reply, if only `None`.
     Answer { peer: PeerId, call: u64, body: Option<Bytes> },
     /// One way, and dropped if the peer's queue is full.
@@ -291,6 +293,11 @@ pub enum Event {
         call: u64,
         service: Service,
         body: Bytes,
+    },
+    /// The callee has used up the call's [patience](Terms::patience), so another is worth asking. It comes at
+    /// most once, and the call stays open.
+    Late {
+        call: u64,
     },
     /// `None` if the callee was unreachable, refused or took too long.
     Answered {

@@ -44,7 +44,7 @@ pub use datagram::*;
 pub use history::HistoryPolicy;
 pub use io::*;
 pub use job::*;
-pub use kestrel_poll::{Attendance, Presence, ProviderId, ProviderSet};
+pub use kestrel_poll::{Attendance, Presence, ProviderId, ProviderSet, Terms, Urgency};
 pub use machine::Machine;
 pub use message::*;
 pub use monitor::{

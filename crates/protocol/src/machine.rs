@@ -530,7 +530,10 @@ impl Machine {
 
     fn on_command(&mut self, command: Command) {
         match command {
-            Command::Ask { call, to, service, body } => self.ask(call, to, service, body),
+            Command::Ask { call, to, service, body, terms } => {
+                self.ask(call, to, service, body, terms)
+            }
+            Command::Withdraw { call } => self.calls.withdraw(call),
             Command::Answer { peer, call, body } => self.answer(peer, call, body),
             Command::Tell { peer, service, body } => self.tell(peer, service, body),
             Command::Expel { peer } => self.expel(peer),

@@ -8,6 +8,7 @@ mod insistence;
 mod jobs;
 mod links;
 mod location;
+mod open_calls;
 mod ports;
 mod questions;
 mod readiness;

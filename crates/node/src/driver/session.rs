@@ -1,6 +1,5 @@
 //! One machine's life: from a start or a reload to the next reload or the stop.
 
-use std::collections::HashMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -21,6 +20,7 @@ use super::bells::Bells;
 use super::engine::Engine;
 use super::jobs::{Jobs, Ledger, Observers};
 use super::links::Links;
+use super::open_calls::OpenCalls;
 use super::ports::Ports;
 use super::questions::{Outgoing, Questions};
 use super::readiness::Readiness;
@@ -50,9 +50,7 @@ pub struct Session {
     jobs: Jobs,
     readiness: Readiness,
     votes: Arc<VoteFile>,
-    /// The services' calls that await an answer.
-    calls: HashMap<u64, oneshot::Sender<Option<Bytes>>>,
-    next_call: u64,
+    calls: OpenCalls,
 }
 
 impl Session {
@@ -113,8 +111,7 @@ impl Session {
             links,
             jobs,
             readiness,
-            calls: HashMap::new(),
-            next_call: 0,
+            calls: OpenCalls::default(),
         })
     }
 
@@ -265,17 +262,8 @@ impl Session {
     fn serve(&mut self, request: Request) -> Option<End> {
         match request {
             Request::Command(command) => self.engine.handle(Input::Command(command)),
-            Request::Ask { roster, .. } if roster != self.listing.roster.number => {}
-            Request::Ask { to, service, body, reply, .. } => {
-                self.next_call += 1;
-                self.calls.insert(self.next_call, reply);
-                self.engine.handle(Input::Command(Command::Ask {
-                    call: self.next_call,
-                    to,
-                    service,
-                    body,
-                }));
-            }
+            Request::Ask(question) if question.roster != self.listing.roster.number => {}
+            Request::Ask(question) => self.calls.begin(question, &self.engine),
             Request::Report(reply) => {
                 _ = reply.send(self.engine.report(self.listing.roster.clone()))
             }
@@ -349,11 +337,8 @@ impl Session {
                 self.post(service, Mail::Call(Call { peer, origin, is_member, body, reply }));
                 self.await_answer(peer, call, answer)
             }
-            Event::Answered { call, body } => {
-                if let Some(reply) = self.calls.remove(&call) {
-                    let _ = reply.send(body);
-                }
-            }
+            Event::Late { call } => self.calls.on_late(call),
+            Event::Answered { call, body } => self.calls.on_answered(call, body),
             event => {
                 self.record(&event);
                 let _ = shared.events.send(event);

@@ -12,7 +12,7 @@ use super::peers::Peers;
 use super::uplink::with_framing;
 use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS, PREVIEW_LINGER, SLOWEST_LINE};
 use crate::outbox::Outbox;
-use crate::{Callee, Event, Machine, Message, PeerId, ProviderId, Service, Target};
+use crate::{Callee, Event, Machine, Message, PeerId, ProviderId, Service, Target, Terms};
 
 /// The longest body, leaving room for the fields round it.
 const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES - 64;
@@ -42,6 +42,8 @@ pub(crate) struct Calls {
     open: BTreeMap<u64, Call>,
     /// Oldest first.
     held: Vec<HeldCall>,
+    /// The calls that their services still want, and when each will be late.
+    wanted: BTreeMap<u64, Duration>,
 }
 
 impl Calls {
@@ -82,6 +84,13 @@ impl Calls {
         self.open.values_mut().flat_map(|call| &mut call.held_until).for_each(|until| *until = now);
     }
 
+    /// A question that has been sent keeps its place at the peer until that has answered.
+    pub fn withdraw(&mut self, call: u64) {
+        self.wanted.remove(&call);
+        self.held.retain(|held| held.call != call);
+        self.open.retain(|id, open| *id != call || open.unsent.is_none());
+    }
+
     /// Its calls fail in this turn.
     pub fn on_closed(&mut self, peer: PeerId) {
         let lost = self.open.values_mut().filter(|call| call.peer == peer);
@@ -98,6 +107,7 @@ impl Calls {
         self.open
             .values()
             .flat_map(|call| call.held_until.into_iter().chain([call.deadline]))
+            .chain(self.wanted.values().copied())
             .min()
             .unwrap_or(Duration::MAX)
     }
@@ -107,10 +117,14 @@ impl Calls {
         let now = out.now;
         let (mut freed, mut silent) = (Vec::new(), ProviderSet::default());
         for (call, open) in self.open.extract_if(.., |_, open| open.deadline <= now) {
-            out.event(Event::Answered { call, body: None });
+            conclude(&mut self.wanted, out, call, None);
             freed.extend(open.unsent.is_none().then_some(open.peer));
             let visit = peers.get(&open.peer).filter(|peer| peer.phase == Phase::Visitor);
             visit.and_then(|peer| peer.provider()).into_iter().for_each(|it| silent.insert(it));
+        }
+        for (&call, late_at) in self.wanted.iter_mut().filter(|(_, late_at)| **late_at <= now) {
+            *late_at = Duration::MAX;
+            out.event(Event::Late { call });
         }
         silent.iter().for_each(|provider| gate.on_call_timed_out(now, provider));
         for open in self.open.values_mut() {
@@ -121,8 +135,28 @@ impl Calls {
     }
 }
 
+fn conclude(
+    wanted: &mut BTreeMap<u64, Duration>,
+    out: &mut Outbox,
+    call: u64,
+    body: Option<Bytes>,
+) {
+    if wanted.remove(&call).is_some() {
+        out.event(Event::Answered { call, body });
+    }
+}
+
 impl Machine {
-    pub(crate) fn ask(&mut self, call: u64, to: Callee, service: Service, body: Bytes) {
+    pub(crate) fn ask(
+        &mut self,
+        call: u64,
+        to: Callee,
+        service: Service,
+        body: Bytes,
+        terms: Terms,
+    ) {
+        let takes = Duration::from_micros(terms.bytes as u64 * 1_000_000 / SLOWEST_LINE);
+        self.calls.wanted.insert(call, terms.patience.saturating_add(self.out.now + takes));
         let peer = match to {
             _ if body.len() > MAX_BODY_BYTES => None,
             Callee::Peer(peer) => Some(peer).filter(|peer| self.peers.contains(peer)),
@@ -137,7 +171,9 @@ impl Machine {
     }
 
     fn begin_call(&mut self, call: u64, peer: Option<PeerId>, service: Service, body: Bytes) {
-        let Some(peer) = peer else { return self.out.event(Event::Answered { call, body: None }) };
+        let Some(peer) = peer else {
+            return conclude(&mut self.calls.wanted, &mut self.out, call, None);
+        };
         let bytes = body.len();
         self.calls.open(self.out.now, call, peer, service, body);
         if bytes >= LARGE_BODY_BYTES && self.is_a_little_behind() {
@@ -174,7 +210,7 @@ impl Machine {
         let providers = self.peers.chosen().filter(|(_, peer)| peer.provider().is_some());
         providers.for_each(|(id, _)| self.calls.on_closed(id));
         for HeldCall { call, .. } in self.calls.held.drain(..) {
-            self.out.event(Event::Answered { call, body: None });
+            conclude(&mut self.calls.wanted, &mut self.out, call, None);
         }
     }
 
@@ -211,7 +247,7 @@ impl Machine {
             {
                 self.linger_for(peer, PREVIEW_LINGER);
             }
-            self.out.event(Event::Answered { call, body });
+            conclude(&mut self.calls.wanted, &mut self.out, call, body);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Calls that the services make.
 
 use kestrel_protocol::limits::OPEN_CALLS;
-use kestrel_protocol::{Callee, Command, Input, Message, Service};
+use kestrel_protocol::{Callee, Command, Input, Message, Service, Terms};
 
 use crate::bench::Bench;
 
@@ -10,7 +10,7 @@ fn calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn() {
     let (mut bench, most) = (Bench::synced(1), u64::from(OPEN_CALLS));
     for call in 0..most + 2 {
         let (to, service, body) = (Callee::Provider(0), Service::Market, Default::default());
-        bench.give(Input::Command(Command::Ask { call, to, service, body }));
+        bench.give(Input::Command(Command::Ask { call, to, service, body, terms: Terms::SMALL }));
     }
     let asked = |bench: &Bench| {
         bench.sent.iter().filter(|it| matches!(it, Message::Ask { .. })).count() as u64
@@ -40,7 +40,7 @@ fn a_visit_outlasts_the_reading_of_a_preview_but_not_the_order() {
     let mut needs_dial = |call, service| {
         bench.sent.clear();
         let (to, body) = (Callee::Provider(0), Default::default());
-        bench.give(Input::Command(Command::Ask { call, to, service, body }));
+        bench.give(Input::Command(Command::Ask { call, to, service, body, terms: Terms::SMALL }));
         let is_waiting = !bench.sent.iter().any(|it| matches!(it, Message::Ask { .. }));
         bench.wait_tenths(3);
         bench.relay(0, Message::Answer { call, body: None });

@@ -232,7 +232,7 @@ fn a_question_just_after_a_nap_needs_no_second_visit() {
     bench.providers[4].full = true;
     bench.wait(1);
     let (to, service, body) = (Callee::Provider(4), Service::Wallet, Default::default());
-    bench.give(Input::Command(Command::Ask { call: 1, to, service, body }));
+    bench.give(Input::Command(Command::Ask { call: 1, to, service, body, terms: Terms::SMALL }));
     assert_eq!(bench.dialled.len(), 5);
 }
 
@@ -245,7 +245,13 @@ fn an_order_that_follows_its_preview_by_five_seconds_needs_no_second_visit() {
         bench.wait(3);
         for call in 0..2 {
             let (to, body) = (Callee::Provider(0), Default::default());
-            bench.give(Input::Command(Command::Ask { call, to, service, body }));
+            bench.give(Input::Command(Command::Ask {
+                call,
+                to,
+                service,
+                body,
+                terms: Terms::SMALL,
+            }));
             bench.relay(0, Message::Answer { call, body: None });
             bench.wait(5);
         }
@@ -309,7 +315,13 @@ fn a_call_to_a_busy_provider_leaves_at_once_and_by_tcp_alone() {
         bench.wait(4);
         bench.dialled.clear();
         let (to, service, body) = (Callee::Provider(0), Service::Market, Default::default());
-        bench.give(Input::Command(Command::Ask { call: 0, to, service, body }));
+        bench.give(Input::Command(Command::Ask {
+            call: 0,
+            to,
+            service,
+            body,
+            terms: Terms::SMALL,
+        }));
         assert_eq!(bench.dialled, [(bench.now, 0, is_busy)]);
     }
 }

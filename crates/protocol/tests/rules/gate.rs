@@ -52,7 +52,7 @@ fn step() -> impl Strategy<Value = Step> {
 
 fn call(bench: &mut Bench, call: u64, provider: ProviderId) {
     let (to, service, body) = (Callee::Provider(provider), Service::Wallet, Default::default());
-    bench.give(Input::Command(Command::Ask { call, to, service, body }));
+    bench.give(Input::Command(Command::Ask { call, to, service, body, terms: Terms::SMALL }));
 }
 
 /// Gives the times at which the node could have learnt of more work.

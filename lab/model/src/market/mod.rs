@@ -17,7 +17,7 @@ use kestrel_market::{
 };
 use kestrel_messages::{Call, Submitter};
 use kestrel_protocol::{
-    Attendance, Callee, Command, Event, Now, PeerId, Reach, Service, Status, Target,
+    Attendance, Callee, Command, Event, Now, PeerId, Reach, Service, Status, Target, Terms,
 };
 use kestrel_scenario::{Cheat, Timeline};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -340,7 +340,10 @@ impl Marketplace {
         }
         for Call { id, provider, body } in self.submitter.poll(now.elapsed, status.attendance) {
             let (call, to) = (id | SUBMITTED_CALL, Callee::Provider(provider));
-            commands.push((SAVE_TIME, Command::Ask { call, to, service: Service::Wallet, body }));
+            commands.push((
+                SAVE_TIME,
+                Command::Ask { call, to, service: Service::Wallet, body, terms: Terms::SMALL },
+            ));
         }
         commands
     }
@@ -387,7 +390,16 @@ impl Marketplace {
             match output {
                 Switched::Ask { call, maker, body } => {
                     let (call, to, body) = (call | SWITCHED_CALL, Callee::Peer(maker), body.into());
-                    commands.push((0, Command::Ask { call, to, service: Service::Market, body }));
+                    commands.push((
+                        0,
+                        Command::Ask {
+                            call,
+                            to,
+                            service: Service::Market,
+                            body,
+                            terms: Terms::SMALL,
+                        },
+                    ));
                 }
                 Switched::Reply { caller, body } => commands.push((0, self.reply(caller, body))),
                 Switched::Deliver { caller, origin, sealed } => {
@@ -510,7 +522,10 @@ impl Marketplace {
             match effect {
                 Effect::Ask { call, to, service, body } => {
                     let (call, body) = (call | TRADING_CALL, body.into());
-                    commands.push((delay, Command::Ask { call, to, service, body }));
+                    commands.push((
+                        delay,
+                        Command::Ask { call, to, service, body, terms: Terms::SMALL },
+                    ));
                 }
                 Effect::Reply { caller, body } => commands.push((delay, self.reply(caller, body))),
                 Effect::WantHost => commands.push((delay, Command::WantHost)),

@@ -1,6 +1,6 @@
 //! What a process shows to those who use it and measure it.
 
-use kestrel_protocol::{Callee, Command, Input, Now, ProviderId, Service, State};
+use kestrel_protocol::{Callee, Command, Input, Now, ProviderId, Service, State, Terms};
 use kestrel_scenario::{self as scenario, Hash, Host, Reply, Seen};
 use kestrel_worker::wallet::Shown;
 
@@ -39,7 +39,13 @@ impl Process {
                     for to in (0..context.world.keys.len() as ProviderId).map(Callee::Provider) {
                         trader.last_call += 1;
                         let (call, body) = (trader.last_call, body.clone());
-                        calls.push(Command::Ask { call, to, service: Service::Wallet, body });
+                        calls.push(Command::Ask {
+                            call,
+                            to,
+                            service: Service::Wallet,
+                            body,
+                            terms: Terms::SMALL,
+                        });
                     }
                 }
             }

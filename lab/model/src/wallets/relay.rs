@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_protocol::{Command, Event, PeerId, Service};
+use kestrel_protocol::{Command, Event, PeerId, Service, Terms};
 use kestrel_wallet::ProviderKey;
 use kestrel_wallet::query::{self, Answer, Query, Request};
 use kestrel_wallet::relay::{Action, Caller, Relaying};
@@ -131,5 +131,5 @@ impl RelayService {
 /// None if the request is for the node's own [`Relaying`].
 fn call(Request { id, to, query }: &Request, mark: u64, roster: &[ProviderKey]) -> Option<Command> {
     let (to, body) = (callee(*to, roster)?, query::encode(query).into());
-    Some(Command::Ask { call: id | mark, to, service: Service::Wallet, body })
+    Some(Command::Ask { call: id | mark, to, service: Service::Wallet, body, terms: Terms::SMALL })
 }

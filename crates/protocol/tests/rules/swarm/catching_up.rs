@@ -199,7 +199,13 @@ fn large_questions_leave_one_by_one_in_a_short_catch_up_until_one_is_answered() 
     };
     for call in 0..4 {
         let (to, body) = (Callee::Peer(leaf.relays[call as usize % 2]), vec![0; 2_500].into());
-        leaf.give(Input::Command(Command::Ask { call, to, service: Service::Wallet, body }));
+        leaf.give(Input::Command(Command::Ask {
+            call,
+            to,
+            service: Service::Wallet,
+            body,
+            terms: Terms::SMALL,
+        }));
     }
     assert_eq!(asked(&leaf.run_for(Duration::from_millis(30), PROMPT)), 1);
     assert_eq!(asked(&leaf.hear(0, Message::Answer { call: 0, body: None })), 3);
