@@ -564,6 +564,27 @@ pub(crate) const BULK_SLICES: usize = 20;
 /// The least time between two `Holds` while a relay catches up.
 pub(crate) const HOLDS_GAP: Duration = ms(250);
 
+// The downlink
+
+/// The bytes a second that a node's line is taken to carry until it is measured, and at the least.
+pub(crate) const FIRST_LINE_RATE: u64 = 250_000;
+pub(crate) const LEAST_LINE_RATE: u64 = 8_000;
+/// A node keeps asked of all its peers together what its line carries in this time.
+pub(crate) const BUDGET_TIME: Duration = secs(4);
+/// The least bytes and time in a sample that raises the line's rate, and in one that lowers it.
+pub(crate) const QUICK_SAMPLE: (usize, Duration) = (64_000, ms(100));
+pub(crate) const SLOW_SAMPLE: (usize, Duration) = (0, secs(1));
+/// Each also has the bytes of this many of its longest message.
+pub(crate) const MESSAGES_PER_SAMPLE: [usize; 2] = [16, 3];
+/// The rate falls only if this many peers are slow together...
+pub(crate) const SLOW_SENDERS: usize = 2;
+/// ...and for this long, if a peer that has been quicker is not among them.
+pub(crate) const WITNESS_TIME: Duration = secs(4);
+/// A line that falls silent counts as full for at least the time of this many bytes.
+pub(crate) const FULL_LINE_BYTES: usize = 96_000;
+/// A peer that keeps sending so many bytes a second is never given up, however quick the line is.
+pub(crate) const LEAST_PACE: u64 = 2_000;
+
 // Downloads
 
 /// The newest blocks of the target, which move as slices. Older ones move whole.
@@ -579,8 +600,6 @@ pub(crate) const USUAL_BUNDLE_BYTES: usize = 100_000;
 pub(crate) const FIRST_RATE: u64 = 500_000;
 /// The bytes a second that a node's own line is assumed to carry until it has carried more.
 pub(crate) const SLOWEST_LINE: u64 = 125_000;
-/// A sample of that line's rate has the bytes of at least this many messages.
-pub(crate) const MESSAGES_PER_SAMPLE: u64 = 16;
 /// The least that is asked of a peer at once, however slow it seems.
 pub(crate) const LEAST_WINDOW_BYTES: usize = 32_000;
 /// A second copy of a piece is asked for only if it should save at least this much time.

@@ -239,6 +239,7 @@ impl Machine {
         let gap = now.gap_since(self.out.time());
         (self.out.now, self.out.unix) = (self.out.now.max(now.elapsed), now.unix);
         self.out.lateness.on_input(self.out.now, matches!(input, Input::Woke | Input::Stalled));
+        self.out.budget.allow_for(self.out.lateness);
         if let Some(peer) = self.queries.concerned_by(&input) {
             return self.on_query_input(peer, input);
         }
@@ -284,6 +285,12 @@ impl Machine {
         // A long gap between inputs then always means a long sleep.
         let latest = self.connections_deadline().min(self.out.now + LONG_SLEEP / 2);
         PARTS.iter().fold(latest, |soonest, (deadline, _)| soonest.min(deadline(self)))
+    }
+
+    /// The elapsed time until which the node's own downloads fill its line. A handshake that is slow
+    /// meanwhile says nothing about its transport.
+    pub fn line_full_until(&self) -> Duration {
+        self.out.budget.full_until()
     }
 
     /// Runs a step whose alarm rings. It sets that alarm again if it has more to do.
@@ -339,6 +346,9 @@ impl Machine {
 
     pub(crate) fn on_message(&mut self, id: PeerId, message: Message) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        if self.out.budget.is_waiting() && !peer.is_source() {
+            self.out.budget.on_arrival(self.out.now, message.wire_len());
+        }
         // Each statement may cost a signature check.
         let cost = match &message {
             Message::Statements(statements) => 1 + statements.len() as u32,

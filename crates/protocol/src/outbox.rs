@@ -10,6 +10,7 @@ use crate::limits::{
     HANDSHAKE_BYTES, HISTORY_YIELDED_PER_CALLER, HISTORY_YIELDED_PER_REPLY_BYTE,
     LEAST_HISTORY_PERCENT, LEAST_HISTORY_RATE, UPLOAD_BURST, VISIT_BYTES,
 };
+use crate::net::budget::Budget;
 use crate::net::uplink::{Uplink, with_framing};
 use crate::timing::Lateness;
 use crate::{Event, Job, Message, Now, Output, PeerId};
@@ -21,6 +22,7 @@ pub(crate) struct Outbox {
     pub rng: ChaCha8Rng,
     pub queue: VecDeque<Output>,
     pub uplink: Uplink,
+    pub budget: Budget,
     /// The line that askers and visitors share, if it is not that of the upload cap.
     pub callers_rate: Option<u64>,
     /// When the uplink will have sent all that it was given, at the upload cap.
@@ -56,6 +58,7 @@ impl Outbox {
             rng: ChaCha8Rng::from_seed(seed),
             queue: VecDeque::new(),
             uplink: Uplink::new(upload_rate),
+            budget: Budget::default(),
             callers_rate: None,
             uplink_free_at: now.elapsed,
             handshakes: Recent::default(),

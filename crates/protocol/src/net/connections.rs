@@ -243,6 +243,7 @@ impl Machine {
         let relays = self.peers.chosen().filter(|(_, it)| it.is_member() && it.kind == Kind::Relay);
         let relays: Vec<_> = relays.filter_map(|(_, peer)| peer.dialable_at()).collect();
         self.reconnect(true, false);
+        self.out.budget.start_over();
         self.sendings.on_moved();
         self.check.on_moved(self.out.now);
         self.dialler.book.learn(&relays);
@@ -510,6 +511,7 @@ impl Machine {
         if peer.supplies() {
             self.feeds.on_peers_changed();
         }
+        self.out.budget.on_closed(id);
         self.downloads.on_closed(id);
         self.calls.on_closed(id);
         if self.exchanges.is_using(id) {

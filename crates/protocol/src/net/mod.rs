@@ -6,6 +6,7 @@ pub(crate) mod annexes;
 mod asking;
 pub(crate) mod balance;
 pub(crate) mod briefing;
+pub(crate) mod budget;
 pub(crate) mod call_counts;
 pub(crate) mod calls;
 pub(crate) mod census;

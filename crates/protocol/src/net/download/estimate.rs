@@ -114,7 +114,7 @@ impl Downlink {
         (self.bytes, self.delivered_at) = (self.bytes + bytes as u64, now);
         self.longest_message = self.longest_message.max(bytes);
         // Messages count only once they are whole, so a few long ones that end together look like a quick line.
-        let is_even = self.bytes >= bytes as u64 * MESSAGES_PER_SAMPLE;
+        let is_even = self.bytes >= bytes as u64 * MESSAGES_PER_SAMPLE[0] as u64;
         if self.busy >= HEDGE_AFTER && (is_even || self.bytes_per_second == 0) {
             let rate = self.bytes * 1_000 / self.busy.as_millis() as u64;
             self.bytes_per_second = self.bytes_per_second.max(rate);
