@@ -17,7 +17,7 @@ pub use coverage::{Coverage, Gap};
 use kestrel_messages::{ProviderKey, proofs, query};
 pub use ledger::Ledger;
 pub use progress::{
-    Completeness, Findings, Muster, OldChain, OlderFindings, Position, Search, Unsaved,
+    Completeness, Findings, Muster, OldChain, OlderFindings, Position, Search, Sure, Unsaved,
     shared_height, trail_of,
 };
 pub use searched::SearchedChange;

@@ -35,11 +35,16 @@ pub(crate) fn allowed(say: Say, vouched: u32, before: u32, read: &BTreeSet<u32>)
         Say::Above(verified) => verified,
         Say::New | Say::NewUpTo(_) => before,
     });
-    let reach = (from + 1..).take_while(|it| read.contains(it)).last().unwrap_or(from);
+    let reach = read_on(from, read);
     match say {
         Say::NewUpTo(last) if reach >= last => u32::MAX,
         _ => reach,
     }
+}
+
+/// The last of the blocks that have been `read` in a row above `height`, or else that height.
+pub(crate) fn read_on(height: u32, read: &BTreeSet<u32>) -> u32 {
+    (height + 1..).take_while(|it| read.contains(it)).last().unwrap_or(height)
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ use bitcoin::Work;
 use kestrel_chain::{BlockId, Chain};
 
 pub use self::saved::{Completeness, Findings, OldChain, OlderFindings, Position, Unsaved};
+pub use self::sure::Sure;
 use self::sure::Trust;
 pub(crate) use self::sure::quorum;
 use self::verified::Verified;
@@ -72,6 +73,9 @@ pub struct Search {
     pub(crate) read_whole: BTreeSet<u32>,
     pub(crate) verified: Verified,
     pub(crate) trust: Trust,
+    /// With the same as the file has it.
+    pub(crate) sure: Sure,
+    saved_sure: Sure,
     /// The providers that are searched over blocks which they lacked, each with the first of those.
     /// The figures don't go back with them, so a false claim to have those blocks undoes nothing.
     revisiting: BTreeMap<ProviderKey, u32>,
@@ -113,7 +117,7 @@ impl Search {
         if is_first_sync && first.is_none() && (1..position.front).contains(born) {
             self.skipped_from = Some(born.saturating_sub(FINAL_DEPTH) + 1);
         }
-        self.work = None;
+        (self.work, self.sure, self.saved_sure) = Default::default();
         self.born.get_or_insert(position.front);
         self.lower_birth(position.front);
         self.once_whole = self.once_whole.min(position.front);
@@ -132,6 +136,10 @@ impl Search {
     pub fn load_completeness(&mut self, completeness: Completeness) {
         self.set_whole(completeness.whole);
         (self.saved.2, self.completeness) = (Some(completeness.clone()), completeness);
+    }
+
+    pub fn load_sure(&mut self, sure: Sure) {
+        (self.saved_sure, self.sure) = (sure.clone(), sure);
     }
 
     pub fn load_searched(&mut self, change: SearchedChange) {
@@ -210,7 +218,9 @@ impl Search {
         .then(|| self.completeness.clone());
         let searched = is_due.then(|| self.links.change_since(&self.saved_links)).flatten();
         let work = self.work.filter(|_| position.is_some());
-        Unsaved { position, work, findings, completeness, searched }
+        let has_sure = position.is_some() || is_due && self.sure != self.saved_sure;
+        let sure = has_sure.then(|| self.sure.clone());
+        Unsaved { position, work, findings, completeness, searched, sure }
     }
 
     pub fn tip(&self) -> Option<BlockId> {
@@ -278,15 +288,16 @@ impl Search {
     pub fn coverage(&self) -> Coverage {
         let Findings { gap, seen_before, .. } = self.findings;
         let seen = self.searched().max(seen_before);
-        let [whole, found, seen_by_most] =
-            [self.whole(), self.whole().max(self.trust.found), self.vouched_by_quorum()]
+        let found = self.whole().max(self.trust.found);
+        let [whole, found, vouched, seen_by_most] =
+            [self.whole(), found, self.vouched_for(), self.passed_by_most()]
                 .map(|height| height.max(seen_before).min(seen));
         Coverage {
             tip: self.tip().map(|tip| tip.height),
             seen,
             found,
             whole,
-            sure: whole.min(seen_by_most),
+            sure: whole.min(vouched),
             seen_by_most,
             first: self.position.first,
             gap,
@@ -343,6 +354,7 @@ impl Search {
         (position.trail, self.work) = (trail_of(ledger), ledger.recent_chain().map(Chain::work));
         self.completeness.whole = self.completeness.whole.min(position.front);
         self.trust.found = self.trust.found.min(position.front);
+        self.sure.forget_above(position.front);
         self.peak = self.peak.max(height);
         if let Some(fork) = fork {
             self.fall_back(fork);
@@ -376,12 +388,13 @@ impl Search {
         self.read_whole.split_off(&height.saturating_add(1));
         self.links.forget_above(Side::Later, height);
         self.verified.forget_above(height);
+        self.sure.forget_above(height);
     }
 
     /// The same for the blocks before the genesis.
     pub fn forget_older_above(&mut self, height: u32) {
         self.links.forget_above(Side::Older, height);
-        self.verified.has_older = false;
+        (self.verified.has_older, self.sure.has_older) = (false, false);
     }
 
     /// Has a provider that joins the roster search the blocks above `last` too.

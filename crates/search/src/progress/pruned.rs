@@ -100,6 +100,8 @@ impl Search {
             if last <= reached {
                 self.findings.skipped.entry(*key).or_insert(from);
                 self.position.cursors.insert(*key, last);
+                let lacked = self.sure.lacked.entry(*key).or_default();
+                *lacked = last.max(*lacked);
             }
         }
         let Some(mut lost) = lost else { return };

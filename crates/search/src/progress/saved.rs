@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coverage::Gap;
 use crate::limits::FINAL_DEPTH;
-use crate::{ProviderKey, SearchedChange};
+use crate::{ProviderKey, SearchedChange, Sure};
 
 /// Where the wallet stands on the chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +85,8 @@ pub struct Unsaved {
     pub findings: Option<Findings>,
     pub completeness: Option<Completeness>,
     pub searched: Option<SearchedChange>,
+    /// It goes after the position too.
+    pub sure: Option<Sure>,
 }
 
 /// What the wallet has concluded about the blocks before the genesis.

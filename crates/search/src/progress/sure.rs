@@ -1,13 +1,40 @@
 //! The last *sure* block, by which every total, export and claim to be complete goes, and the later one up to
 //! which coin has been *found*.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use super::Search;
 use crate::{ProviderKey, Witnesses, whole};
 
-/// What the searcher knows of the roster beyond each provider's cursor. It is not saved, so after a start the
-/// figures may be for older blocks, and never for newer ones.
+/// What has been vouched for, by providers or in their place. It is saved with each position, whose chain it is of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sure {
+    /// The wallet has everything up to this height.
+    pub(crate) height: u32,
+    /// The same for all blocks before the genesis.
+    pub(crate) has_older: bool,
+    /// The last block that each pruned provider was moved past. Its word counts again from there.
+    pub(super) lacked: BTreeMap<ProviderKey, u32>,
+}
+
+impl Sure {
+    /// Adds the blocks from `next` to `last`. False if those before them have been forgotten meanwhile.
+    pub(crate) fn extend(&mut self, next: u32, last: u32) -> bool {
+        let is_joined = next <= self.height + 1;
+        if is_joined {
+            self.height = self.height.max(last);
+        }
+        is_joined
+    }
+
+    pub(crate) fn forget_above(&mut self, height: u32) {
+        self.height = self.height.min(height);
+    }
+}
+
+/// What the searcher knows of the roster beyond each provider's cursor. It is not saved.
 #[derive(Default)]
 pub(crate) struct Trust {
     /// The providers that are proved to lie.
@@ -25,21 +52,61 @@ pub(crate) fn quorum(credible: usize) -> usize {
 }
 
 impl Search {
-    /// How far a provider has vouched, or the monitors' root has been searched in its place.
-    pub(super) fn vouched(&self, provider: &ProviderKey) -> u32 {
-        let cursor = self.cursor(provider);
-        self.verified.beyond(cursor).unwrap_or(cursor)
+    /// How far a provider has vouched. It says nothing of blocks that it lacked, and nothing of later ones
+    /// until those are sure, since they may hold the coins that later ones spend.
+    fn vouched(&self, provider: &ProviderKey) -> u32 {
+        let is_made_up = self.sure.lacked.get(provider).is_some_and(|&it| it <= self.sure.height);
+        let skipped = self.findings.skipped.get(provider).filter(|_| !is_made_up);
+        self.cursor(provider).min(skipped.map_or(u32::MAX, |from| from.saturating_sub(1)))
     }
 
-    /// The height that a [`quorum`] has vouched for. A whole block is sure only up to there.
-    pub(super) fn vouched_by_quorum(&self) -> u32 {
-        let (front, liars) = (self.position.front, &self.trust.liars);
-        let others = self.position.cursors.keys().filter(|key| !liars.contains(key));
-        let mut heights = Vec::from_iter(others.map(|key| self.vouched(key).min(front)));
+    /// The providers that are not proved to lie, and may not have vouched up to the front.
+    fn stragglers(&self) -> impl Iterator<Item = &ProviderKey> {
+        let cursors = &self.position.cursors;
+        let skipped = self.findings.skipped.keys().filter(|key| !cursors.contains_key(*key));
+        cursors.keys().chain(skipped).filter(|key| !self.trust.liars.contains(key))
+    }
+
+    /// The height that a [`quorum`] has reached, up to the front.
+    fn reached_by_quorum(&self, height_of: impl Fn(&ProviderKey) -> u32) -> u32 {
+        let front = self.position.front;
+        let mut heights = Vec::from_iter(self.stragglers().map(|key| height_of(key).min(front)));
         heights.sort_unstable();
-        // Those that have no cursor are at the front.
-        let credible = self.findings.roster.saturating_sub(liars.len());
+        let credible = self.findings.roster.saturating_sub(self.trust.liars.len());
         heights.get(credible.saturating_sub(quorum(credible))).copied().unwrap_or(front)
+    }
+
+    /// The height that most of the roster have been searched to or moved past, or that is sure.
+    pub(super) fn passed_by_most(&self) -> u32 {
+        self.reached_by_quorum(|key| self.cursor(key)).max(self.vouched_for())
+    }
+
+    /// A whole block is sure only up to this height.
+    pub(crate) fn vouched_for(&self) -> u32 {
+        self.reached_by_quorum(|key| self.vouched(key)).max(self.sure.height)
+    }
+
+    /// The providers for lack of whose word whole blocks are not sure.
+    pub(crate) fn owing_word(&self) -> Vec<ProviderKey> {
+        let sure = self.vouched_for();
+        let owing =
+            self.stragglers().filter(|key| sure < self.whole() && self.vouched(key) <= sure);
+        owing.copied().collect()
+    }
+
+    /// Moves the sure height over all that providers, the monitors' root and whole blocks have covered.
+    pub(super) fn make_sure(&mut self) {
+        // The file of an earlier release does not say where the skipped blocks end.
+        let last = |key| self.sure.lacked.get(key).copied().unwrap_or(self.cursor(key));
+        self.sure.lacked = self.findings.skipped.keys().map(|key| (*key, last(key))).collect();
+        loop {
+            let vouched = self.vouched_for();
+            let verified = self.verified.beyond(vouched).unwrap_or(vouched);
+            let height = whole::read_on(verified, &self.read_whole);
+            if std::mem::replace(&mut self.sure.height, height) == height {
+                return;
+            }
+        }
     }
 
     /// Moves the found height to what the witnesses allow that are not overdue.

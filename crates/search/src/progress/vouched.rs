@@ -155,13 +155,13 @@ impl Search {
             let answering = self.answering.iter().copied();
             self.hindmost = answering.filter(|key| self.cursor(key) <= whole).collect();
         }
-        let sure = self.vouched_by_quorum();
-        if sure < whole {
-            let credible = self.position.cursors.keys().filter(|it| !self.trust.liars.contains(it));
-            self.hindmost = credible.filter(|key| self.vouched(key) <= sure).copied().collect();
-        }
         self.find(witnesses);
         self.set_whole(whole);
+        self.make_sure();
+        let owing = self.owing_word();
+        if !owing.is_empty() {
+            self.hindmost = owing;
+        }
     }
 
     pub(crate) fn allowed_by(&self, provider: &ProviderKey, say: Say) -> u32 {

@@ -21,8 +21,17 @@ pub(super) struct Job {
     /// No block of this side below this height holds anything for the wallet.
     pub lowest: u32,
     pub signers: Vec<ProviderKey>,
-    /// It is searched as the [monitors' root](super::monitored), and its signers only open it.
-    pub is_for_monitors: bool,
+    pub word: Word,
+}
+
+/// As whose word a root is searched. If it is the [monitors'](super::monitored), its signers only open it.
+#[derive(Clone, Copy)]
+pub(super) enum Word {
+    Signers,
+    /// The monitors', in the place of providers that are heard.
+    ForHeard,
+    /// The monitors', in the place of providers that nothing waits for.
+    ForLapsed,
 }
 
 /// How a wallet would rather search.
@@ -77,9 +86,9 @@ impl Job {
 
     /// Those for whom it vouches before the genesis. None stands for the monitors.
     fn vouchers(&self) -> Vec<Option<ProviderKey>> {
-        match self.is_for_monitors {
-            true => vec![None],
-            false => self.signers.iter().copied().map(Some).collect(),
+        match self.word {
+            Word::Signers => self.signers.iter().copied().map(Some).collect(),
+            Word::ForHeard | Word::ForLapsed => vec![None],
         }
     }
 
@@ -210,8 +219,10 @@ impl Job {
             }
             return true;
         }
-        if self.is_for_monitors {
-            return turn.wallet.progress_mut().verified.extend(next, last);
+        match self.word {
+            Word::Signers => {}
+            Word::ForHeard => return turn.wallet.progress_mut().verified.extend(next, last),
+            Word::ForLapsed => return turn.wallet.progress_mut().sure.extend(next, last),
         }
         if self.signers.iter().any(|key| turn.cursor(key) + 1 < next) {
             return false;

@@ -8,7 +8,7 @@ use kestrel_poll::Presence;
 
 use super::Searcher;
 use super::cover::{Fold, peaks};
-use super::job::Job;
+use super::job::{Job, Word};
 use super::turn::Turn;
 use crate::limits::{GRACE_BLOCKS_PER_SECOND, PROOF_TIME, SEARCH_GRACE, SHORT_GAP_BLOCKS};
 use crate::searched::Side;
@@ -42,7 +42,7 @@ impl Searcher {
             heights: first..=last,
             lowest: floor + 1,
             signers,
-            is_for_monitors: false,
+            word: Word::Signers,
         });
         let waits = self.run_jobs(jobs, turn, |_, _| {});
         self.verify_later(floor + 1, turn);
@@ -215,7 +215,7 @@ impl Searcher {
         }
     }
 
-    /// Names the providers that are heard, and have held the figures back for some time.
+    /// Names the providers that have held the figures back for some time, and are heard or no longer awaited.
     fn doubt(&mut self, turn: &Turn) {
         let lead = turn.providers().map(|it| turn.cursor(&it.key)).max().unwrap_or(0);
         let has_older = turn.wallet.older().is_some_and(|(_, found)| !found.searched.is_empty());
@@ -235,6 +235,20 @@ impl Searcher {
             let due = since.map(|since| since + SEARCH_GRACE);
             self.alarms.extend(due);
             self.doubted.extend(due.filter(|&due| due <= turn.now).map(|_| *key));
+        }
+        let mut owing = turn.progress().owing_word();
+        if let Some((_, found)) = turn.wallet.older()
+            && !found.is_whole
+            && turn.progress().awaited_for_older.is_empty()
+        {
+            owing.extend(keys(turn, |it| !it.is_blamed && !found.has_searched(&it.key)));
+        }
+        let since = self.unsure.note(turn.is_ready && turn.is_wanted && !owing.is_empty(), turn);
+        let due = since.map(|since| since + SEARCH_GRACE);
+        self.alarms.extend(due);
+        if due.is_some_and(|due| due <= turn.now) {
+            self.doubted =
+                keys(turn, |it| owing.contains(&it.key) || self.doubted.contains(&it.key));
         }
         self.has_moved |= self.doubted.iter().any(|key| !before.contains(key));
     }

@@ -57,6 +57,8 @@ pub struct Searcher {
     false_pin: Option<Root>,
     /// A restore has been searching the blocks before the genesis.
     older_search: Since,
+    /// Blocks have been whole and not sure.
+    unsure: Since,
     /// A height that some provider has reached, and since when others have not.
     lead: Option<(u32, Duration)>,
     /// When the front was last at the ledger's block.
@@ -262,5 +264,6 @@ impl Searcher {
 fn standing(turn: &Turn) -> impl PartialEq + use<> {
     let (progress, older) = (turn.progress(), turn.wallet.older().map(|it| it.1.clone()));
     let place = |it: &Provider| (progress.cursor(&it.key), progress.lacks_next(&it.key));
-    (progress.front(), progress.whole(), Vec::from_iter(turn.providers().map(place)), older)
+    let heights = [progress.front(), progress.whole(), progress.vouched_for()];
+    (heights, Vec::from_iter(turn.providers().map(place)), older)
 }

@@ -2,17 +2,19 @@
 //!
 //! A liar that signs no root looks like an honest provider that is building its index, and only the blocks tell
 //! them apart. Monitors read those once for the whole fleet. Their root stands in for a provider that has
-//! no root for a long gap, or none that opens. While they are right, that lets nothing be hidden.
+//! no root for a long gap, or none that opens. It also stands in for one that has lapsed, or has pruned the
+//! blocks. While they are right, that lets nothing be hidden.
 
 use std::ops::RangeInclusive;
 
 use super::Searcher;
-use super::job::Job;
+use super::job::{Job, Word};
 use super::turn::Turn;
 use crate::searched::Side;
 
 impl Searcher {
-    /// Searches it for the blocks since the genesis that doubted providers hold up.
+    /// Searches it for the blocks since the genesis that doubted providers hold up, and for those that are whole
+    /// and not sure.
     pub(super) fn verify_later(&mut self, lowest: u32, turn: &mut Turn) {
         let far = self.doubted.iter().filter(|key| {
             self.signers.get(*key).is_some_and(|it| it.later.has_defaulted)
@@ -20,7 +22,12 @@ impl Searcher {
         });
         if let Some(cursor) = far.map(|key| turn.cursor(key)).min() {
             let next = turn.wallet.progress_mut().verified.resume(cursor + 1);
-            self.verify(Side::Later, next..=turn.goal(), lowest, turn);
+            self.verify((Side::Later, Word::ForHeard), next..=turn.goal(), lowest, turn);
+        }
+        let sure = turn.progress().vouched_for();
+        if sure < turn.progress().whole() {
+            turn.wallet.progress_mut().sure.height = sure;
+            self.verify((Side::Later, Word::ForLapsed), sure + 1..=turn.goal(), lowest, turn);
         }
     }
 
@@ -28,15 +35,22 @@ impl Searcher {
     pub(super) fn verify_older(&mut self, blocks: RangeInclusive<u32>, turn: &mut Turn) {
         let progress = turn.progress();
         let is_held = self.doubted.iter().any(|key| progress.awaited_for_older.contains(key));
-        if is_held && self.verify(Side::Older, blocks.clone(), *blocks.start(), turn) {
-            turn.wallet.progress_mut().verified.has_older = true;
+        let is_whole = progress.awaited_for_older.is_empty() && !progress.sure.has_older;
+        let word = if is_held { Word::ForHeard } else { Word::ForLapsed };
+        if (is_held || is_whole)
+            && self.verify((Side::Older, word), blocks.clone(), *blocks.start(), turn)
+        {
+            let progress = turn.wallet.progress_mut();
+            self.has_moved |= is_held && !progress.verified.has_older;
+            progress.verified.has_older |= is_held;
+            progress.sure.has_older = true;
         }
     }
 
     /// Says whether all of the `heights` have been searched.
     fn verify(
         &mut self,
-        side: Side,
+        (side, word): (Side, Word),
         heights: RangeInclusive<u32>,
         lowest: u32,
         turn: &mut Turn,
@@ -49,7 +63,7 @@ impl Searcher {
         if signers.is_empty() {
             return false;
         }
-        let job = Job { root, side, heights, lowest, signers, is_for_monitors: true };
+        let job = Job { root, side, heights, lowest, signers, word };
         let outcome = job.run(&mut self.fetcher, &mut self.preferences, turn);
         self.has_moved |= outcome.is_outdated;
         job.is_done(&outcome)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kestrel_poll::Presence;
 
 use super::Searcher;
-use super::job::Job;
+use super::job::{Job, Word};
 use super::turn::Turn;
 use crate::limits::SEARCH_GRACE;
 use crate::progress::quorum;
@@ -43,14 +43,13 @@ impl Searcher {
             heights: first..=blocks.end - 1,
             lowest: first,
             signers,
-            is_for_monitors: false,
+            word: Word::Signers,
         });
         let waits = self.run_jobs(jobs, turn, |job, turn| {
             let mut found = findings(turn);
             found.searched.extend(&job.signers);
             note(found, turn);
         });
-        self.verify_older(blocks.start..=blocks.end - 1, turn);
         let (mut awaited, mut prompt) = (Vec::new(), 0);
         for provider in turn.providers() {
             if let Some(is_prompt) =
@@ -60,27 +59,19 @@ impl Searcher {
                 prompt += usize::from(is_prompt);
             }
         }
+        turn.wallet.progress_mut().awaited_for_older = awaited;
+        self.verify_older(blocks.start..=blocks.end - 1, turn);
         let found = findings(turn);
-        let is_whole = awaited.is_empty()
-            && (found.is_proven || !found.searched.is_empty())
-            && (found.is_whole || self.has_older_quorum(&blocks, turn));
+        let credible = turn.providers().filter(|it| !it.is_blamed);
+        let searched = credible.clone().filter(|it| found.has_searched(&it.key)).count();
+        let progress = turn.wallet.progress_mut();
+        progress.sure.has_older |= searched >= quorum(credible.count());
+        let is_whole = progress.awaited_for_older.is_empty() && progress.sure.has_older;
         let is_seen = found.is_seen || found.searched.len() > prompt;
         note(OlderFindings { is_seen, is_whole, ..found }, turn);
-        turn.wallet.progress_mut().awaited_for_older = awaited;
         let is_restoring = prompt > 0 && turn.progress().rescanning_from().is_some();
         let began = self.older_search.note(is_restoring, turn);
         began.is_some_and(|began| self.fetcher.calls.waits_until(began + SEARCH_GRACE, turn.now))
-    }
-
-    /// Whether enough providers have vouched for the `blocks`, or say that they have pruned them.
-    fn has_older_quorum(&mut self, blocks: &Range<u32>, turn: &Turn) -> bool {
-        let (found, credible) = (findings(turn), turn.providers().filter(|it| !it.is_blamed));
-        let needed = quorum(credible.clone().count());
-        let heard = credible.filter(|it| {
-            found.has_searched(&it.key)
-                || self.signers[&it.key].first_block(turn.now, &mut self.alarms) > blocks.start
-        });
-        turn.progress().verified.has_older || heard.count() >= needed
     }
 
     /// Some if the figures wait for the provider, and true if it still counts among those that answer.

@@ -331,6 +331,8 @@ pub(crate) enum Record {
         order: u64,
         daily_fees: u64,
     },
+    /// How far the chain of the position that is saved before this is sure.
+    Sure(kestrel_search::Sure),
 }
 
 pub(crate) fn encode_write(records: &[Record]) -> Vec<u8> {

@@ -239,6 +239,7 @@ impl Wallet {
             Record::Reviewed(findings) => self.search.load_findings(findings, self.graph.txs.len()),
             Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Searched(change) => self.search.load_searched(change),
+            Record::Sure(sure) => self.search.load_sure(sure),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::SearchedOlder(findings) => self.older = findings,
             Record::Read { .. } | Record::Resealed => {}

@@ -249,7 +249,7 @@ fn blocks_that_every_provider_had_pruned_are_searched_as_soon_as_one_has_them() 
         assert_eq!(trader.wallet.history(None, 1, false).incomplete_from, Some(1));
         trader.save();
         trader.restart(&world);
-        let mut line = Line::to([Provider::pruned(first), Provider::pruned(first)]);
+        let mut line = Line::to([Provider::pruned(first), Provider::pruned(first)]).monitored();
         search(&mut line, &world, &mut trader, 3_600 * SECOND);
         assert!(line.count(|_| true) < 40, "it asks ever less often");
         line.providers[1] = Provider::honest();

@@ -212,7 +212,11 @@ pub fn search_pruned(world: &World, trader: &mut Trader, firsts: &[u32], silent:
 fn pruned_providers_hold_back_nothing_that_another_has() {
     let (mut world, mut lost, _) = veteran();
     let mut found = lost.restored_unsynced(&world, 0);
-    search_pruned(&world, &mut found, &[8, 6, 0], 0);
+    let mut line = Line::to([8, 6, 0].map(Provider::pruned)).monitored();
+    for _ in 0..10 {
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        line.run((&world, &world.shown()), &mut found.wallet, Duration::from_secs(1), |_| {});
+    }
     let mut whole = lost.balance(&world);
     whole.coin.unheard_providers = 2;
     assert_eq!(found.balance(&world), whole);

@@ -67,7 +67,7 @@ impl Wallet {
 
     /// Adds the search's progress to the next write.
     pub(crate) fn record_search(&mut self, is_writing: bool) {
-        let Unsaved { position, work, findings, completeness, searched } =
+        let Unsaved { position, work, findings, completeness, searched, sure } =
             self.search.unsaved(is_writing);
         let records = [
             position.map(Record::Followed),
@@ -75,6 +75,7 @@ impl Wallet {
             findings.map(Record::Reviewed),
             completeness.map(Record::Completed),
             searched.map(Record::Searched),
+            sure.map(Record::Sure),
         ];
         records.into_iter().flatten().for_each(|record| self.record(record));
     }

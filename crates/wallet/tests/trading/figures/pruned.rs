@@ -2,14 +2,27 @@
 
 use kestrel_wallet::api::{State, Units};
 use kestrel_wallet::query::Query;
-use kestrel_wallet::{Action, Error};
+use kestrel_wallet::{Action, Error, Ledger};
 
-use super::{ALL, SECOND, failing, hanging, is_current, listen, missed, pass, silent_liar};
+use super::{
+    ALL, SECOND, failing, hanging, has_found_all, is_current, listen, missed, pass, silent_liar,
+};
 use crate::preview_keys::{RUN, with_key};
 use crate::providers::{Line, Provider};
 use crate::reach::{is_coin_right, paid_unseen, token_total};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
+
+/// Only the last provider has the older blocks. Its word alone makes no total, and that of monitors who have
+/// computed its root does.
+#[track_caller]
+fn assert_total_needs_only_monitors(line: &mut Line, world: &World, trader: &mut Trader) {
+    assert!(has_found_all(world, trader) && !is_current(world, trader));
+    line.false_monitors_root = line.providers[2].roots.first().copied();
+    line.has_monitors = true;
+    pass(line, world, trader, ALL, 15);
+    assert!(is_current(world, trader));
+}
 
 #[test]
 fn a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay() {
@@ -66,7 +79,7 @@ fn a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 50);
         line.providers[2] = Provider::frozen(&world, 50);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 70);
-        assert!(is_current(&world, &mut trader));
+        assert_total_needs_only_monitors(&mut line, &world, &mut trader);
     }
 }
 
@@ -92,7 +105,7 @@ fn a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody() {
         }
         line.providers[2] = Provider::frozen(&world, 150);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 50);
-        assert!(is_current(&world, &mut trader), "{is_heard_at_first}");
+        assert_total_needs_only_monitors(&mut line, &world, &mut trader);
     }
 }
 
@@ -290,7 +303,7 @@ fn a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late() 
         trader.skip(&world);
         let mut line = Line::to([Provider::pruned(30), Provider::hiding(), failing()]);
         pass(&mut line, &world, &mut trader, &[0, 1], 50);
-        assert!(is_current(&world, &mut trader));
+        assert_eq!(trader.balance(&world).coin.found_at, Some(world.shown().block()));
         if restarts {
             trader.save();
             trader.restart(&world);
@@ -372,7 +385,7 @@ fn blocks_that_every_provider_has_pruned_since_leave_no_gap_if_they_hold_nothing
 #[test]
 fn no_pruned_provider_is_needed_for_the_blocks_that_it_lacks() {
     let (world, mut trader) = missed(false, 600);
-    let mut line = Line::to([(); 8].map(|()| Provider::pruned(500)));
+    let mut line = Line::to([(); 8].map(|()| Provider::pruned(500))).monitored();
     (line.providers[6], line.providers[7]) = (Provider::honest(), hanging());
     listen(&mut line, &world, &mut trader, 15);
     assert_eq!(is_coin_right(&mut trader, &world), Some(true));
@@ -458,7 +471,7 @@ fn coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned(
     let (mut world, lost) = paid_unseen();
     world.mine(1_100);
     let mut trader = lost.restored_unsynced(&world, 0);
-    let mut line = Line::to([Provider::pruned(900), Provider::pruned(900), hanging()]);
+    let mut line = Line::to([Provider::pruned(900), Provider::pruned(900), hanging()]).monitored();
     listen(&mut line, &world, &mut trader, 600);
     assert_eq!(is_coin_right(&mut trader, &world), None);
     trader.save();
@@ -481,4 +494,24 @@ fn new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole() {
     line.first_key = 1;
     pass(&mut line, &world, &mut trader, &[0, 1], 5);
     assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn one_liar_cuts_no_total_beside_honest_providers_that_have_pruned_the_block() {
+    for pruned in [Provider::pruned, Provider::pruned_since] {
+        for has_monitors in [false, true] {
+            let (world, mut trader) = missed(false, 100);
+            let mut line = Line::to([Provider::hiding(), pruned(50), pruned(50)]);
+            line.has_monitors = has_monitors;
+            pass(&mut line, &world, &mut trader, ALL, 120);
+            trader.save();
+            trader.restart(&world);
+            line.begin_anew();
+            pass(&mut line, &world, &mut trader, ALL, 60);
+            assert!(!is_current(&world, &mut trader));
+            line.providers[1..].fill_with(Provider::honest);
+            pass(&mut line, &world, &mut trader, ALL, 610);
+            assert!(is_current(&world, &mut trader));
+        }
+    }
 }
