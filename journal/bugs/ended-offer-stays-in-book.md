@@ -10,4 +10,4 @@ Market orders bought an offer for about 7 blocks after its end.
 
 **Fix.** A provider whose clock has passed the end leaves the offer out of its shortlists, names it in its note of taken offers, and answers that its output is gone. A seller that looks for a buyer before it ends an offer now counts only a spend in the mempool. An end in the listing would need no provider, but would change the wire and every offer's text.
 
-A buyer who has the offer's text can still take it until the ending is mined, as the manual says. So can an order that one provider vouches for, if that provider lacks the ending or lies.
+A buyer who has the offer's text can still take it until the ending is mined, as the manual says. So can an order that one provider vouches for, if that provider lies. One that missed the ending [gets it from the others](one-provider-keeps-ended-offer-on-sale.md).

@@ -2,6 +2,9 @@
 
 use bitcoin::{BlockHash, Txid};
 use kestrel_basechain::{Config, Order, Process};
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Purpose};
+use kestrel_messages::query::{self, Answer, Query};
+use kestrel_protocol::{Callee, Service};
 use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::{Activity, Addresses, State};
 use serde_json::{Value, json};
@@ -219,6 +222,43 @@ fn an_offer_leaves_the_book_at_its_end_while_its_seller_is_off() {
     floor.mine(2);
     floor.await_listings(2);
     buyer.expect_book(&[(100, 110_000)], &[]);
+    let bought: Value = buyer.run("buy 200 --for 0.0022 --yes");
+    assert_eq!((&bought["tokens"], &bought["price"]), (&json!("100"), &json!("110000")));
+}
+
+#[test]
+fn a_provider_that_was_away_at_the_listing_ends_the_offer_too() {
+    let bench = crate::bench::Bench::new(3);
+    let _second = bench.provider(1);
+    let third = bench.provider(2);
+    let floor = Floor::on(bench);
+    let [mut seller, buyer] = floor.traders(["seller", "buyer"]);
+    floor.bench.stop(third);
+    let sell = json!({"tokens": "100", "price": "100000", "seconds": 2});
+    let ending: Activity = seller.post("/v1/wallet/sell", sell);
+    seller.run::<Activity>("sell 100 --for 0.0011 --yes");
+    floor.await_saved("endings-", &ending);
+    seller.stop();
+    floor.mine(2);
+    floor.await_listings(2);
+    let third = floor.bench.provider(2);
+    floor.bench.expect_current(&third);
+    eventually(|| (third.market().listings() >= 2).then_some(()).ok_or("no book yet".into()));
+
+    let output = ending.offer.as_ref().unwrap().text.as_ref().unwrap();
+    let offer: kestrel_wallet::Offer = output.parse().unwrap();
+    let outputs = vec![(offer.outpoint, offer.prevout())];
+    let question = Query::Outspends(OutspendQuery { outputs, purpose: Purpose::Book });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let asker = floor.bench.node("asker");
+    eventually(|| {
+        let (handle, body) = (asker.handle(), query::encode(&question).into());
+        let answer = runtime.block_on(handle.ask(Callee::Provider(2), Service::Wallet, body));
+        match answer.and_then(|it| query::decode(&it)) {
+            Some(Answer::Outspends(it)) if it.outputs == [Outspend::Gone] => Ok(()),
+            other => Err(format!("the third provider answers {other:?}")),
+        }
+    });
     let bought: Value = buyer.run("buy 200 --for 0.0022 --yes");
     assert_eq!((&bought["tokens"], &bought["price"]), (&json!("100"), &json!("110000")));
 }

@@ -88,13 +88,13 @@ impl Endings {
     async fn pass_over_ended(self, handle: Handle, noted: watch::Sender<BTreeSet<OutPoint>>) {
         let mut last = None;
         loop {
-            sleep(OFFER_CHECK).await;
             let (now, block) = (handle.unix_time().as_secs(), Some(handle.view().block()));
             let ended = self.with(move |shelf| Some(shelf.ended(now))).await.unwrap_or_default();
             let has_changed = noted.send_replace(ended.clone()) != ended;
             if (std::mem::replace(&mut last, block) != block || has_changed) && !ended.is_empty() {
                 self.market.pass_over(Vec::from_iter(ended)).await;
             }
+            sleep(OFFER_CHECK).await;
         }
     }
 
@@ -109,6 +109,25 @@ impl Endings {
                 .await;
         }
         self.with(|shelf| shelf.add(endings)).await
+    }
+
+    /// Those of these offers that have an ending, each after the time of its last.
+    pub async fn ends_of(&self, offered: BTreeSet<OutPoint>) -> BTreeSet<(u64, OutPoint)> {
+        let ends = move |shelf: &mut Shelf| {
+            let end = |lot| Some((shelf.held.get(&lot)?.last_time(), lot));
+            Some(offered.into_iter().filter_map(end).collect())
+        };
+        self.with(ends).await.unwrap_or_default()
+    }
+
+    /// Adds the raw ending to each of those that is still held.
+    pub async fn encode(&self, ends: Vec<(u64, OutPoint)>) -> Vec<((u64, OutPoint), Vec<u8>)> {
+        let encode = move |shelf: &mut Shelf| {
+            let raw =
+                |(time, lot)| Some(((time, lot), shelf.held.get(&lot)?.endings().next()?.encode()));
+            Some(ends.into_iter().filter_map(raw).collect())
+        };
+        self.with(encode).await.unwrap_or_default()
     }
 
     /// What the full node refuses is sent again after the next block.

@@ -16,6 +16,7 @@ mod ration;
 mod register;
 mod rpc;
 mod saved_offers;
+mod sharing;
 mod source;
 mod wallets;
 
@@ -45,6 +46,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         metrics::attach(setup, rpc_metrics, index.signed.clone());
         let endings = endings::attach(setup, base.clone());
         offers::attach(setup, base.clone(), index.clone(), endings.clone());
+        sharing::attach(setup, endings.clone());
         saved_offers::attach(setup, base.clone());
         wallets::attach(setup, base.clone(), index.pieces, endings);
         Ok(())

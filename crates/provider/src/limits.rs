@@ -98,6 +98,10 @@ pub(crate) const MAX_WEIGHED_ANCESTORS: usize = 64;
 
 /// Offers whose endings a provider keeps, which take up to 20 MB. The book has room for fewer offers.
 pub const MAX_ENDINGS: usize = 32_768;
+/// The pause between two calls that give endings to one other provider, which so gets at most 100 KB a second.
+pub(crate) const SHARING_GAP: Duration = Duration::from_millis(100);
+/// How long such a call may take before it is made again.
+pub(crate) const SHARING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An ending is kept for this long while the ledger lacks its offer, which may yet be mined or reopened.
 pub const ENDING_GRACE_BLOCKS: u32 = 2_016;
 /// An ending that no block has taken is sent for this long after its time.
