@@ -16,4 +16,4 @@ A folder that was saved with `cp -al` later took the original's place. The node 
 | Count the marker's links | The live folder is a copy for as long as its backup exists, and the clone is none once the original is deleted |
 | Have the original spoil the shared marker | A closed file would change, and a clone that is only tried out would spoil the live one's |
 
-Links that return to the very folder which they were made from are [still not noticed](hard-links-back-in-their-own-folder.md).
+Links that return to the very folder which they were made from needed [a further fix](hard-links-back-in-their-own-folder.md).

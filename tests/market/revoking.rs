@@ -227,6 +227,56 @@ fn a_folder_that_is_put_back_revives_no_token() {
 }
 
 #[test]
+fn a_copy_that_has_no_mark_revives_no_token() {
+    let floor = Floor::new();
+    let [mut owner] = floor.traders(["owner"]);
+    let [phone, shop] = ["read phone", "read shop"].map(|line| owner.token(line));
+    let (folder, old) = (owner.folder(), read_token(&owner.folder()).unwrap());
+    // These are all that a copy from release 0.7.0 has of the tokens.
+    let saved = [TOKEN_FILE, GRANTS].map(|name| (name, fs::read(folder.join(name)).unwrap()));
+    let put_back = |owner: &mut Trader| {
+        owner.stop();
+        saved.iter().for_each(|(name, bytes)| fs::write(folder.join(name), bytes).unwrap());
+        owner.start();
+        [&phone, &shop, &old].map(|token| works(owner, token))
+    };
+    owner.text("access revoke phone").unwrap();
+    assert_eq!(put_back(&mut owner), [false, true, true]);
+    owner.stop();
+    fs::remove_file(folder.join(TOKEN_FILE)).unwrap();
+    owner.start();
+    assert_eq!(put_back(&mut owner), [false; 3]);
+    assert!(works(&owner, &read_token(&folder).unwrap()));
+}
+
+#[cfg(unix)]
+#[test]
+fn hard_links_that_return_to_their_emptied_folder_revive_no_token() {
+    let floor = Floor::new();
+    let [mut owner] = floor.traders(["owner"]);
+    let (folder, saved) = (owner.folder(), owner.folder().with_extension("saved"));
+    if fs::metadata(&folder).unwrap().created().is_err() {
+        return;
+    }
+    let files = |of: &Path| fs::read_dir(of).unwrap().flatten().filter(|it| it.path().is_file());
+    let link = |from: &Path, to: &Path| {
+        files(from).for_each(|it| fs::hard_link(it.path(), to.join(it.file_name())).unwrap());
+    };
+    let phone = owner.token("read phone");
+    owner.stop();
+    fs::create_dir(&saved).unwrap();
+    link(&folder, &saved);
+    owner.start();
+    assert!(works(&owner, &phone));
+    owner.text("access revoke phone").unwrap();
+    owner.stop();
+    files(&folder).for_each(|it| fs::remove_file(it.path()).unwrap());
+    link(&saved, &folder);
+    owner.start();
+    assert!(!works(&owner, &phone));
+}
+
+#[test]
 fn a_file_of_tokens_that_cannot_be_read_is_not_taken_for_an_empty_one() {
     let floor = Floor::new();
     let [mut owner] = floor.traders(["owner"]);

@@ -15,7 +15,7 @@ use kestrel_store::{Disk, Folder, replace_file};
 
 use crate::Error;
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
-pub(crate) use token::TokenFile;
+pub(crate) use token::{TokenFile, hash_of_token};
 pub use token::{read_token, saved_token};
 
 pub const ADDRESS_FILE: &str = "api.address";

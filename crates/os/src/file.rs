@@ -3,7 +3,9 @@
 use std::io;
 use std::path::Path;
 
-pub use crate::system::{create_new, id, make_public, rename, shut_out_others, sync, sync_folder};
+pub use crate::system::{
+    create_new, id, is_shared, make_public, rename, shut_out_others, sync, sync_folder,
+};
 pub use crate::whole::{WriteError, write_whole};
 
 /// Who may read a new file, whatever its folder allows. The system's administrators always can.

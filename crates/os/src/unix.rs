@@ -107,6 +107,11 @@ pub fn id(_: &Path) -> Option<u64> {
     None
 }
 
+/// Whether a file is known to have several hard links.
+pub fn is_shared(path: &Path) -> bool {
+    rustix::fs::stat(path).is_ok_and(|stat| stat.st_nlink > 1)
+}
+
 /// The signals that ask this process to end. A closed terminal's is one, unless the process was
 /// started with `nohup`, whose order to ignore it a handler would undo.
 #[allow(unsafe_code)]

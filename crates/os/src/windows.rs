@@ -108,6 +108,11 @@ pub fn id(path: &Path) -> Option<u64> {
     is_lasting.then_some(winapi_util::file::information(&file).ok()?.file_index())
 }
 
+pub fn is_shared(path: &Path) -> bool {
+    let information = open(path, 0).and_then(|file| winapi_util::file::information(&file));
+    information.is_ok_and(|it| it.number_of_links() > 1)
+}
+
 pub fn machine_memory() -> u64 {
     win32::physical_memory().unwrap_or(0)
 }

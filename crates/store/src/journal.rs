@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::disk::{Appender, Disk, discard};
+use crate::disk::{Appender, Disk, FileOrigin, discard};
 use crate::error::{During, Result};
 use batch::BatchId;
 use choice::Choice;
@@ -30,7 +30,7 @@ const MAX_SEGMENTS: usize = 16;
 const ORPHAN: &str = "orphan";
 /// Added to the name of any other file that may hold something which the journal lacks.
 const UNUSED: &str = "unused";
-/// Added to the journal's name for an empty file that lasts until a rewrite has removed the older files.
+/// Added to the journal's name for a list of the files that a rewrite replaces, which lasts until they are gone.
 const REWRITING: &str = "-rewriting";
 
 /// An append-only list of records. Whatever a call has acknowledged survives any crash, and a call
@@ -81,8 +81,8 @@ impl Journal {
     /// is opened. If the markers don't show which that is, neither opens, unless the one with the
     /// earlier segments `is_superseded`. Two journals are one if the later records `continue` the earlier
     /// ones, as they may after a [compaction](Journal::compact). Where the first record `restates` that of older
-    /// files, those are removed if a crash in a [rewrite](Journal::rewrite) has left them. Otherwise someone
-    /// has put them there, perhaps as the only copy, so they are opened or set aside.
+    /// files, those are removed if they are the very ones that a crash in a [rewrite](Journal::rewrite) has left.
+    /// Otherwise someone has put them there, perhaps as the only copy, so they are opened or set aside.
     pub fn open_choosing(
         disk: Arc<dyn Disk>,
         name: &str,
@@ -124,14 +124,22 @@ impl Journal {
         let has_hole = kept.windows(2).any(|pair| pair[0].number + 1 != pair[1].number);
         let restated = first_records(&segments).filter(|old| is_restated(&chain.records, old));
         let (mut restated, mut unmoved) = (Vec::from_iter(restated.cloned()), BTreeSet::new());
-        let (files, rewriting) =
-            (disk.list().during("list the folder of", name)?, format!("{name}{REWRITING}"));
-        if files.iter().all(|file| file.name != rewriting) {
-            if !std::mem::take(&mut restated).is_empty() {
-                let numbers = kept.iter().map(|it| it.number);
-                unmoved.extend(numbers.filter(|number| Some(number) < chain.segments.first()));
-            }
-        } else if restated.is_empty() {
+        let rewriting = format!("{name}{REWRITING}");
+        let replaced = disk.map(&rewriting).ok();
+        let is_left_by_crash = |segment: &Segment| {
+            let listed = String::from_utf8_lossy(replaced.as_deref().unwrap_or_default());
+            let mut files = segment.files.iter().map(|file| identity(&*disk, &file.name));
+            files.all(|file| listed.lines().any(|line| line == file))
+        };
+        let has_restated = |segment: &&Segment| {
+            first_records(std::slice::from_ref(segment)).any(|it| restated.contains(it))
+        };
+        if !segments.iter().filter(has_restated).all(is_left_by_crash) {
+            restated.clear();
+            let numbers = kept.iter().map(|it| it.number);
+            unmoved.extend(numbers.filter(|number| Some(number) < chain.segments.first()));
+        }
+        if replaced.is_some() && restated.is_empty() {
             discard(&*disk, &rewriting);
         }
         let wants_fold = chain.is_fragile
@@ -267,8 +275,15 @@ impl Journal {
     pub fn rewrite(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         let old = self.map()?;
         let flag = format!("{}{REWRITING}", self.name);
-        self.disk.create(&flag).and_then(|_| self.disk.sync_names()).during("write", &self.name)?;
-        let rewritten = self.restart(records, &old);
+        let files = segment::list(&*self.disk, &self.name)?.into_values().flatten();
+        let list = String::from_iter(files.map(|file| identity(&*self.disk, &file.name) + "\n"));
+        let listed = self.disk.create(&flag).and_then(|mut file| {
+            file.append(list.as_bytes())?;
+            file.sync()?;
+            self.disk.sync_names()
+        });
+        let rewritten =
+            listed.during("write", &self.name).and_then(|()| self.restart(records, &old));
         if rewritten.is_err() && !self.is_in_doubt {
             discard(&*self.disk, &flag);
         }
@@ -445,6 +460,12 @@ impl Journal {
 fn files_aside(disk: &dyn Disk, name: &str, suffix: &str) -> io::Result<Vec<String>> {
     let names = disk.list()?.into_iter().map(|file| file.name);
     Ok(names.filter(|file| file.starts_with(name) && file.ends_with(suffix)).collect())
+}
+
+/// A line that tells a file from a copy which has taken its name.
+fn identity(disk: &dyn Disk, file: &str) -> String {
+    let FileOrigin { birth, id, .. } = disk.origin(file);
+    format!("{file} {} {}", birth.unwrap_or(0), id.unwrap_or(0))
 }
 
 fn first_records(segments: &[Segment]) -> impl Iterator<Item = &Bytes> {

@@ -30,7 +30,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use disk::{
     Appender, Disk, DiskOverlay, FileInfo, FileOrigin, Folder, MemoryDisk, expect_random_reads,
-    forgo_restart_after_stop_signal, map_file, replace_file, restart_on_unreadable_page,
+    folder_identity, forgo_restart_after_stop_signal, map_file, replace_file,
+    restart_on_unreadable_page,
 };
 pub use error::{Error, Result};
 pub use files::{is_ledger_file, map_with_retries};

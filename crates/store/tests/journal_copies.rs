@@ -186,7 +186,6 @@ mod real_folders {
     }
 
     #[test]
-    #[should_panic(expected = "open bug hard-links-back-in-their-own-folder")]
     fn hard_links_that_return_to_their_own_folder_are_a_copy() {
         let root = tempfile::tempdir().unwrap();
         let [live, saved] = ["live", "saved"].map(|it| Folder::open(root.path().join(it)).unwrap());
@@ -202,7 +201,16 @@ mod real_folders {
         link(&saved, &live);
         let (journal, found) = open(&live).unwrap();
         assert_eq!(found, "ab");
-        assert!(journal.was_put_back(), "open bug hard-links-back-in-their-own-folder");
+        assert!(journal.was_put_back());
+        run(&live, "x");
+        assert!(!open(&live).unwrap().0.was_put_back());
+
+        // A clone that is only tried out leaves the original one.
+        let tried = Folder::open(root.path().join("tried")).unwrap();
+        link(&live, &tried);
+        run(&tried, "yz");
+        run(&tried, "yz");
+        assert!(!open(&live).unwrap().0.was_put_back());
     }
 
     #[test]

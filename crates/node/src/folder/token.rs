@@ -15,8 +15,11 @@ use crate::Error;
 const TOKEN_BYTES: usize = 32;
 /// The hashes of the scoped tokens, with what each may do.
 const GRANTS_FILE: &str = "api.token.scoped";
-/// Starts the name of an empty file, which ends in the hash of a token that was revoked on a full disk.
+/// Starts the name of an empty file, which ends in the hash of a token that has ended. It is kept for good:
+/// a name needs no room, and stays when a copy that shows by nothing else is put over the folder.
 const REVOKED: &str = "api.revoked-";
+/// The same for the owner's token while it lasts, since that may be replaced while the node is stopped.
+const CURRENT: &str = "api.current-";
 const READ_TRIES: usize = 3;
 
 #[derive(Clone)]
@@ -41,7 +44,9 @@ impl TokenFile {
             Ok(false) => last,
             _ => look(),
         });
-        if is_copy.map_err(|cause| Error::Folder { path: self.folder.path().into(), cause })? {
+        if is_copy.map_err(|cause| Error::Folder { path: self.folder.path().into(), cause })?
+            || super::saved_token(self.folder.path()).is_some_and(|token| self.has_ended(&token))
+        {
             match self.folder.remove(TOKEN_FILE).and_then(|()| self.folder.sync_names()) {
                 Ok(()) => tracing::warn!(
                     "this data folder is a copy, so the node makes a new {TOKEN_FILE}, and all scoped tokens end"
@@ -81,7 +86,30 @@ impl TokenFile {
     }
 
     fn saved(&self) -> io::Result<Option<String>> {
-        Ok(self.read(TOKEN_FILE)?.and_then(|bytes| parse_token(&bytes)))
+        let token = self.read(TOKEN_FILE)?.and_then(|bytes| parse_token(&bytes));
+        Ok(token.filter(|token| self.is_of_copy || !self.has_ended(token)))
+    }
+
+    fn has_ended(&self, token: &str) -> bool {
+        self.has(&format!("{REVOKED}{}", hash_of_token(token)))
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.folder.path().join(name).exists()
+    }
+
+    /// Notes that the owner has this token, and that each earlier one has ended.
+    fn note_current(&self, token: &str) -> io::Result<()> {
+        let current = format!("{CURRENT}{}", hash_of_token(token));
+        if self.has(&current) {
+            return Ok(());
+        }
+        for file in self.folder.list()? {
+            if let Some(hash) = file.name.strip_prefix(CURRENT) {
+                self.folder.rename(&file.name, &format!("{REVOKED}{hash}"))?;
+            }
+        }
+        self.folder.create(&current).and_then(|_| self.folder.sync_names())
     }
 
     /// None only if there is no such file.
@@ -97,25 +125,20 @@ impl TokenFile {
         if self.is_of_copy { Ok(None) } else { self.read(GRANTS_FILE) }
     }
 
-    /// `text` must have no token that is [marked as revoked](Self::mark_as_revoked).
     pub fn save_grants(&self, text: &[u8]) -> io::Result<()> {
-        replace_file(&self.folder, GRANTS_FILE, text)?;
-        for hash in self.revoked().unwrap_or_default() {
-            let _ = self.folder.remove(&format!("{REVOKED}{hash}"));
-        }
-        Ok(())
+        replace_file(&self.folder, GRANTS_FILE, text)
     }
 
-    /// A name needs no room. If the disk refuses even that, all scoped tokens end at the next start.
     pub fn mark_as_revoked(&self, hash: &str) -> io::Result<()> {
-        if let Err(error) = self.folder.create(&format!("{REVOKED}{hash}")) {
-            self.folder.remove(GRANTS_FILE).or_else(|error| match error.kind() {
-                io::ErrorKind::NotFound => Ok(()),
-                _ => Err(error),
-            })?;
-            tracing::warn!(%error, "cannot save a revocation, so all scoped tokens end when the node stops");
+        self.folder.create(&format!("{REVOKED}{hash}")).and_then(|_| self.folder.sync_names())
+    }
+
+    /// Ends all scoped tokens at the next start, on a disk that takes no new file.
+    pub fn remove_grants(&self) -> io::Result<()> {
+        match self.folder.remove(GRANTS_FILE) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.folder.sync_names(),
         }
-        self.folder.sync_names()
     }
 
     /// The hashes of the tokens that are marked as revoked.
@@ -124,8 +147,15 @@ impl TokenFile {
         Ok(files.iter().filter_map(|file| Some(file.name.strip_prefix(REVOKED)?.into())).collect())
     }
 
-    /// Gives a token that [`read_token`] finds: the saved one, or else the unsaved one, or else a new one.
     fn settle(&self, saved: Option<String>) -> io::Result<String> {
+        let token = self.find_or_make(saved)?;
+        // A disk that refuses this is reported for its other files.
+        let _ = self.note_current(&token);
+        Ok(token)
+    }
+
+    /// Gives a token that [`read_token`] finds: the saved one, or else the unsaved one, or else a new one.
+    fn find_or_make(&self, saved: Option<String>) -> io::Result<String> {
         let mut unsaved = self.unsaved.lock().expect("nothing panics under this lock");
         let (token, beacon) = match (saved, unsaved.take()) {
             (Some(token), _) => return Ok(token),
@@ -159,6 +189,10 @@ pub fn read_token(folder: &Path) -> Option<String> {
 
 pub fn saved_token(folder: &Path) -> Option<String> {
     parse_token(&fs::read(folder.join(TOKEN_FILE)).ok()?)
+}
+
+pub(crate) fn hash_of_token(token: &str) -> String {
+    blake3::hash(token.trim().as_bytes()).to_string()
 }
 
 fn parse_token(bytes: &[u8]) -> Option<String> {

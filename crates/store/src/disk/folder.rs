@@ -88,7 +88,7 @@ impl Disk for Folder {
         let Ok(metadata) = fs::metadata(&path) else { return FileOrigin::default() };
         let [birth, last_write] = [metadata.created(), metadata.modified()]
             .map(|time| Some(time.ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos()));
-        FileOrigin { birth, last_write, id: file::id(&path) }
+        FileOrigin { birth, last_write, id: file::id(&path), is_shared: file::is_shared(&path) }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -97,6 +97,14 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         file::remove(&self.path.join(name))
+    }
+
+    fn void(&self, name: &str) -> io::Result<()> {
+        let file = File::options().write(true).open(self.path.join(name));
+        self.remove(name)?;
+        // A power cut must not bring the name back beside the new length.
+        self.sync_names()?;
+        file.and_then(|file| file.set_len(1).and_then(|()| file::sync(&file)))
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -18,7 +18,7 @@ pub use overlay::DiskOverlay;
 
 /// One flat folder of files that only ever grow at their end.
 ///
-/// No file can be reopened for writing, so a file that has been closed may be mapped by any
+/// No file with contents can be reopened for writing, so a file that has been closed may be mapped by any
 /// number of processes and cloned with a hard link.
 pub trait Disk: Send + Sync {
     /// Every file, in order of name. One that can't be examined is there all the same, with 0 bytes.
@@ -41,6 +41,11 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Removes an empty file for good, and then lengthens it, so that its other hard links show that it has gone.
+    fn void(&self, name: &str) -> io::Result<()> {
+        self.remove(name)
+    }
 
     /// Makes every earlier `create`, `rename` and `remove` survive a power cut.
     fn sync_names(&self) -> io::Result<()>;
@@ -73,6 +78,14 @@ pub struct FileOrigin {
     pub last_write: Option<u128>,
     /// No copy keeps this. It is given only where the birth is not enough.
     pub id: Option<u64>,
+    /// It has other hard links.
+    pub is_shared: bool,
+}
+
+/// What a folder keeps when it is moved, and shares with no other.
+pub fn folder_identity(disk: &dyn Disk) -> Option<u128> {
+    let FileOrigin { birth, id, .. } = disk.origin(".");
+    id.map(u128::from).or(birth)
 }
 
 fn unreadable(cause: io::Error) -> io::Error {

@@ -44,6 +44,10 @@ impl<T: DiskOverlay> Disk for T {
         self.under().read_at(name, offset, buffer)
     }
 
+    fn void(&self, name: &str) -> io::Result<()> {
+        self.under().void(name)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
         DiskOverlay::create(self, name)
     }

@@ -4,12 +4,13 @@
 //! hard-linked clone, and stays when an older copy is put back over the folder. A copy of the file
 //! is younger than its name says, or has another id, which shows a folder that has gone back as a whole.
 //! A hard link has the original's age and id, so the name also says which folder the file was in.
+//! An original that moves on [voids](Disk::void) a marker that has other links, in case those come back.
 
 use std::io;
 use std::time::UNIX_EPOCH;
 
 use super::batch::BatchId;
-use crate::disk::{Disk, FileOrigin};
+use crate::disk::{Disk, FileInfo, FileOrigin, folder_identity};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Marker {
@@ -18,21 +19,17 @@ pub(super) struct Marker {
     birth: Option<u128>,
     /// Only beside a birth. Earlier releases named none, and their markers go by the birth alone.
     id: Option<u64>,
-    /// The [folder](folder_of) in which it got its name. Only beside a birth, and not from earlier releases.
+    /// The [folder](folder_identity) in which it got its name. Only beside a birth, and not from earlier releases.
     folder: Option<u128>,
     /// Its folder also had a [note of its newest segment](super::newest). Release 0.5.0 wrote none, and a
     /// full disk may have had no room for one.
     pub has_note: bool,
+    /// It is a hard link of a marker that its folder has left behind.
+    is_void: bool,
 }
 
 pub(super) const NOTE_SUFFIX: &str = ".2";
 const FOLDER_PREFIX: &str = "-in";
-
-/// What a folder keeps when it is moved, and shares with no other.
-fn folder_of(disk: &dyn Disk) -> Option<u128> {
-    let FileOrigin { birth, id, .. } = disk.origin(".");
-    id.map(u128::from).or(birth)
-}
 
 fn prefix(journal: &str) -> String {
     format!("{journal}-last-")
@@ -50,7 +47,7 @@ impl Marker {
 
     /// Copying folders over each other leaves several.
     pub fn list(disk: &dyn Disk, journal: &str) -> io::Result<Vec<Self>> {
-        let parse = |file: &str| {
+        let parse = |FileInfo { name: file, bytes }: &FileInfo| {
             let (has_note, file) =
                 (file.ends_with(NOTE_SUFFIX), file.trim_end_matches(NOTE_SUFFIX));
             let mut halves = file.strip_prefix(&prefix(journal))?.splitn(2, FOLDER_PREFIX);
@@ -60,16 +57,24 @@ impl Marker {
             let (number, sum) = (number.parse().ok()?, u64::from_str_radix(sum, 16).ok()?);
             let birth = parts.next().map(str::parse).transpose().ok()?;
             let id = parts.next().map(str::parse).transpose().ok()?;
-            Some(Self { last: BatchId { number, sum }, birth, id, folder, has_note })
+            Some(Self {
+                last: BatchId { number, sum },
+                birth,
+                id,
+                folder,
+                has_note,
+                is_void: *bytes > 0,
+            })
         };
-        Ok(disk.list()?.iter().filter_map(|file| parse(&file.name)).collect())
+        Ok(disk.list()?.iter().filter_map(parse).collect())
     }
 
     pub fn is_copy(self, disk: &dyn Disk, journal: &str) -> bool {
         let FileOrigin { birth, id, .. } = disk.origin(&self.file_name(journal));
-        self.birth.is_some_and(|named| birth != Some(named))
+        self.is_void
+            || self.birth.is_some_and(|named| birth != Some(named))
             || self.id.is_some_and(|named| id != Some(named))
-            || self.folder.is_some_and(|named| folder_of(disk) != Some(named))
+            || self.folder.is_some_and(|named| folder_identity(disk) != Some(named))
     }
 
     /// Whether it is known to be the very file that a journal has marked.
@@ -96,19 +101,33 @@ impl Marker {
         let rename = |from: Self| {
             let from = from.file_name(journal);
             let FileOrigin { birth, id, .. } = disk.origin(&from);
-            let (id, folder) = (birth.and(id), birth.and_then(|_| folder_of(disk)));
-            let marker = Self { last, birth, id, folder, has_note };
+            let (id, folder) = (birth.and(id), birth.and_then(|_| folder_identity(disk)));
+            let marker = Self { last, birth, id, folder, has_note, is_void: false };
             let to = marker.file_name(journal);
             if from == to { Ok(marker) } else { disk.rename(&from, &to).map(|()| marker) }
         };
-        match earlier.map(rename) {
+        let shared =
+            earlier.filter(|it| it.is_void || disk.origin(&it.file_name(journal)).is_shared);
+        match earlier.filter(|_| shared.is_none()).map(rename) {
             Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => {}
             Some(renamed) => return renamed,
             None => {}
         }
-        let fresh = Self { last, birth: None, id: None, folder: None, has_note };
+        let fresh = Self { last, birth: None, id: None, folder: None, has_note, is_void: false };
         disk.create(&fresh.file_name(journal))?;
-        rename(fresh)
+        let marker = rename(fresh)?;
+        if let Some(Err(error)) = shared.map(|it| it.leave(disk, journal)) {
+            tracing::warn!(%error, "could not clear away the journal's last marker");
+        }
+        Ok(marker)
+    }
+
+    /// A clone leaves its link alone, since the original may still go by it.
+    fn leave(self, disk: &dyn Disk, journal: &str) -> io::Result<()> {
+        match self.folder.is_some() && self.is_original(disk, journal) {
+            true => disk.void(&self.file_name(journal)),
+            false => disk.remove(&self.file_name(journal)),
+        }
     }
 }
 
@@ -129,7 +148,7 @@ mod tests {
         }
 
         fn origin(&self, _: &str) -> FileOrigin {
-            FileOrigin { birth: Some(3), last_write: None, id: Some(self.1) }
+            FileOrigin { birth: Some(3), id: Some(self.1), ..FileOrigin::default() }
         }
     }
 

@@ -108,6 +108,29 @@ fn a_copy_with_the_old_passphrase_that_is_put_back_is_opened_or_kept_but_never_d
 }
 
 #[test]
+fn a_crash_at_any_step_of_a_change_deletes_no_copy_that_is_then_put_back() {
+    let (world, owner, _) = market();
+    let only_segments = |name: &str| name.ends_with(".journal") || name.ends_with(".mirror");
+    for operations in 0..40 {
+        for is_put_back in [(|_| true) as fn(&str) -> bool, only_segments] {
+            let clock = Arc::<AtomicU64>::default();
+            let [disk, saved] = [(); 2].map(|()| MemoryDisk::with_births(&clock));
+            let mut file = file_of(&world, &owner, &disk);
+            reseal(&mut file, &owner, "old", SALTS[0]).unwrap();
+            copy_files(&disk, &saved, |_| true);
+            disk.fail_after(operations);
+            let _ = reseal(&mut file, &owner, "lost", SALTS[1]);
+            disk.lose_power(operations);
+            copy_files(&saved, &disk, is_put_back);
+            for _ in 0..3 {
+                WalletFile::new(Arc::new(disk.clone()), world.network).saved().unwrap();
+                assert!(seals_on(&disk)[0], "{operations}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_change_leaves_no_file_aside_with_the_old_passphrase_and_removes_no_other_seed() {
     let ((world, owner, other), [disk, others]) = (market(), [(); 2].map(|()| MemoryDisk::new()));
     let mut file = file_of(&world, &owner, &disk);

@@ -17,7 +17,7 @@ use super::pairing::Invitation;
 use crate::api::Routes;
 use crate::api::authority::Authority;
 use crate::api::tokens::Tokens;
-use crate::folder::TokenFile;
+use crate::folder::{TokenFile, hash_of_token as hash};
 use crate::wallet::{Body, Refusal, Reply};
 
 const MAX_TOKENS: usize = 100;
@@ -90,10 +90,6 @@ pub(in crate::api) struct Grants {
     invitations: Vec<Invitation>,
 }
 
-fn hash(token: &str) -> String {
-    blake3::hash(token.trim().as_bytes()).to_string()
-}
-
 impl Grants {
     /// Those in the folder, unless another token has issued them.
     pub fn read(owners_token: &str, file: Option<&TokenFile>) -> Result<Self, Error> {
@@ -129,10 +125,13 @@ impl Grants {
         let holder = holder.ok_or(Error::WrongState("no scoped token has that name".into()))?;
         holder.authority.end();
         file.note_ending();
-        let ended = self.holders.iter().filter(|it| it.authority.has_ended());
-        let ended = Vec::from_iter(ended.map(|it| it.hash.clone()));
-        let without_room = |_| ended.iter().try_for_each(|hash| file.mark_as_revoked(hash));
-        self.save(file).or_else(without_room).map_err(|cause| {
+        let mut ended = self.holders.iter().filter(|it| it.authority.has_ended());
+        let marked = ended.try_for_each(|it| file.mark_as_revoked(&it.hash));
+        let end_all = |error| {
+            tracing::warn!(%error, "cannot save a revocation, so all scoped tokens end when the node stops");
+            file.remove_grants()
+        };
+        self.save(file).or(marked).or_else(end_all).map_err(|cause| {
             Error::WrongState(format!(
                 "the token {name} has ended, but would work again after a restart, since the data folder can't be changed: {cause}. Revoke it again once it can"
             ))
