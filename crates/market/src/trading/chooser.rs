@@ -20,7 +20,7 @@ pub(super) struct Chooser {
     patience: Duration,
     /// They serve one choice, since in a busy market they are out of date by the next.
     shortlists: Option<Shortlists>,
-    /// Those of an earlier choice that took no offer, which may be that of the order's preview.
+    /// Those of an earlier choice that took no offer, which may be that of the order's preview, or early ones.
     spare: Option<Shortlists>,
     has_chosen: bool,
     /// When to ask again. Providers give none while they change branch.
@@ -40,6 +40,7 @@ impl Chooser {
     pub fn new(turn: &mut Turn, taker: Side, is_dry_run: bool) -> Self {
         let patience = turn.gossip.look_for_order(turn.ledger, turn.now());
         let spare = turn.agenda.previewed.take().filter(|_| !is_dry_run);
+        let spare = turn.agenda.early.take().or(spare);
         let (side, (shortlists, has_chosen, again)) = (taker.opposite(), Default::default());
         Self { side, is_dry_run, patience, shortlists, spare, has_chosen, again }
     }

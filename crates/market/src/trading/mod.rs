@@ -175,7 +175,7 @@ impl Trading {
         warrant: Option<Arc<dyn Warrant>>,
     ) -> u64 {
         self.agenda.wake_now();
-        self.head_start.note_order();
+        self.head_start.note_order(side, &order);
         self.orders.add(side, order, key, warrant)
     }
 

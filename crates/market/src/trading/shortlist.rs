@@ -10,7 +10,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use kestrel_poll::{ProviderId, Rule};
 use kestrel_wallet::{Side, Terms};
@@ -82,8 +81,8 @@ pub(super) struct Shortlists {
     is_ready: bool,
     answers: Vec<Answer>,
     draw: Draw,
-    /// What it was asked for, at which block, and until when the answers are fresh.
-    subject: (Tokens, BlockId),
+    /// What it was asked for, at which height, and until when the answers are fresh.
+    subject: (Tokens, u32),
     fresh_until: Duration,
 }
 
@@ -96,16 +95,34 @@ impl Shortlists {
             is_ready: false,
             answers: Vec::new(),
             draw,
-            subject: (tokens, turn.ledger.block()),
+            subject: (tokens, turn.height()),
             fresh_until: turn.now() + SHORTLIST_TIMEOUT,
         }
     }
 
+    /// The same during a catch-up, for a choice at its end.
+    pub fn ahead(turn: &mut Turn, tokens: Tokens) -> Self {
+        let draw = Draw { seed: turn.seed(), losses: 0 };
+        Self { subject: (tokens, turn.situation.target), ..Self::begin(turn, tokens, draw) }
+    }
+
+    /// Takes in the replies while they are fresh. It fetches no listing, since the best rows should bring those.
+    pub fn keep(mut self, turn: &mut Turn) -> Option<Self> {
+        (turn.now() < self.fresh_until).then_some(())?;
+        self.providers.advance(turn);
+        Some(self)
+    }
+
     /// Whether they can serve another choice of up to `tokens`.
     pub fn serve(&self, turn: &Turn, tokens: Tokens) -> bool {
-        self.subject == (tokens, turn.ledger.block())
+        let poll = self.providers.poll();
+        let may_count = poll.answers().len() + poll.awaited().len();
+        self.subject == (tokens, turn.height())
             && turn.now() < self.fresh_until
-            && self.coverage() != Coverage::Unknown
+            && match self.is_ready {
+                true => self.coverage() != Coverage::Unknown,
+                false => 2 * may_count > turn.situation.roster.len(),
+            }
     }
 
     /// Puts the answers' listings in the book. It is ready once most of the providers that have not

@@ -36,6 +36,8 @@ pub(super) struct Agenda {
     pub roll_call: RollCall,
     /// The shortlists of the last preview, for its order.
     pub previewed: Option<Shortlists>,
+    /// Those that were asked for beside a catch-up, for the first preview or order after it.
+    pub early: Option<Shortlists>,
     pub older_swaps: OlderSwaps,
     pub inquiries: Vec<OpenInquiry>,
     pub effects: Vec<Effect>,
@@ -57,6 +59,7 @@ impl Agenda {
             awaits_search: false,
             roll_call: RollCall::default(),
             previewed: None,
+            early: None,
             older_swaps: OlderSwaps::default(),
             inquiries: Vec::new(),
             effects,

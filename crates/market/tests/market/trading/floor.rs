@@ -52,6 +52,7 @@ pub struct Node {
     pub target: u32,
     /// The empty calls with which it has opened connections.
     pub dials: usize,
+    pub shortlist_calls: usize,
     pub current: ProviderSet,
     /// The keys in its roster count up from this one.
     pub first_key: u8,
@@ -151,6 +152,7 @@ impl Floor {
                 is_synced: true,
                 target: 0,
                 dials: 0,
+                shortlist_calls: 0,
                 current: ProviderSet::all(MAX_PROVIDERS),
                 first_key: 0,
                 locks_at: None,
@@ -334,6 +336,7 @@ impl Floor {
                 if self.gives_shortlists
                     && let Some(Call::Shortlist(tokens, draw)) = decode(&body) =>
             {
+                self.nodes[index].shortlist_calls += 1;
                 let shortlist =
                     self.sheets.shortlist((tokens, draw), &self.world.shown(), self.now);
                 self.nodes[index]

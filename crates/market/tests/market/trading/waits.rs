@@ -79,10 +79,38 @@ fn only_an_order_during_a_catch_up_has_providers_dialled_and_asked_beside_it() {
             floor.nodes[TAKER].dials
         };
         assert_eq!(reach(0, orders), 0, "the headers come first");
-        assert_eq!(reach(10, orders), 3 * orders.min(1));
+        assert_eq!(reach(1_000, orders), 3 * orders.min(1));
         floor.nodes[TAKER].is_synced = true;
         assert_eq!(preview(&mut floor).1.len(), if orders == 0 { 3 } else { 0 });
     }
+}
+
+/// The shortlists that a purchase asks for beside a catch-up of so many blocks that takes so long, and after it.
+fn shortlists_around_catch_up(blocks: u32, seconds: u64) -> [usize; 2] {
+    let mut floor = Floor::new();
+    floor.gives_shortlists = true;
+    let height = floor.world.height();
+    (0..blocks).for_each(|_| floor.mine());
+    let taker = &mut floor.nodes[TAKER];
+    taker.providers = vec![Habit::Honest; 3];
+    (taker.is_synced, taker.stays_at, taker.target) = (false, Some(height), height);
+    floor.turn(TAKER);
+    floor.nodes[TAKER].target = height + blocks;
+    for _ in 0..=seconds {
+        assert_eq!(floor.buy(Duration::from_secs(1)), Some(Err(Error::Unsynced.into())));
+    }
+    let taker = &mut floor.nodes[TAKER];
+    (taker.is_synced, taker.stays_at) = (true, None);
+    let beside = std::mem::take(&mut taker.shortlist_calls);
+    assert_eq!(floor.buy(Duration::from_secs(1)).unwrap().unwrap().fills.len(), 1);
+    [beside, floor.nodes[TAKER].shortlist_calls]
+}
+
+#[test]
+fn a_purchase_asks_for_its_shortlists_once_beside_a_brief_catch_up_and_uses_only_fresh_ones() {
+    assert_eq!(shortlists_around_catch_up(10, 0), [3, 0]);
+    assert_eq!(shortlists_around_catch_up(10, 20), [3, 3]);
+    assert_eq!(shortlists_around_catch_up(17, 0), [0, 3]);
 }
 
 /// A swap at 100 is mined in a block that the taker lacks, and the maker now asks ten times that.
