@@ -142,6 +142,8 @@ pub const QUIET_INTERVALS: u32 = 13;
 pub const MINER_CLOCK_SLACK: Duration = secs(60);
 /// After a sleep this long, every connection is taken for dead.
 pub(crate) const LONG_SLEEP: Duration = secs(60);
+/// After a sleep of this length its peers may have hung up, so the node has known relays at hand.
+pub(crate) const RECALL_AFTER: Duration = secs(15);
 /// A new expiry alone is published only once it is this much later.
 pub(crate) const EXPIRY_STEP: Duration = secs(5);
 
@@ -781,6 +783,8 @@ pub(crate) const CONFIRM_BYTES: usize = 128_000;
 pub(crate) const QUEUED_BUNDLES: usize = 32;
 /// The same for slices and outlines.
 pub(crate) const QUEUED_SLICES: usize = 48;
+/// An advance leaves room among those for all that its receiver may have pulled meanwhile.
+pub(crate) const ADVANCE_PIECES: usize = QUEUED_SLICES - OPEN_PIECES;
 /// Pushed slices take at most this many of those places.
 pub(crate) const QUEUED_PUSHES: usize = 16;
 /// A peer may pull or be pushed this many slices at once, and then one in each interval.

@@ -11,6 +11,7 @@ use crate::check::{CrossCheck, table};
 use crate::limits::{
     DISPUTE_COST, FEEDS, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT,
     MESSAGE_INTERVAL, METERED_FEEDS, METERED_RELAYS, OUTBOUND_RELAYS, PING_COST, PROFILE_COST,
+    RECALL_AFTER,
 };
 use crate::monitor::{Comeback, Inquiry, Monitor, Queries};
 use crate::net::admission::Members;
@@ -294,7 +295,7 @@ impl Machine {
     }
 
     /// Runs a step whose alarm rings. It sets that alarm again if it has more to do.
-    fn step(&mut self, alarm: fn(&mut Alarms) -> &mut Alarm, run: fn(&mut Self)) {
+    pub(crate) fn step(&mut self, alarm: fn(&mut Alarms) -> &mut Alarm, run: fn(&mut Self)) {
         *alarm(&mut self.alarms) = Alarm::silent();
         run(self);
     }
@@ -480,6 +481,10 @@ impl Machine {
             Message::Roster(number) => self.on_roster_number(id, number),
             Message::Overloaded => self.serve(|it, cx| it.on_overloaded(cx, id)),
             Message::Echo(nonce) => self.on_echo(id, nonce),
+            Message::GetAdvance { after, slices, outline } => {
+                self.on_get_advance(id, after, (slices, outline))
+            }
+            Message::Advance { headers, pushed } => self.on_advance(id, &headers, pushed),
             Message::Unknown => {}
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)
@@ -573,6 +578,9 @@ impl Machine {
         self.signer.iter_mut().for_each(|signer| signer.on_wake());
         self.drop_silent_source();
         self.reconnect(slept >= LONG_SLEEP, is_stall);
+        if slept >= RECALL_AFTER {
+            self.recall_relays();
+        }
         self.check.on_wake(self.out.time(), is_stall);
         self.progress.on_wake(self.out.now);
         self.feeds.on_peers_changed();

@@ -217,6 +217,18 @@ pub enum Message {
     /// The host returns it to the dialler, which thus sees at which instants the host is in reach. It has a nonce, so
     /// that it can't come back before it has left.
     Echo([u8; 8]),
+    /// Asks a relay, once, for the headers after this block, and for these pieces of each of their blocks.
+    GetAdvance {
+        after: BlockId,
+        slices: SliceSet,
+        outline: bool,
+    },
+    /// The reply. The pieces of the first `pushed` blocks follow it.
+    Advance {
+        #[serde(with = "crate::linked_headers")]
+        headers: Vec<Header>,
+        pushed: u8,
+    },
 
     /// A message of a later release, which is skipped. New messages go just above this one.
     #[serde(other)]

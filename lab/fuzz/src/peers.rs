@@ -127,6 +127,12 @@ impl Honest {
             Message::NoSlices { block },
             Message::NotHeld { block },
             Message::Push { block, slices: SliceSet::first(1), outline: true, form: Form::Plain },
+            Message::GetAdvance {
+                after: FIXTURE.genesis.block,
+                slices: SliceSet::first(1),
+                outline: true,
+            },
+            Message::Advance { headers: vec![*self.tip.chain.header()], pushed: 1 },
             Message::Load(90),
             Message::Rate(60),
             Message::Roster(2),

@@ -233,9 +233,10 @@ impl Machine {
         self.peers.on_wake();
         self.restart_monitoring();
         self.dialler.on_wake(self.out.now, is_stall);
-        if all_dead {
-            self.dialler.book.recall(self.peers.wanted_relays(), &mut self.out.rng);
-        }
+    }
+
+    pub(crate) fn recall_relays(&mut self) {
+        self.dialler.book.recall(self.peers.wanted_relays(), &mut self.out.rng);
     }
 
     /// The relays are still where they were, so the node calls them without waiting for referrals.
@@ -243,6 +244,7 @@ impl Machine {
         let relays = self.peers.chosen().filter(|(_, it)| it.is_member() && it.kind == Kind::Relay);
         let relays: Vec<_> = relays.filter_map(|(_, peer)| peer.dialable_at()).collect();
         self.reconnect(true, false);
+        self.recall_relays();
         self.out.budget.start_over();
         self.sendings.on_moved();
         self.check.on_moved(self.out.now);
@@ -343,7 +345,7 @@ impl Machine {
             if is_provider {
                 self.out.send(id, Message::GetPeers);
             }
-        } else if peer.is_joining_relay() && self.is_back_from_nap() {
+        } else if peer.is_joining_relay() && (self.wants_advance() || self.is_back_from_nap()) {
             self.ask_with_hello(id);
         }
         self.calls.send(&mut self.out, id);

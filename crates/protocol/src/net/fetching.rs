@@ -79,9 +79,12 @@ impl Machine {
     /// Has requests for headers and blocks follow the `Hello` to a relay, which saves a round trip. The relay
     /// is to offer its other blocks even if it has no place for this node.
     pub(crate) fn ask_with_hello(&mut self, id: PeerId) {
-        self.out.send(id, Message::Subscribe(Feed::Nothing));
         self.enlist_for_runs(id);
-        self.fetch(|it, view, _| it.presume_holdings(view, id));
+        match self.wants_advance() {
+            true => self.ask_for_advance(id),
+            false => self.fetch(|it, view, _| it.presume_holdings(view, id)),
+        }
+        self.out.send(id, Message::Subscribe(Feed::Nothing));
         if let Some(block) = self.check.roster.median_block(self.out.now) {
             self.want_header(id, block);
         }

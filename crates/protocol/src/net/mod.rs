@@ -2,6 +2,7 @@
 
 pub(crate) mod address;
 pub(crate) mod admission;
+mod advance;
 pub(crate) mod annexes;
 mod asking;
 pub(crate) mod balance;

@@ -102,6 +102,9 @@ pub(crate) struct Peer {
     /// If that is not this node's, a statement of its that fails is no fault.
     pub roster_number: u32,
     pub asked_for_peers: bool,
+    /// The advance that it owes this node, and whether it has asked for its own.
+    pub(super) advance: Option<super::advance::Asked>,
+    pub has_had_advance: bool,
     pub allowance: Allowance,
     /// Its calls that a service has yet to answer.
     pub open_calls: Vec<(u64, Service)>,
@@ -145,6 +148,8 @@ impl Peer {
             nonce: None,
             roster_number: 0,
             asked_for_peers: false,
+            advance: None,
+            has_had_advance: false,
             allowance: Allowance::default(),
             open_calls: Vec::new(),
             asked_to_join: false,

@@ -165,14 +165,26 @@ impl HeaderSync {
         if cx.tree.find(tip).is_some() {
             return;
         }
-        let parent = headers.first().and_then(|first| {
-            let height = tip.height.checked_sub(headers.len() as u32)?;
-            cx.tree.find(BlockId { height, hash: first.prev_blockhash }).cloned()
-        });
-        if let Some(parent) = parent.filter(|_| cx.may_check_headers(id)) {
-            self.accept_headers(cx, id, parent, headers);
+        if let Some((first, height)) =
+            headers.first().zip(tip.height.checked_sub(headers.len() as u32))
+        {
+            self.on_children(cx, id, BlockId { height, hash: first.prev_blockhash }, headers);
         }
         self.want_header(cx, id, tip);
+    }
+
+    /// Takes headers that no `GetHeaders` has asked for.
+    pub fn on_children(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        parent: BlockId,
+        headers: &[Header],
+    ) {
+        let parent = cx.tree.find(parent).cloned();
+        if let Some(parent) = parent.filter(|_| !headers.is_empty() && cx.may_check_headers(id)) {
+            self.accept_headers(cx, id, parent, headers);
+        }
     }
 
     /// Takes the headers in a monitor's report.

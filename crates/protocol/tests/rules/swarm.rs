@@ -1,5 +1,6 @@
 //! What a leaf asks of its relays, and what it gives them.
 
+mod advance;
 mod catching_up;
 mod lines;
 mod overload;

@@ -90,6 +90,11 @@ impl Composer<'_> {
             Kind::Rate => Message::Rate(self.pick(&[0, 60, u16::MAX])),
             Kind::Overloaded => Message::Overloaded,
             Kind::Echo => Message::Echo([self.pick(&[0, 1, u8::MAX]); 8]),
+            Kind::GetAdvance => Message::GetAdvance { after: block, slices, outline },
+            Kind::Advance => {
+                let headers = self.headers(block).1;
+                Message::Advance { pushed: self.pick(&[0, headers.len() as u8, u8::MAX]), headers }
+            }
             Kind::Roster => Message::Roster(self.pick(&[0, 1, u32::MAX])),
             Kind::Load => Message::Load(self.pick(&[0, 50, 100, u8::MAX])),
             Kind::Move => Message::Move(self.address()),

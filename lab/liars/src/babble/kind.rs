@@ -84,5 +84,7 @@ kinds! {
     Roster: 1,
     Overloaded: 1,
     Echo: 1,
+    GetAdvance: 1,
+    Advance: 2,
     Unknown: 1,
 }

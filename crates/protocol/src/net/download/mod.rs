@@ -24,7 +24,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use self::estimate::Downlink;
 use self::pieces::Pieces;
-pub(crate) use self::stripes::{News, Portion};
+pub(crate) use self::stripes::{News, Portion, Share};
 pub(crate) use self::supplier::Supplier;
 use self::wanted::Wanted;
 use self::wanted_run::WantedRun;

@@ -4,6 +4,8 @@
 //! saves it every announcement and every request but the first. A relay asks only the peer that
 //! brought it the header, since relays that waited for later ones would wait in circles.
 
+use std::time::Duration;
+
 use kestrel_chain::BlockId;
 use rand::seq::IteratorRandom;
 
@@ -15,7 +17,7 @@ use crate::limits::{
     HEAD_START_SLICES, MEAN_BLOCK_SLICES, OUTLINE_COPIES, SMALL_BLOCK_SLICES, STRIPE_RATIO,
 };
 use crate::outbox::Outbox;
-use crate::{Form, Message, SliceSet};
+use crate::{Form, Message, PeerId, SliceSet};
 
 /// Blocks that a relay has just announced.
 #[derive(Clone, Copy)]
@@ -33,6 +35,14 @@ pub(crate) enum Portion {
     Stripe,
     /// The first slices to pass on, while the node pulls the others.
     HeadStart,
+}
+
+/// What a relay was asked for of each block, before their headers were known.
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    pub slices: SliceSet,
+    pub outline: bool,
+    pub asked_at: Duration,
 }
 
 /// How far one block has been shared out, by the weights of the relays.
@@ -71,6 +81,25 @@ impl Stripes {
 }
 
 impl Scheduler {
+    /// The relay is sending its share of this block.
+    pub fn expect_share(&mut self, to: PeerId, block: BlockId, share: Share) {
+        let Some(supplier) = self.suppliers.get_mut(&to) else { return };
+        let pieces = Pieces { outline: share.outline, ..share.slices.into() };
+        let row = self.wanted.get_mut(&block.height).filter(|it| it.block.id() == block);
+        let is_whole = |it: &Request| it.pieces.bundle;
+        let mut wanted = Pieces::NONE;
+        if let Some(row) = row.filter(|it| !it.requests.iter().any(is_whole)) {
+            row.assembly.get_or_insert_default();
+            wanted = pieces & row.missing();
+            let (pulled_at, due) = (share.asked_at, share.asked_at + supplier.estimate.round_trip);
+            let request = Request::new(to, wanted, Form::Plain);
+            let request = Request { pulled_at: Some(pulled_at), due: Some(due), ..request };
+            row.requests.extend((!wanted.is_empty()).then_some(request));
+        }
+        supplier.expect_strays((pieces - wanted).len());
+        self.alarm.ring();
+    }
+
     pub(super) fn give_out_stripes(&mut self, view: &View, out: &mut Outbox) {
         let form = if self.pool.is_some() { Form::Thin } else { Form::Plain };
         let is_on_target = |news: &mut News| view.target.contains(news.tip);

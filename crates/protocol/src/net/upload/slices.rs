@@ -95,6 +95,11 @@ impl Uploader {
         });
     }
 
+    /// Every slice of a recent block, if the worker has them all.
+    pub fn slices_of_whole(&self, block: BlockId) -> Option<SliceSet> {
+        self.stock.get(&block).filter(|it| it.have == it.all).map(|it| it.all)
+    }
+
     pub fn on_get_slices(
         &mut self,
         cx: &mut Context,
