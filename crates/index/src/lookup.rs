@@ -16,6 +16,8 @@ pub const MAX_OPENING_BYTES: usize = 1_800_000;
 /// An opening is full once it has opened so many places and entries, which take at most [`MAX_OPENING_BYTES`].
 /// An ordinary request for 2,500 keys in the largest table opens under 70,000.
 const OPENING_ROOM: usize = 100_000;
+/// A prefix takes about two bytes, and its path and leaf 300 to 500.
+const OPENED_BYTES_PER_PREFIX_BYTE: usize = 200;
 /// A prefix has so many bits more than it takes to number the table's blocks. It then matches a
 /// stranger's entry for each 1,000 that a block has in that column, which is less than a leaf.
 const SPARE_PREFIX_BITS: u32 = 11;
@@ -31,6 +33,11 @@ pub struct Request {
 }
 
 impl Request {
+    /// A guess at the length of its answer.
+    pub fn usual_bytes(&self) -> usize {
+        (self.prefixes.len() * OPENED_BYTES_PER_PREFIX_BYTE).min(MAX_OPENING_BYTES)
+    }
+
     /// Whether `opening` is exactly its answer.
     pub fn is_answered_by(&self, opening: &[u8]) -> bool {
         let trie = Trie::of(self.table);

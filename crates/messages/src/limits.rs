@@ -17,7 +17,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 83;
 pub const MAX_RELAYED_CHAIN: usize = 25;
 pub const MAX_RELAYED_CHAIN_VBYTES: u64 = 101_000;
 
-/// Peers that are asked for an object before its signers are, and the time that each has for a small one.
+/// Peers that are asked for an object before its signers are, and the time that each has to begin a small one.
 pub(crate) const RELAY_TRIES: usize = 3;
 pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
 /// The same time for a provider, and for anybody while the node itself has yet to show the root's block.
@@ -25,11 +25,9 @@ pub(crate) const SIGNER_PATIENCE: Duration = Duration::from_millis(750);
 pub(crate) const UNSHOWN_PATIENCE: Duration = Duration::from_secs(2);
 /// A monitor gives anybody this long. A bisection has up to 30 rounds, and an honest provider only two minutes for all.
 pub(crate) const MONITOR_PATIENCE: Duration = Duration::from_millis(100);
-/// The other times grow by what the bytes take on a slow line, up to the second limit.
-pub(crate) const LINE_RATE: Rate = Rate { burst: 0, per_second: 100_000 };
+/// The first two grow by what the host may take to get the bytes itself, up to the second limit.
+pub(crate) const HOST_RATE: Rate = Rate { burst: 0, per_second: 100_000 };
 pub(crate) const MAX_PATIENCE: Duration = Duration::from_secs(10);
-/// A call that has taken this long has timed out, since an honest relay replies within [`RELAYED_CALL_TIME`].
-pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(18);
 /// Relays are asked again for an object that they lacked after this time, which doubles three times.
 pub(crate) const RELAY_ROUND: Duration = Duration::from_secs(1);
 /// For older objects, a node that has relays turns to providers after a random time between these.
@@ -40,7 +38,7 @@ pub(crate) const RELAY_DIAL_TIME: Duration = Duration::from_secs(3);
 /// failure, up to the second.
 pub(crate) const FAILED_FETCH_PAUSES: (Duration, Duration) =
     (Duration::from_secs(1), Duration::from_secs(16));
-/// How long a relay keeps a peer's call for objects that it lacks, and a node its own wallet's.
+/// How long a relay keeps a peer's call for objects that it lacks, and a node its own wallet's while its line has room.
 pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
 pub(crate) const OWN_CALL_TIME: Duration = Duration::from_secs(60);
 /// How long a peer's call waits for a statement with its root.

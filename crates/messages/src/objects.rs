@@ -1,9 +1,11 @@
 //! A question for some of the index's objects, and the walk by which every host answers it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_index::{MAX_OBJECT_BYTES, Name, Root};
+use kestrel_poll::{Terms, Urgency};
 use serde::{Deserialize, Serialize};
 
 use crate::bounded;
@@ -81,6 +83,14 @@ impl Wanted {
         Self { tables_from: Some(height), ..self }
     }
 
+    /// For a call that asks this while the best header is at height `target`.
+    pub fn terms(&self, target: u32, patience: Duration) -> Terms {
+        let named: usize = self.names.iter().map(usual_bytes).sum();
+        let bytes = named + Self::table_bytes(self.root, self.tables_from);
+        let urgency = self.names.iter().map(|name| urgency(name, target)).min();
+        Terms { bytes, urgency: urgency.unwrap_or(Urgency::Bulk), patience }
+    }
+
     /// The answer of a host whose `objects` are all true. None if it has none of those that are asked for.
     pub fn answer(&self, mut objects: impl FnMut(&Name) -> Option<Bytes>) -> Option<Answer> {
         let Gathered { found, .. } = self.gather(|name| Some(Checked { bytes: objects(name)? }));
@@ -126,7 +136,7 @@ impl Wanted {
 
 const USUAL_TABLE_BYTES: usize = 12_000;
 
-/// A guess, by which requests are divided and timed.
+/// A guess, by which requests are divided and given room on the line.
 pub(crate) fn usual_bytes(name: &Name) -> usize {
     match name {
         Name::Peaks(_) | Name::Node(_) => 2_000,
@@ -151,6 +161,15 @@ pub(crate) fn most_bytes(name: &Name) -> usize {
 /// Whether the whole fleet may need it while the best header is at this height.
 pub(crate) fn is_new(name: &Name, target: u32) -> bool {
     matches!(name, Name::Peaks(_)) || name.heights().end().saturating_add(NEW_BLOCKS) > target
+}
+
+/// A whole block only stands in for a provider's word, and must not hold up the ledger's next block.
+fn urgency(name: &Name, target: u32) -> Urgency {
+    match name {
+        Name::Block(_) | Name::Sketch(_) => Urgency::Bulk,
+        _ if is_new(name, target) => Urgency::Newest,
+        _ => Urgency::Bulk,
+    }
 }
 
 /// Whether it is a whole block that only a long gap, or the odd hit, can need.

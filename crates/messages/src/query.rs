@@ -4,6 +4,7 @@ use bitcoin::{BlockHash, Txid};
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Header};
 use kestrel_index::{Fingerprint, Name};
+use kestrel_poll::Terms;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +102,8 @@ pub struct Request {
     pub id: u64,
     pub to: Recipient,
     pub query: Query,
+    /// The driver says once if the host is late by them, and leaves the call open.
+    pub terms: Terms,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use tokio::task::{Id, JoinSet};
+use tokio::task::{AbortHandle, Id, JoinSet};
 
 /// Dropping it abandons those that are open.
 pub(crate) struct Calls<T> {
     tasks: JoinSet<Option<T>>,
-    numbers: HashMap<Id, u64>,
+    numbers: HashMap<Id, (u64, AbortHandle)>,
 }
 
 impl<T> Default for Calls<T> {
@@ -18,7 +18,13 @@ impl<T> Default for Calls<T> {
 
 impl<T: Send + 'static> Calls<T> {
     pub fn spawn(&mut self, number: u64, call: impl Future<Output = Option<T>> + Send + 'static) {
-        self.numbers.insert(self.tasks.spawn(call).id(), number);
+        let task = self.tasks.spawn(call);
+        self.numbers.insert(task.id(), (number, task));
+    }
+
+    /// Drops the call's future. Its end is not reported.
+    pub fn withdraw(&mut self, number: u64) {
+        self.numbers.extract_if(|_, (it, _)| *it == number).for_each(|(_, (_, task))| task.abort());
     }
 
     /// Waits until a call has ended, and gives all that have, so that none waits behind a backlog. One that has
@@ -30,7 +36,7 @@ impl<T: Send + 'static> Calls<T> {
         let more = std::iter::from_fn(|| self.tasks.try_join_next_with_id());
         let ends = [first].into_iter().chain(more).filter_map(|end| {
             let (id, answer) = end.unwrap_or_else(|error| (error.id(), None));
-            Some((self.numbers.remove(&id)?, answer))
+            Some((self.numbers.remove(&id)?.0, answer))
         });
         ends.collect()
     }

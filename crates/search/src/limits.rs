@@ -68,9 +68,12 @@ pub(crate) const OPEN_BLOCKS: usize = 16;
 pub(crate) const OPEN_ERRANDS: usize = 8;
 /// The same for one whose time is running. It takes no more from one peer.
 pub(crate) const OPEN_TIMED_ERRANDS: usize = 16;
-/// A provider that takes longer over an answer is no longer the only one asked.
+/// Guesses at the proof of one hit, and at a page of headers.
+pub(crate) const USUAL_PROOF_BYTES: usize = 1_000;
+pub(crate) const USUAL_HEADERS_BYTES: usize = 80 * MAX_QUERY_HEADERS;
+/// The patience of a call to the first provider that is asked, if that has been quick.
 pub(crate) const SECOND_ASK: Duration = Duration::from_secs(1);
-/// One that takes this long is overdue, and a further one is asked.
+/// That of other calls. A provider that has taken this long is slow.
 pub(crate) const SLOW_ANSWER: Duration = Duration::from_secs(3);
 /// Once this many have failed to open one table, the wallet takes the blocks' own tables from relays instead.
 pub(crate) const SWAMPED_PROVIDERS: usize = 3;

@@ -12,6 +12,8 @@ use crate::{ProviderKey, Subject};
 pub struct Situation {
     /// Elapsed time, like every time here.
     pub now: Duration,
+    /// How much of that time the node's own line has been full.
+    pub full_line_time: Duration,
     /// When a client last asked about the wallet.
     pub attended_at: Duration,
     /// When the node last started, woke, or came back from an outage of its own.
@@ -25,6 +27,13 @@ pub struct Situation {
     pub pin: Option<Root>,
     /// A root that two monitors have each computed from the blocks themselves.
     pub monitors_root: Option<Root>,
+}
+
+impl Situation {
+    /// A clock that stands while the node's own line is full. Only its time counts against a host.
+    pub(crate) fn hosts_time(&self) -> Duration {
+        self.now.saturating_sub(self.full_line_time)
+    }
 }
 
 /// What the search reads of a row in the table of providers.

@@ -127,6 +127,7 @@ fn search(from: u32, mut answer: impl FnMut(&Query) -> Option<Answer>) -> Wallet
     for now in (0..8).map(Duration::from_secs) {
         let roots = HOST.0.root(1, tip).into_iter().collect();
         let situation = Situation {
+            full_line_time: Duration::ZERO,
             pin: None,
             monitors_root: None,
             now,

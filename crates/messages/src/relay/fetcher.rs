@@ -3,6 +3,9 @@
 //! A relay holds a call while it fetches, so it may itself wait only for a peer that is strictly nearer to
 //! the object: the one that first brought it the root, or the one that first brought it the best header.
 //! Each of those orders is one of time, so it has no circle, and [`Route`] keeps the two from making one together.
+//!
+//! It asks one host at a time, and a further one only when the driver says that those before have failed or are
+//! late. Only the driver can tell a slow host from a full line.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,10 +16,9 @@ use kestrel_poll::Turns;
 use super::Situation;
 use super::accounts::Account;
 use crate::limits::{
-    BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, LINE_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
+    BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, HOST_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
     MONITOR_PATIENCE, RARE_CALLS, RARE_CALLS_TO_OTHER, RARE_CALLS_TO_SIGNER, RAREST_TURNS,
-    RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE, SILENT_AFTER,
-    UNSHOWN_PATIENCE,
+    RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE, UNSHOWN_PATIENCE,
 };
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
@@ -58,8 +60,9 @@ pub(super) struct Open {
     pub to: Recipient,
     pub wanted: Wanted,
     pub payers: Vec<Account>,
-    pub sent_at: Duration,
+    sent_at: Duration,
     lane: Lane,
+    is_late: bool,
 }
 
 /// Which of the calls that a peer lets the node have open a request takes. Roots that nobody opens must not take
@@ -83,6 +86,13 @@ impl Lane {
             Self::RareToOther => RARE_CALLS_TO_OTHER,
         }
     }
+}
+
+/// A request that this poll has begun.
+struct Batch {
+    request: u64,
+    bytes: usize,
+    patience: Duration,
 }
 
 struct Asked {
@@ -116,7 +126,8 @@ pub(super) struct Fetcher {
     forgers: BTreeSet<u64>,
     /// The false bytes that each provider has sent.
     waste: BTreeMap<ProviderKey, Waste>,
-    /// Lasting peers whose last call has timed out, or been overtaken. They are still asked, but nothing waits long for them.
+    /// Lasting peers that were late with their last call, and have not answered it.
+    /// They are still asked, but nothing waits long for them.
     silent: Vec<Recipient>,
     /// It had no lasting peer at the last poll.
     is_alone: bool,
@@ -149,10 +160,14 @@ impl Fetcher {
         self.fetches.get(&key).is_some_and(|it| it.failed_until > Some(now))
     }
 
-    pub fn end(&mut self, request: u64, now: Duration) -> Option<Open> {
+    pub fn on_late(&mut self, request: u64) {
+        self.open.entry(request).and_modify(|open| open.is_late = true);
+    }
+
+    pub fn end(&mut self, request: u64, is_answered: bool, now: Duration) -> Option<Open> {
         let open = self.open.remove(&request)?;
         self.silent.retain(|it| *it != open.to);
-        self.silent.extend((now >= open.sent_at + SILENT_AFTER).then_some(open.to));
+        self.silent.extend((open.is_late && !is_answered).then_some(open.to));
         if matches!(open.to, Recipient::Relay(_)) && now < open.sent_at + RELAY_ROUND {
             for fetch in self.fetches.values_mut() {
                 let asked = fetch.asked.iter_mut().filter(|it| it.request == request);
@@ -164,21 +179,25 @@ impl Fetcher {
         Some(open)
     }
 
-    /// A peer has given objects. Those that were asked for them earlier, and have yet to give them, are overtaken.
-    pub fn on_given(&mut self, to: Recipient, wanted: &Wanted, sent_at: Duration, now: Duration) {
+    pub fn on_given(&mut self, to: Recipient, now: Duration) {
         if matches!(to, Recipient::Provider(_)) {
             self.giver = Some((to, now));
         }
-        for open in self.open.values().filter(|it| it.sent_at < sent_at) {
-            if open.wanted.names.iter().any(|it| wanted.names.contains(it))
-                && !self.silent.contains(&open.to)
-            {
+    }
+
+    /// Ends the requests that are of no more use, and gives them with their numbers.
+    pub fn withdraw(&mut self, mut is_useless: impl FnMut(&Open) -> bool) -> Vec<(u64, Open)> {
+        let useless = Vec::from_iter(self.open.extract_if(.., |_, open| is_useless(open)));
+        for (request, open) in &useless {
+            self.ask_again(*request);
+            if open.is_late && !self.silent.contains(&open.to) {
                 self.silent.push(open.to);
             }
         }
+        useless
     }
 
-    /// The reply was full, so its sender may be asked for the rest.
+    /// Its host has not failed, as when the reply was full, and so may be asked for the rest.
     pub fn ask_again(&mut self, request: u64) {
         self.fetches.values_mut().for_each(|it| it.asked.retain(|it| it.request != request));
     }
@@ -223,9 +242,9 @@ impl Fetcher {
             *lacking.entry(root).or_default() += bytes;
         }
         self.deadline = None;
-        let mut batches = Vec::<(u64, usize)>::new();
+        let mut batches = Vec::<Batch>::new();
         for (&key @ (name, root, claimant), demand) in demands {
-            let first_new = batches.first().map_or(u64::MAX, |it| it.0);
+            let first_new = batches.first().map_or(u64::MAX, |it| it.request);
             let turn = Turn {
                 name,
                 root,
@@ -237,23 +256,25 @@ impl Fetcher {
                 is_monitor: self.is_monitor,
             };
             let stripe = batches.len().saturating_sub(usize::from(
-                batches.last().is_some_and(|(_, bytes)| *bytes < BATCH_BYTES),
+                batches.last().is_some_and(|it| it.bytes < BATCH_BYTES),
             ));
             let Some((to, route)) = self.next(&turn, stripe, first_new) else { continue };
-            let has_room = |(id, bytes): &&mut (u64, usize)| {
-                let Open { to: other, wanted, payers, .. } = &self.open[id];
+            let has_room = |batch: &&mut Batch| {
+                let Open { to: other, wanted, payers, .. } = &self.open[&batch.request];
                 (*other, wanted.root, wanted.route, payers) == (to, root, route, &demand.payers)
-                    && *bytes < BATCH_BYTES
+                    && batch.bytes < BATCH_BYTES
                     && wanted.names.len() < MAX_WANTED_NAMES
             };
+            let bytes = demand.bytes(&name, root);
             let id = match batches.iter_mut().find(has_room) {
-                Some((id, bytes)) => {
-                    *bytes += demand.bytes(&name, root);
-                    *id
+                Some(batch) => {
+                    batch.bytes += bytes;
+                    batch.request
                 }
                 None => {
                     self.last_request += 1;
-                    batches.push((self.last_request, demand.bytes(&name, root)));
+                    let patience = self.patience(to, &turn);
+                    batches.push(Batch { request: self.last_request, bytes, patience });
                     self.last_request
                 }
             };
@@ -263,6 +284,7 @@ impl Fetcher {
                 payers: demand.payers.clone(),
                 sent_at: now,
                 lane: turn.lane(to),
+                is_late: false,
             });
             wanted.names.push(name);
             wanted.tables_from = wanted.tables_from.or(demand.tables_from);
@@ -272,11 +294,11 @@ impl Fetcher {
                 let repeats = earlier.map_or(0, |it| it.repeats + 1);
                 fetch.asked.push(Asked { to, route, request: id, again_at: None, repeats });
             });
-            self.wake_at(now + self.patience(to, &turn));
         }
-        let request = |(id, _)| {
+        let request = |Batch { request: id, patience, .. }| {
             let Open { to, wanted, .. } = &self.open[&id];
-            Request { id, to: *to, query: Query::Objects(wanted.clone()) }
+            let terms = wanted.terms(situation.target, patience);
+            Request { id, to: *to, query: Query::Objects(wanted.clone()), terms }
         };
         batches.into_iter().map(request).collect()
     }
@@ -310,7 +332,11 @@ impl Fetcher {
         }
         let fetch = &self.fetches[&key];
         let signers_at = fetch.began_at + turn.wait_for_relays(self.random(turn.root));
-        if let Some(due) = self.awaited_until(turn, fetch.began_at).filter(|due| now < *due) {
+        if !self.under_way(turn, fetch.began_at).all(|open| open.is_late) {
+            return None;
+        }
+        let graces = self.under_way(turn, fetch.began_at).filter_map(|it| turn.excused_until(it));
+        if let Some(due) = graces.max().filter(|due| now < *due) {
             self.wake_at(due);
             return None;
         }
@@ -402,10 +428,10 @@ impl Fetcher {
         }
     }
 
-    /// How long the requests that are under way may still take. A provider waits for nobody, so a request to one
+    /// The open requests that may bring the object. A provider waits for nobody, so a request to one
     /// will do whatever its route. Under another root it must be the older, or a liar could renew it for ever.
-    fn awaited_until(&self, turn: &Turn, began_at: Duration) -> Option<Duration> {
-        let will_do = |open: &&Open| {
+    fn under_way(&self, turn: &Turn, began_at: Duration) -> impl Iterator<Item = &Open> {
+        let will_do = move |open: &&Open| {
             let is_same_root = open.wanted.root == turn.root;
             open.wanted.names.contains(&turn.name)
                 && match open.to {
@@ -413,7 +439,7 @@ impl Fetcher {
                     _ => is_same_root && open.wanted.route <= turn.claimant.route(),
                 }
         };
-        self.open.values().filter(will_do).map(|it| it.sent_at + self.patience(it.to, turn)).max()
+        self.open.values().filter(will_do)
     }
 
     /// Whether this relay has just been asked for another claimant, and was free to fetch as far.
@@ -441,7 +467,7 @@ struct Turn<'a> {
     root: Root,
     claimant: Claimant,
     situation: &'a Situation,
-    /// About the bytes that the node lacks under this root, which share its line.
+    /// About the bytes that the node lacks under this root.
     lacking: usize,
     is_common: bool,
     may_dial: bool,
@@ -460,17 +486,22 @@ impl Turn<'_> {
         }
     }
 
+    /// A relay may first have to fetch all that the node lacks, and a provider to serve others.
     fn patience(&self, to: Recipient) -> Duration {
         if self.is_monitor && !matches!(self.name, Name::Block(_)) {
             return MONITOR_PATIENCE;
         }
         let least = match to {
-            // A swarm that is slow with a block is as slow with its table.
-            _ if self.root.block.height > self.situation.shown => UNSHOWN_PATIENCE,
             Recipient::Provider(_) => SIGNER_PATIENCE,
             _ => RELAY_PATIENCE,
         };
-        MAX_PATIENCE.min(least + LINE_RATE.time_for(self.lacking))
+        MAX_PATIENCE.min(least + HOST_RATE.time_for(self.lacking))
+    }
+
+    /// A swarm that is slow with a block is as slow with its table.
+    fn excused_until(&self, late: &Open) -> Option<Duration> {
+        let is_unshown = self.root.block.height > self.situation.shown;
+        (is_unshown && !self.is_monitor).then_some(late.sent_at + UNSHOWN_PATIENCE)
     }
 
     /// The time that relays have to themselves. It is random for bulk, so that a crowd whose relays are all

@@ -11,7 +11,7 @@ mod fetcher;
 mod situation;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_index::{Name, Root};
@@ -48,6 +48,8 @@ pub enum Action {
         answer: Option<Answer>,
     },
     Ask(Request),
+    /// The request with this number needs no answer.
+    Withdraw(u64),
     /// They have changed, or the roster has.
     Found(Findings),
 }
@@ -58,6 +60,8 @@ struct Call {
     caller: Caller,
     wanted: Wanted,
     came_at: Duration,
+    /// As of its first poll.
+    full_line_time: Option<Duration>,
 }
 
 /// While it [is busy](Relaying::is_busy), a driver calls [`Relaying::poll`] after each call and each answer, whenever
@@ -70,6 +74,8 @@ pub struct Relaying {
     accounts: Accounts,
     disputes: Disputes,
     replies: Vec<Action>,
+    /// What the calls that the wallet has just withdrawn had asked for.
+    unwanted: BTreeSet<Name>,
     deadline: Option<Duration>,
 }
 
@@ -92,17 +98,30 @@ impl Relaying {
         self.deadline = Some(Duration::ZERO);
         match query {
             Query::Objects(wanted) => {
-                self.calls.push(Call { id: Some(call), caller, wanted, came_at: now })
+                let id = Some(call);
+                self.calls.push(Call { id, caller, wanted, came_at: now, full_line_time: None })
             }
             _ => self.replies.push(Action::Reply { call, answer: None }),
         }
     }
 
-    /// Takes the answer to a request, or None if the call has failed. Every request needs one.
+    /// Ends a call of the node's own wallet, with no reply.
+    pub fn withdrawn(&mut self, call: u64) {
+        let calls = self.calls.extract_if(.., |it| it.id == Some(call));
+        self.unwanted.extend(calls.flat_map(|it| it.wanted.names));
+        self.deadline = Some(Duration::ZERO);
+    }
+
+    /// The host of a request has had its time. Its answer still counts.
+    pub fn late(&mut self, id: u64) {
+        self.fetcher.on_late(id);
+        self.deadline = Some(Duration::ZERO);
+    }
+
+    /// Takes the answer to a request, or None if the call has failed. Every request needs one, unless it is withdrawn.
     pub fn answer(&mut self, id: u64, answer: Option<Answer>, now: Duration) {
-        let Some(Open { to, wanted, payers, sent_at, .. }) = self.fetcher.end(id, now) else {
-            return;
-        };
+        let Some(open) = self.fetcher.end(id, answer.is_some(), now) else { return };
+        let Open { to, ref wanted, .. } = open;
         self.deadline = Some(Duration::ZERO);
         let given = match answer {
             Some(Answer::Objects(given)) => given,
@@ -124,10 +143,36 @@ impl Relaying {
             self.fetcher.ask_again(id);
         }
         if bytes > 0 {
-            self.fetcher.on_given(to, &wanted, sent_at, now);
+            self.fetcher.on_given(to, now);
+            let copies = self.fetcher.withdraw(|other| {
+                other.wanted.names.iter().any(|it| wanted.names.contains(it))
+                    && other.wanted.gather(|name| self.cache.get(name)).missing.is_empty()
+            });
+            self.withdraw(copies, now);
         }
-        let cost = bytes.max(wanted.names.len() * LEAST_FETCH_BYTES);
-        payers.into_iter().for_each(|it| self.accounts.charge(it, cost, now));
+        self.charge(&open, bytes, now);
+    }
+
+    fn charge(&mut self, request: &Open, bytes: usize, now: Duration) {
+        let cost = bytes.max(request.wanted.names.len() * LEAST_FETCH_BYTES);
+        request.payers.iter().for_each(|it| self.accounts.charge(*it, cost, now));
+    }
+
+    fn withdraw(&mut self, requests: Vec<(u64, Open)>, now: Duration) {
+        for (id, request) in requests {
+            self.charge(&request, 0, now);
+            self.replies.push(Action::Withdraw(id));
+        }
+    }
+
+    /// A request that was made for a peer goes on, since only its answer says what that peer has to pay.
+    fn withdraw_unwanted(&mut self, demands: &Demands, now: Duration) {
+        let mut unwanted = std::mem::take(&mut self.unwanted);
+        demands.keys().for_each(|(name, ..)| _ = unwanted.remove(name));
+        let requests = self.fetcher.withdraw(|request| {
+            request.payers.is_empty() && request.wanted.names.iter().all(|it| unwanted.contains(it))
+        });
+        self.withdraw(requests, now);
     }
 
     /// If it is not, a poll gives nothing.
@@ -157,7 +202,6 @@ impl Relaying {
         }
         let own_from = own_from.unwrap_or(self.cache.next_use());
         self.shed_calls();
-        let mut actions = std::mem::take(&mut self.replies);
         let cache = RefCell::new(&mut self.cache);
         let review = self
             .disputes
@@ -165,6 +209,8 @@ impl Relaying {
         for (root, name) in review.needs {
             demands.entry((name, root, Claimant::Own)).or_default().may_dial = true;
         }
+        self.withdraw_unwanted(&demands, situation.now);
+        let mut actions = std::mem::take(&mut self.replies);
         actions.extend(review.findings.map(Action::Found));
         actions.extend(self.fetcher.poll(&demands, situation).into_iter().map(Action::Ask));
         self.deadline =
@@ -201,6 +247,7 @@ impl Relaying {
         situation: &Situation,
         demands: &mut Demands,
     ) -> Option<Duration> {
+        let full_before = *call.full_line_time.get_or_insert(situation.full_line_time);
         let Call { caller, ref wanted, came_at, .. } = *call;
         let (root, now) = (wanted.root, situation.now);
         let upload = match caller {
@@ -223,7 +270,7 @@ impl Relaying {
         let is_signed = situation.signers(root).next().is_some();
         let until = came_at
             + match caller {
-                Caller::Own => OWN_CALL_TIME,
+                Caller::Own => OWN_CALL_TIME + situation.full_line_time.saturating_sub(full_before),
                 Caller::Peer(_) if is_signed => RELAYED_CALL_TIME,
                 Caller::Peer(_) => UNSIGNED_CALL_TIME,
             };

@@ -12,6 +12,8 @@ use crate::query::Recipient;
 #[derive(Clone, Debug, Default)]
 pub struct Situation {
     pub now: Duration,
+    /// How much of that time the node's own line has been full.
+    pub full_line_time: Duration,
     /// The height of the best header.
     pub target: u32,
     /// The height up to which the node shows that header's branch.

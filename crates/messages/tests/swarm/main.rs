@@ -4,4 +4,5 @@ mod budgets;
 mod disputes;
 mod fetching;
 mod floods;
+mod lines;
 mod net;

@@ -89,12 +89,16 @@ pub struct Node {
     pub is_deaf: bool,
     pub requests: Vec<(Recipient, Wanted)>,
     pub bytes_taken: usize,
+    pub withdrawn: usize,
+    /// Its line is full from the start until then. It carries no answer meanwhile, and no call is late.
+    pub full_until: Duration,
     pub findings: Findings,
     callers: BTreeMap<u64, (Option<usize>, u64)>,
 }
 
 enum Event {
     Ask(usize, Request),
+    Late(usize, u64),
     Answer(usize, u64, Option<Answer>),
 }
 
@@ -191,6 +195,12 @@ impl Net {
         self.counter
     }
 
+    pub fn withdraw(&mut self, node: usize, call: u64) {
+        let node = &mut self.nodes[node];
+        let (number, _) = node.callers.extract_if(.., |_, it| *it == (None, call)).next().unwrap();
+        node.relaying.withdrawn(number);
+    }
+
     /// Runs until that call has ended, and gives its objects and when they came.
     pub fn finish(&mut self, call: u64) -> (Vec<(Name, Bytes)>, Duration) {
         self.poll_all();
@@ -260,12 +270,18 @@ impl Net {
 
     fn deliver(&mut self, event: Event) {
         match event {
+            Event::Late(node, _) | Event::Answer(node, ..)
+                if self.now < self.nodes[node].full_until =>
+            {
+                self.after(self.nodes[node].full_until, event)
+            }
+            Event::Late(node, id) => self.nodes[node].relaying.late(id),
             Event::Answer(node, id, answer) => {
                 self.nodes[node].bytes_taken +=
                     answer.as_ref().map_or(0, |it| query::encode(it).len());
                 self.nodes[node].relaying.answer(id, answer, self.now)
             }
-            Event::Ask(from, Request { id, to: Recipient::Relay(relay), query }) => {
+            Event::Ask(from, Request { id, to: Recipient::Relay(relay), query, .. }) => {
                 match self.nodes[relay as usize].conduct {
                     Conduct::Silent => self.after(CALL_TIMEOUT, Event::Answer(from, id, None)),
                     Conduct::Refuses => self.after(HOP, Event::Answer(from, id, None)),
@@ -277,7 +293,7 @@ impl Net {
                     ),
                 }
             }
-            Event::Ask(from, Request { id, to: Recipient::Provider([number, ..]), query }) => {
+            Event::Ask(from, Request { id, to: Recipient::Provider([number, ..]), query, .. }) => {
                 let (Query::Objects(wanted), provider) =
                     (query, &mut self.providers[usize::from(number)])
                 else {
@@ -327,6 +343,7 @@ impl Net {
         };
         let situation = Situation {
             now: self.now,
+            full_line_time: node.full_until.min(self.now),
             target: self.tip,
             shown: self.tip,
             floor: 0,
@@ -348,8 +365,10 @@ impl Net {
                         panic!("{request:?}")
                     };
                     node.requests.push((request.to, wanted));
+                    self.after(request.terms.patience, Event::Late(id, request.id));
                     self.after(HOP, Event::Ask(id, request));
                 }
+                Action::Withdraw(_) => node.withdrawn += 1,
                 Action::Reply { call, mut answer } => {
                     if let (Conduct::Forges, Some(Answer::Objects(objects))) =
                         (node.conduct, &mut answer)

@@ -11,6 +11,7 @@ mod keys;
 mod monitoring;
 mod news;
 mod relay;
+mod requests;
 mod routes;
 mod search;
 mod shops;
@@ -447,7 +448,9 @@ impl Purse {
         Some(read(outlook, &report.providers))
     }
 
-    async fn send(&self, Request { to, query, .. }: Request) -> Option<Answer> {
+    /// Dropping the future withdraws the request.
+    async fn send(&self, request: Request, on_late: impl FnOnce()) -> Option<Answer> {
+        let Request { to, query, terms, .. } = request;
         if to == Recipient::Swarm {
             let (reply, answer) = oneshot::channel();
             self.0.swarm.send(relay::Question::Ask(query, reply)).ok()?;
@@ -461,7 +464,8 @@ impl Purse {
             return None;
         }
         let callee = callee(to, &keys_of(&handle.roster()))?;
-        let body = handle.ask(callee, Service::Wallet, query::encode(&query).into()).await?;
+        let body = query::encode(&query).into();
+        let body = handle.call(callee, Service::Wallet, body, terms, on_late).await?;
         let Recipient::Provider(key) = to else { return query::decode(&body) };
         waste().entry(key).or_default().read(&query, &body, handle.clock().elapsed())
     }

@@ -1,6 +1,8 @@
 //! Drives [`Relaying`], which fetches the index's objects from the swarm for this node's wallet and for others.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::task::Poll;
 
 use kestrel_messages::ProviderKey;
 use kestrel_messages::query::{self, Answer, Query};
@@ -9,8 +11,8 @@ use kestrel_worker::wallet::findings;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
+use super::requests::{News, Requests};
 use super::{Purse, keys_of};
-use crate::calls::Calls;
 use crate::{Call, Mail, Mailbox};
 
 /// What the node's own wallet wants.
@@ -50,6 +52,20 @@ impl Desk {
         self.callers.insert(self.last_call, caller);
     }
 
+    /// Waits until the node's own wallet has given a call up.
+    async fn take_withdrawal(&mut self) {
+        let call = poll_fn(|context| {
+            let mut is_closed = |caller: &mut Caller| match caller {
+                Caller::Own(reply) => reply.poll_closed(context).is_ready(),
+                Caller::Peer(_) => false,
+            };
+            let closed = self.callers.extract_if(.., |_, caller| is_closed(caller)).next();
+            closed.map_or(Poll::Pending, |(call, _)| Poll::Ready(call))
+        });
+        let call = call.await;
+        self.relaying.withdrawn(call);
+    }
+
     fn reply(&mut self, call: u64, answer: Option<Answer>) {
         match self.callers.remove(&call).zip(answer) {
             Some((Caller::Own(reply), answer)) => _ = reply.send(answer),
@@ -68,7 +84,7 @@ pub(super) async fn serve(
     let relaying =
         Relaying::new(getrandom::u64().unwrap_or_default(), handle.config().monitor_key.is_some());
     let mut desk = Desk { relaying, callers: BTreeMap::new(), last_call: 0 };
-    let (mut requests, mut peers) = (Calls::default(), handle.peers());
+    let (mut requests, mut peers) = (Requests::new(&purse), handle.peers());
     let floor = handle.network().index_floor();
     loop {
         let shown = handle.view().block();
@@ -83,10 +99,8 @@ pub(super) async fn serve(
                     Action::Found(found) => {
                         handle.report_findings(findings(&found, &keys_of(&handle.roster()))).await
                     }
-                    Action::Ask(request) => {
-                        let purse = purse.clone();
-                        requests.spawn(request.id, async move { purse.send(request).await });
-                    }
+                    Action::Ask(request) => requests.send(request),
+                    Action::Withdraw(id) => requests.withdraw(id),
                 }
             }
         }
@@ -114,11 +128,15 @@ pub(super) async fn serve(
                     }
                 }
             }
-            ended = requests.ended() => {
-                for (id, answer) in ended {
-                    desk.relaying.answer(id, answer, handle.clock().elapsed());
+            news = requests.news() => {
+                for (id, news) in news {
+                    match news {
+                        News::Late => desk.relaying.late(id),
+                        News::Ended(answer) => desk.relaying.answer(id, answer, handle.clock().elapsed()),
+                    }
                 }
             }
+            () = desk.take_withdrawal() => {}
             _ = annexes.changed(), if is_busy => {}
             _ = peers.changed(), if is_busy => {}
             _ = handle.wait_for(|view| view.block() != shown), if is_busy => {}

@@ -4,13 +4,13 @@ use kestrel_wallet::searcher::{Provider, Searcher, Situation};
 use tokio::time::{sleep, timeout};
 
 use super::Purse;
+use super::requests::{News, Requests};
 use crate::ProviderChanges;
-use crate::calls::Calls;
 use crate::limits::REPEATED_ANNEX_WAIT;
 
 pub(super) async fn run(purse: Purse) {
     purse.created().await;
-    let (mut searcher, mut calls) = (Searcher::default(), Calls::default());
+    let (mut searcher, mut calls) = (Searcher::default(), Requests::new(&purse));
     let (handle, mut providers) = (&purse.0.handle, purse.0.handle.provider_changes());
     let mut doubted = Vec::new();
     loop {
@@ -26,26 +26,27 @@ pub(super) async fn run(purse: Purse) {
         let requests;
         (searcher, requests) = poll.await.unwrap_or_else(|_| {
             // The wallet has gone back to what it had saved, so its search starts again from there.
-            calls = Calls::default();
+            calls = Requests::new(&purse);
             Default::default()
         });
         if searcher.doubted() != doubted {
             doubted = searcher.doubted().to_vec();
             purse.doubt(doubted.clone());
         }
-        for request in requests {
-            let purse = purse.clone();
-            calls.spawn(request.id, async move { purse.send(request).await });
-        }
+        searcher.take_withdrawn().into_iter().for_each(|id| calls.withdraw(id));
+        requests.into_iter().for_each(|request| calls.send(request));
         let pause = searcher.deadline().map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
             () = purse.0.search.notified() => {}
             () = await_providers(&purse, &mut providers, &seen) => {}
             _ = handle.wait_for(|view| view.target.height != target) => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
-            ended = calls.ended() => {
-                for (id, answer) in ended {
-                    searcher.answer(id, answer);
+            news = calls.news() => {
+                for (id, news) in news {
+                    match news {
+                        News::Late => searcher.late(id),
+                        News::Ended(answer) => searcher.answer(id, answer),
+                    }
                 }
             }
         }

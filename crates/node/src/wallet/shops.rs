@@ -9,6 +9,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::future::join_all;
+use kestrel_protocol::Terms;
 use kestrel_wallet::ProviderKey;
 use kestrel_wallet::api::{
     ImportLabels, ImportedLabels, Label, Labels, LinkRequest, PaymentLink, Unmined,
@@ -102,7 +103,8 @@ async fn unmined(
     let calls = calls.map(|key| {
         let (to, query) = (Recipient::Provider(key), query::Query::Unmined(txid));
         let purse = purse.clone();
-        let call = async move { purse.send(Request { id: 0, to, query }).await };
+        let request = Request { id: 0, to, query, terms: Terms::SMALL };
+        let call = async move { purse.send(request, || ()).await };
         timeout(UNMINED_WAIT, lookups.ask(key, call))
     });
     let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());

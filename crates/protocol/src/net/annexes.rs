@@ -33,6 +33,8 @@ pub struct Frontier {
     pub turns: Turns,
     /// Two monitors have each computed it from the blocks, and no other has another for its block.
     pub monitors_root: Option<Root>,
+    /// For how long the node's downlink has been full, in all.
+    pub full_line_time: Duration,
 }
 
 /// What one provider has told wallets.
@@ -106,6 +108,7 @@ impl Annexes {
             is_first_upstream,
             turns,
             monitors_root: None,
+            full_line_time: Duration::ZERO,
             expects_relay: peers
                 .chosen()
                 .any(|(_, it)| matches!(it.dialled, Some(Target::Relay(_))) && !it.is_greeted()),

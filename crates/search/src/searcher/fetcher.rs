@@ -6,17 +6,21 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Header};
 use kestrel_index::{Fingerprint, MAX_OPENING_BYTES, Name, Root, Table};
 use kestrel_messages::Wanted;
+use kestrel_poll::{Terms, Urgency};
 
 use super::Wait;
 use super::allowances::{Allowances, Reserve};
 use super::calls::Calls;
-use super::errands::{Errands, Next};
+use super::errands::{Errands, Next, Open};
 use super::headers::OlderHeaders;
 use super::objects::{Objects, most_bytes};
 use super::pool::Pool;
 use super::reading::Reading;
 use super::turn::Turn;
-use crate::limits::{HIT_BYTES, MAX_PROOF_PAGES, MAX_READING_BYTES, SHORT_GAP_BLOCKS, SLOW_ANSWER};
+use crate::limits::{
+    HIT_BYTES, MAX_PROOF_PAGES, MAX_READING_BYTES, SHORT_GAP_BLOCKS, SLOW_ANSWER,
+    USUAL_HEADERS_BYTES, USUAL_PROOF_BYTES,
+};
 use crate::proofs::Proofs;
 use crate::query::{self, Answer, Query, Recipient, Request};
 use crate::{Provider, ProviderKey};
@@ -37,12 +41,32 @@ pub(super) enum Purpose {
 pub(super) struct Call {
     task: Task,
     query: Query,
+    /// By the hosts' time.
     asked_at: Duration,
+    /// For all its pages together.
+    patience: Duration,
     /// The pages of proofs that have come before.
     pages: usize,
     /// Those who pay for an opening that is used.
     payers: Vec<ProviderKey>,
     reserve: Reserve,
+}
+
+impl Call {
+    fn terms(&self, turn: &Turn) -> Terms {
+        let (bytes, urgency) = match &self.query {
+            Query::Opening(request) => (request.usual_bytes(), Urgency::Bulk),
+            Query::Proofs { fingerprints, .. } => {
+                (fingerprints.len() * USUAL_PROOF_BYTES, Urgency::Newest)
+            }
+            _ => (USUAL_HEADERS_BYTES, Urgency::Bulk),
+        };
+        Terms { bytes, urgency, patience: self.patience.saturating_sub(self.age(turn)) }
+    }
+
+    fn age(&self, turn: &Turn) -> Duration {
+        turn.situation.hosts_time().saturating_sub(self.asked_at)
+    }
 }
 
 /// What has come of a call to a provider.
@@ -67,8 +91,10 @@ pub(super) struct Fetcher {
     pub headers: OlderHeaders,
     /// The first block that each provider has, of those that have declined a proof as pruned.
     pub pruned_below: BTreeMap<ProviderKey, u32>,
-    /// When each stuck provider was lately asked for its own objects.
+    /// When, by the hosts' time, each stuck provider was lately asked for its own objects.
     stuck_asked_at: BTreeMap<ProviderKey, Duration>,
+    /// The heights for which proofs have come in this poll.
+    proved: Vec<u32>,
     /// The ledger's block when the pool was last verified.
     verified_at: Option<BlockId>,
     /// When the node had come online, as of the last time that it was ready.
@@ -119,8 +145,51 @@ impl Fetcher {
         }
     }
 
+    pub fn late(&mut self, request: u64) {
+        if let Some((Recipient::Provider(provider), Purpose::Errand(_))) = self.calls.late(request)
+        {
+            self.errands.late(provider);
+        }
+    }
+
+    fn ask(&mut self, provider: ProviderKey, call: Call, turn: &Turn) {
+        let (query, terms) = (call.query.clone(), call.terms(turn));
+        self.calls.ask(Recipient::Provider(provider), query, terms, Purpose::Errand(call.into()));
+    }
+
+    fn withdraw(&mut self, is_useless: impl Fn(&Purpose) -> bool) -> Vec<Name> {
+        let mut unasked = Vec::new();
+        for purpose in self.calls.withdraw(is_useless) {
+            let (names, reserve) = match purpose {
+                Purpose::Objects(names, reserve) => (names, reserve),
+                Purpose::Errand(call) => (Vec::new(), call.reserve),
+            };
+            self.allowances.release(&reserve);
+            unasked.extend(names);
+        }
+        unasked
+    }
+
+    fn withdraw_errand(&mut self, task: Task) {
+        self.withdraw(|purpose| matches!(purpose, Purpose::Errand(it) if it.task == task));
+    }
+
+    fn open_calls(&self) -> Vec<Open<Task>> {
+        let open = |(to, purpose, is_late): (_, &Purpose, _)| {
+            let Recipient::Provider(provider) = to else { return None };
+            let task = if let Purpose::Errand(call) = purpose { Some(call.task) } else { None };
+            Some(Open { provider, task, is_late })
+        };
+        self.calls.standings().filter_map(open).collect()
+    }
+
+    /// Whether each of these providers has failed at the errand or is late with it.
+    pub fn has_tried(&self, task: Task, providers: &[ProviderKey]) -> bool {
+        self.errands.has_tried(task, providers, &self.open_calls())
+    }
+
     fn take(&mut self, provider: ProviderKey, call: Call, answer: Option<Answer>, turn: &Turn) {
-        let Call { task, asked_at, .. } = call;
+        let (task, took) = (call.task, call.age(turn));
         // Another provider may have been quicker.
         let is_wanted = match &call.query {
             Query::Opening(request) => {
@@ -166,7 +235,14 @@ impl Fetcher {
             self.allowances.wasted(provider, query::encode(&answer).len(), turn.now);
         }
         match outcome {
-            Yield::News => self.errands.advanced(&task, provider, turn.now - asked_at),
+            Yield::News => {
+                self.errands.advanced(&task, provider, took);
+                match task {
+                    // A liar's few proofs must not end the call that would bring them all.
+                    Task::Proofs(height) => self.proved.push(height),
+                    Task::Opening(_) | Task::Headers => self.withdraw_errand(task),
+                }
+            }
             Yield::Nothing => self.errands.failed(&task, provider, false, turn.now),
             Yield::False if is_wanted => self.errands.failed(&task, provider, true, turn.now),
             Yield::False | Yield::Passed => {}
@@ -206,8 +282,7 @@ impl Fetcher {
         };
         let query = Query::Proofs { height, hash, fingerprints: fingerprints.clone(), from };
         let (pages, reserve) = (call.pages + 1, Reserve::default());
-        let call = Call { query: query.clone(), pages, reserve, ..call };
-        self.calls.ask(Recipient::Provider(provider), query, Purpose::Errand(call.into()));
+        self.ask(provider, Call { query, pages, reserve, ..call }, turn);
         Yield::Passed
     }
 
@@ -242,31 +317,23 @@ impl Fetcher {
             return Wait::on_ledger();
         }
         let timed = Vec::from_iter(timed(turn).map(|it| it.key).filter(|key| able.contains(key)));
+        self.errands.keep(task, turn.situation);
         let until = loop {
             let Some(payers) = root.map_or(Some(Vec::new()), |it| self.allowances.payers(it, turn))
             else {
-                self.errands.keep(task, turn.now);
                 break None;
             };
-            let is_overdue = |call: &Purpose| matches!(call, Purpose::Errand(it) if it.asked_at + SLOW_ANSWER <= turn.now);
-            let open = |key: &_| {
-                let calls = self.calls.iter().filter(|it| it.0 == Recipient::Provider(*key));
-                calls.fold((0, false), |(count, is_late), it| {
-                    (count + 1, is_late || is_overdue(it.1))
-                })
-            };
-            match self.errands.want(task, (able, &timed), open, turn.now) {
-                Next::Ask(provider) if self.allowances.is_shunned(&provider, turn.now) => {
+            match self.errands.next(task, (able, &timed), &self.open_calls(), turn.situation) {
+                Next::Ask(provider, _) if self.allowances.is_shunned(&provider, turn.now) => {
                     self.errands.failed(&task, provider, true, turn.now)
                 }
-                Next::Ask(provider) => {
+                Next::Ask(provider, patience) => {
                     // A provider that leaves the call open ties up nobody else's allowance.
                     let own = Vec::from_iter(payers.iter().copied().filter(|it| *it == provider));
                     let reserve = self.allowances.reserve(own, MAX_OPENING_BYTES);
-                    let (query, asked_at) = (query(), turn.now);
-                    let call = Call { task, query, asked_at, pages: 0, payers, reserve };
-                    let to = Recipient::Provider(provider);
-                    self.calls.ask(to, call.query.clone(), Purpose::Errand(call.into()));
+                    let (query, asked_at) = (query(), turn.situation.hosts_time());
+                    let call = Call { task, query, asked_at, patience, pages: 0, payers, reserve };
+                    self.ask(provider, call, turn);
                 }
                 Next::Wait(until) => break until,
             }
@@ -291,7 +358,7 @@ impl Fetcher {
         let hash = self.block_at(height, turn).filter(|_| is_later).map(|block| block.hash);
         let query = || Query::Proofs { height, hash, fingerprints: fingerprints.to_vec(), from: 0 };
         let task = Task::Proofs(height);
-        match self.errands.has_tried(&task, signers, turn.now) {
+        match self.has_tried(task, signers) {
             false => self.run((task, None), signers, query, turn),
             true => self.run((task, None), &callable(turn.providers()), query, turn),
         }
@@ -308,14 +375,14 @@ impl Fetcher {
     }
 
     /// Whether several signers have failed to open one table. Others may not have it.
-    pub fn are_signers_swamped(&self, now: Duration) -> bool {
+    pub fn are_signers_swamped(&self) -> bool {
         let owes = |task: &Task, key: &ProviderKey| match task {
             Task::Opening(table) => {
                 self.readings.get(table).is_some_and(|it| it.signers.contains(key))
             }
             _ => false,
         };
-        self.errands.are_swamped(owes, now)
+        self.errands.are_swamped(owes, &self.open_calls())
     }
 
     /// Whether the open tables of one of these `signers` leave room for more.
@@ -338,6 +405,7 @@ impl Fetcher {
             self.pool.retain(|height| self.readings.values().any(|it| it.has_hit_at(height)));
         }
         self.errands.sweep();
+        self.withdraw_needless(turn);
         let signed = turn.providers().flat_map(|provider| provider.roots.iter().copied());
         self.objects.sweep(&BTreeSet::from_iter(signed), turn.is_wanted);
         self.calls.waits_until(self.objects.next_due(turn.now).unwrap_or_default(), turn.now);
@@ -351,15 +419,31 @@ impl Fetcher {
                 self.tables_to = last.min(turn.goal());
             }
             let purpose = Purpose::Objects(wanted.names.clone(), reserve);
-            self.calls.ask(Recipient::Swarm, Query::Objects(wanted), purpose);
+            self.calls.ask(Recipient::Swarm, Query::Objects(wanted), Terms::SMALL, purpose);
         }
         self.ask_stuck_providers(turn);
         self.calls.take_requests()
     }
 
+    /// Ends the calls for proofs that another provider has given, and for whole blocks whose laggard has vouched after all.
+    fn withdraw_needless(&mut self, turn: &Turn) {
+        for task in std::mem::take(&mut self.proved).into_iter().map(Task::Proofs) {
+            if !self.errands.has(&task) {
+                self.withdraw_errand(task);
+            }
+        }
+        let whole = turn.progress().whole();
+        let needless = self.objects.unneeded_blocks(|it| turn.is_ready && it.height <= whole);
+        let names = self.withdraw(|purpose| {
+            matches!(purpose, Purpose::Objects(names, _)
+                if !names.is_empty() && names.iter().all(|it| needless.contains(it)))
+        });
+        self.objects.forget(&names);
+    }
+
     /// Their time is running, and relays that stall must not use it up.
     fn ask_stuck_providers(&mut self, turn: &Turn) {
-        let Some(overdue) = turn.now.checked_sub(SLOW_ANSWER) else { return };
+        let Some(overdue) = turn.situation.hosts_time().checked_sub(SLOW_ANSWER) else { return };
         self.stuck_asked_at.retain(|_, asked_at| *asked_at > overdue);
         for provider in timed(turn) {
             let to = Recipient::Provider(provider.key);
@@ -375,14 +459,13 @@ impl Fetcher {
                 && !self.allowances.is_shunned(&provider.key, turn.now)
                 && let Some((root, names)) = missing.find(|(_, names)| !names.is_empty())
             {
-                self.stuck_asked_at.insert(provider.key, turn.now);
+                self.stuck_asked_at.insert(provider.key, turn.situation.hosts_time());
                 let reserve = self.allowances.reserve(vec![provider.key], most_bytes(&names));
                 // The call to the relays is still the one that may fail.
-                self.calls.ask(
-                    to,
-                    Query::Objects(Wanted::new(root, names)),
-                    Purpose::Objects(Vec::new(), reserve),
-                );
+                let wanted = Wanted::new(root, names);
+                let terms = wanted.terms(turn.goal(), SLOW_ANSWER);
+                let purpose = Purpose::Objects(Vec::new(), reserve);
+                self.calls.ask(to, Query::Objects(wanted), terms, purpose);
             }
         }
     }

@@ -133,7 +133,7 @@ impl Job {
         turn: &mut Turn,
     ) -> Outcome {
         let mut outcome = Outcome { next: self.next(turn), ..Outcome::default() };
-        preferences.are_providers_swamped |= fetcher.are_signers_swamped(turn.now);
+        preferences.are_providers_swamped |= fetcher.are_signers_swamped();
         let has_room = fetcher.has_room_for(&self.signers);
         let may_pass = turn.is_ready || self.side == Side::Older && turn.wallet.is_at(turn.ledger);
         let (mut is_head, mut is_next, mut room) =

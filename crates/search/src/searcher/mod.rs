@@ -95,9 +95,19 @@ fn doubled(times: u32) -> Duration {
 }
 
 impl Searcher {
-    /// Takes the answer to a request, or None if the call has failed. Every request needs one.
+    /// Takes the answer to a request, or None if the call has failed. Every request needs one, unless it is withdrawn.
     pub fn answer(&mut self, request: u64, answer: Option<Answer>) {
         self.fetcher.calls.answer(request, answer);
+    }
+
+    /// The host of a request has had its time. Its answer still counts.
+    pub fn late(&mut self, request: u64) {
+        self.fetcher.late(request);
+    }
+
+    /// The requests that the last poll has found to need no answer.
+    pub fn take_withdrawn(&mut self) -> Vec<u64> {
+        self.fetcher.calls.take_withdrawn()
     }
 
     /// When to poll again if nothing else happens.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_chain::BlockId;
 use kestrel_index::{MAX_OBJECT_BYTES, Name, Root};
 use kestrel_messages::Wanted;
 
@@ -22,6 +23,8 @@ pub(super) struct Objects {
 
 struct Missing {
     since: Duration,
+    /// The hosts' time at its first call.
+    asked_at: Option<Duration>,
     failures: u32,
     /// None while a call is open.
     due: Option<Duration>,
@@ -42,7 +45,7 @@ impl Objects {
     pub fn get(&mut self, name: Name, root: Root, now: Duration) -> Result<Bytes, Wait> {
         self.needed.entry(name).or_default().push(root);
         self.held.get(&name).cloned().ok_or_else(|| {
-            let new = Missing { since: now, failures: 0, due: Some(now) };
+            let new = Missing { since: now, asked_at: None, failures: 0, due: Some(now) };
             let Missing { since, failures, .. } = *self.missing.entry(name).or_insert(new);
             Wait { since, height: *name.heights().start(), has_failed: failures > 0 }
         })
@@ -111,7 +114,10 @@ impl Objects {
                 let payers = if is_free { Some(Vec::new()) } else { allowances.payers(root, turn) };
                 let Some(payers) = payers else { break };
                 for name in names {
-                    self.missing.entry(*name).and_modify(|missing| missing.due = None);
+                    self.missing.entry(*name).and_modify(|missing| {
+                        missing.due = None;
+                        missing.asked_at.get_or_insert(turn.situation.hosts_time());
+                    });
                 }
                 let wanted = Wanted::new(root, names.to_vec());
                 requests.push((wanted, allowances.reserve(payers, most_bytes(names))));
@@ -120,16 +126,30 @@ impl Objects {
         requests
     }
 
+    /// Those of the missing blocks that the last round did not need.
+    pub fn unneeded_blocks(&self, pick: impl Fn(&BlockId) -> bool) -> Vec<Name> {
+        let blocks = self.missing.keys().filter(|it| matches!(it, Name::Block(id) if pick(id)));
+        blocks.filter(|name| !self.needed.contains_key(name)).copied().collect()
+    }
+
+    /// Their call is withdrawn.
+    pub fn forget(&mut self, names: &[Name]) {
+        self.missing.retain(|name, _| !names.contains(name));
+    }
+
     /// When the next pause after a failure ends.
     pub fn next_due(&self, now: Duration) -> Option<Duration> {
         self.missing.values().filter_map(|missing| missing.due).filter(|&due| due > now).min()
     }
 
-    /// What has been missing under `root` since `time`, the oldest blocks' first.
+    /// What has been asked for under `root` since the hosts' `time`, and is still missing. The oldest blocks' come first.
     pub fn missing_since(&self, root: Root, time: Duration) -> Vec<Name> {
         let is_under =
             |name: &Name| self.needed.get(name).is_some_and(|roots| roots.contains(&root));
-        let old = self.missing.iter().filter(|(name, it)| it.since <= time && is_under(name));
+        let old = self
+            .missing
+            .iter()
+            .filter(|(name, it)| it.asked_at.is_some_and(|at| at <= time) && is_under(name));
         let mut names = Vec::from_iter(old.map(|(name, _)| *name));
         names.sort_by_key(|name| *name.heights().start());
         names.truncate(MAX_WANTED_NAMES);

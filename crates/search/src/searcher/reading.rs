@@ -216,8 +216,7 @@ impl<'a> Reader<'a> {
             self.prove(self.link.range.heights(), false, turn)?;
         }
         let (task, signers) = (Task::Opening(self.table), self.signers(turn));
-        let (range, is_unopened) =
-            (self.link.range, self.fetcher.errands.has_tried(&task, &signers, turn.now));
+        let (range, is_unopened) = (self.link.range, self.fetcher.has_tried(task, &signers));
         // Others may have the same table under another node. Relays have what lies below a recent one.
         let offers = |it: &&Provider| {
             signers.contains(&it.key) || it.roots.iter().any(|root| root.offers(range))
@@ -285,11 +284,7 @@ impl<'a> Reader<'a> {
         let wait = self.fetcher.prove((height, &fingerprints), &signers, turn);
         let is_last_resort = is_next
             && self.job.is_on_chain(self.link, turn) == Some(true)
-            && self.fetcher.errands.has_tried(
-                &Task::Proofs(height),
-                &callable(turn.providers()),
-                turn.now,
-            );
+            && self.fetcher.has_tried(Task::Proofs(height), &callable(turn.providers()));
         let Some(block) = block.filter(|_| is_last_resort) else { return Err(wait.into()) };
         let raw = match self.fetcher.objects.get(Name::Block(block), self.job.root, turn.now) {
             Ok(raw) => raw,

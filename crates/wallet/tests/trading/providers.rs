@@ -1,7 +1,7 @@
 //! Providers of every temper, and a relay, which answer a wallet's searcher over a line with a delay.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -245,12 +245,19 @@ pub struct Line {
     pub now: Duration,
     pub online_since: Duration,
     pub is_metered: bool,
+    /// Between these times the line carries no answer, and no call is late.
+    pub full_from: Duration,
+    pub full_until: Duration,
     /// Both ways.
     pub bytes: usize,
     /// Since when each provider has been unheard or stuck.
     down_since: Vec<Option<Duration>>,
     searcher: Searcher,
     answers: BTreeMap<(Duration, u64), Option<Answer>>,
+    /// When the calls that take longer than their patience are late.
+    lateness: BTreeSet<(Duration, u64)>,
+    /// How many calls the searcher has given up.
+    pub withdrawn: usize,
 }
 
 impl Line {
@@ -264,7 +271,7 @@ impl Line {
 
     /// Starts the search of another wallet, on a node that knows its providers as before.
     pub fn begin_anew(&mut self) {
-        (self.searcher, self.answers) = Default::default();
+        (self.searcher, self.answers, self.lateness) = Default::default();
     }
 
     /// Of the calls to providers.
@@ -291,13 +298,16 @@ impl Line {
         loop {
             self.poll(world, shown, wallet);
             watch(wallet);
-            let answer = self.answers.keys().next().map(|(due, _)| *due);
+            let news = self.answers.keys().next().into_iter().chain(self.lateness.first());
             let heard = self.providers.iter().flat_map(|it| [it.heard_at, it.unproved_since]);
             let since = heard.chain(self.down_since.iter().copied()).flatten();
             let lapses = since.map(|since| since + SILENCE).filter(|at| *at > self.now);
-            let next = answer.into_iter().chain(self.searcher.deadline()).chain(lapses).min();
+            let next = news.map(|it| it.0).chain(self.searcher.deadline()).chain(lapses).min();
             let Some(next) = next.filter(|&next| next <= end) else { return self.now = end };
             self.now = self.now.max(next);
+            for (_, id) in self.lateness.extract_if(..=(self.now, u64::MAX), |_| true) {
+                self.searcher.late(id);
+            }
             while let Some(entry) = self.answers.first_entry().filter(|it| it.key().0 <= self.now) {
                 let ((_, id), answer) = entry.remove_entry();
                 self.searcher.answer(id, answer);
@@ -353,6 +363,7 @@ impl Line {
         };
         Situation {
             now,
+            full_line_time: self.full_until.min(now).saturating_sub(self.full_from),
             attended_at: now,
             pin: self.pin,
             monitors_root: self.reported_root.and_then(|(_, root)| root),
@@ -378,7 +389,15 @@ impl Line {
                 _ => panic!("only whole objects are asked of relays: {request:?}"),
             };
             self.bytes += query::encode(&request.query).len() + query::encode(&answer).len();
-            self.answers.insert((self.now + delay, request.id), answer);
+            self.answers.insert((self.after(delay), request.id), answer);
+            if delay > request.terms.patience {
+                self.lateness.insert((self.after(request.terms.patience), request.id));
+            }
+        }
+        for id in self.searcher.take_withdrawn() {
+            self.answers.retain(|key, _| key.1 != id);
+            self.lateness.retain(|key| key.1 != id);
+            self.withdrawn += 1;
         }
         for [number, ..] in self.searcher.doubted() {
             self.providers[usize::from(number - self.first_key) - 1].is_doubted = true;
@@ -387,6 +406,13 @@ impl Line {
         if self.has_monitors && is_due && !self.searcher.doubted().is_empty() {
             self.reported_root = Some((self.now, self.false_monitors_root.or(world.root(1))));
         }
+    }
+
+    /// When the line will have had room for this long.
+    fn after(&self, time: Duration) -> Duration {
+        let is_held = self.now + time > self.full_from;
+        let held = self.full_until.saturating_sub(self.full_from.max(self.now));
+        self.now + time + if is_held { held } else { Duration::ZERO }
     }
 
     fn relay(&mut self, world: &World, wanted: &Wanted) -> (Duration, Option<Answer>) {

@@ -39,6 +39,7 @@ impl Outlook<'_> {
         let providers = self.roster.iter().zip(reports).zip(&self.frontier.annexes);
         searcher::Situation {
             now: self.now,
+            full_line_time: self.frontier.full_line_time,
             attended_at,
             online_since,
             is_metered,
@@ -71,6 +72,7 @@ impl Outlook<'_> {
         };
         relay::Situation {
             now: self.now,
+            full_line_time: self.frontier.full_line_time,
             target: target.height(),
             shown: self.frontier.fork_height,
             floor,

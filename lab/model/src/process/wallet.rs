@@ -43,6 +43,7 @@ impl Process {
             (Event::Answered { call, body }, Some(wallet)) => {
                 wallet.answer(call, body.and_then(|body| common.answers.decode(&body)))
             }
+            (Event::Late { call }, Some(wallet)) => wallet.late(call),
             (other, _) => return Some(other),
         }
         None

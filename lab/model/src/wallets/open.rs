@@ -60,6 +60,11 @@ impl OpenWallet {
         self.stir();
     }
 
+    pub fn late(&mut self, call: u64) {
+        self.searcher.late(call);
+        self.stir();
+    }
+
     /// The elapsed time at which to [`poll`](OpenWallet::poll).
     pub fn deadline(&self) -> Duration {
         self.due
@@ -82,8 +87,9 @@ impl OpenWallet {
         let situation =
             outlook.for_search(&machine.providers(), now, online_since, self.is_metered);
         let requests = self.searcher.poll(&mut self.wallet, &ledger, &situation).into_iter();
-        let calls =
-            requests.filter_map(|request| relay.ask(request, outlook.roster, now)).collect();
+        let withdrawn = self.searcher.take_withdrawn().into_iter();
+        let mut calls = Vec::from_iter(withdrawn.filter_map(|call| relay.withdraw(call)));
+        calls.extend(requests.filter_map(|request| relay.ask(request, outlook.roster, now)));
         relay.doubt(self.searcher.doubted());
         self.due = self.searcher.deadline().unwrap_or(Duration::MAX);
         self.signs_at = self.wallet.ready_to_sign(&ledger).ok().map(|()| status.block);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_protocol::{Command, Event, PeerId, Service, Terms};
+use kestrel_protocol::{Command, Event, PeerId, Service};
 use kestrel_wallet::ProviderKey;
 use kestrel_wallet::query::{self, Answer, Query, Request};
 use kestrel_wallet::relay::{Action, Caller, Relaying};
@@ -51,6 +51,10 @@ impl RelayService {
                 self.relaying.answer(call ^ RELAYING_CALL, answer, now);
                 self.stir();
             }
+            Event::Late { call } if call & RELAYING_CALL != 0 => {
+                self.relaying.late(call ^ RELAYING_CALL);
+                self.stir();
+            }
             other => return Some(other),
         }
         None
@@ -68,6 +72,16 @@ impl RelayService {
             self.take_call((None, request.id), Caller::Own, request.query, now);
         }
         call
+    }
+
+    /// The same for a request that the search has given up.
+    pub fn withdraw(&mut self, call: u64) -> Option<Command> {
+        let Some((own, _)) = self.callers.extract_if(.., |_, it| *it == (None, call)).next() else {
+            return Some(Command::Withdraw { call });
+        };
+        self.relaying.withdrawn(own);
+        self.stir();
+        None
     }
 
     pub fn doubt(&mut self, providers: &[ProviderKey]) {
@@ -110,6 +124,7 @@ impl RelayService {
         (self.has_news, self.due) = (false, self.relaying.deadline());
         let command = |action| match action {
             Action::Ask(request) => call(&request, RELAYING_CALL, outlook.roster),
+            Action::Withdraw(id) => Some(Command::Withdraw { call: id | RELAYING_CALL }),
             Action::Found(found) => Some(Command::Findings(findings(&found, outlook.roster))),
             Action::Reply { call, answer } => {
                 let (peer, call) = self.callers.remove(&call).expect("a call gets one reply");
@@ -129,7 +144,11 @@ impl RelayService {
 }
 
 /// None if the request is for the node's own [`Relaying`].
-fn call(Request { id, to, query }: &Request, mark: u64, roster: &[ProviderKey]) -> Option<Command> {
+fn call(
+    Request { id, to, query, terms }: &Request,
+    mark: u64,
+    roster: &[ProviderKey],
+) -> Option<Command> {
     let (to, body) = (callee(*to, roster)?, query::encode(query).into());
-    Some(Command::Ask { call: id | mark, to, service: Service::Wallet, body, terms: Terms::SMALL })
+    Some(Command::Ask { call: id | mark, to, service: Service::Wallet, body, terms: *terms })
 }

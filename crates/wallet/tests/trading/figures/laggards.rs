@@ -42,7 +42,7 @@ fn a_provider_on_a_dead_fork_is_searched_up_to_the_fork() {
 }
 
 /// A restore on a node that has long found the third provider stuck.
-fn restore_beside(
+pub(super) fn restore_beside(
     other: fn() -> Provider,
     third: fn(Provider) -> Provider,
 ) -> (World, Trader, Line) {

@@ -3,6 +3,7 @@
 mod costs;
 mod forgeries;
 mod forks;
+mod full_lines;
 mod going_back;
 mod hidden;
 mod laggards;

@@ -9,6 +9,7 @@ use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_messages::query::{Answer, Query};
 pub use kestrel_messages::query::{Recipient, Request};
+use kestrel_poll::Terms;
 use kestrel_search::Calls;
 pub use kestrel_search::{Provider, Situation};
 
@@ -45,12 +46,24 @@ struct Context<'a> {
 }
 
 impl Searcher {
-    /// Takes the answer to a request, or None if the call has failed. Every request needs one.
+    /// Takes the answer to a request, or None if the call has failed. Every request needs one, unless it is withdrawn.
     pub fn answer(&mut self, request: u64, answer: Option<Answer>) {
         match request % 2 {
             0 => self.search.answer(request / 2, answer),
             _ => self.calls.answer(request / 2, answer),
         }
+    }
+
+    /// The host of a request has had its time. Its answer still counts.
+    pub fn late(&mut self, request: u64) {
+        if request.is_multiple_of(2) {
+            self.search.late(request / 2);
+        }
+    }
+
+    /// The requests that the last poll has found to need no answer.
+    pub fn take_withdrawn(&mut self) -> Vec<u64> {
+        self.search.take_withdrawn().into_iter().map(|request| 2 * request).collect()
     }
 
     /// When to poll again if nothing else happens.
@@ -129,6 +142,6 @@ impl<'a> Context<'a> {
     }
 
     fn ask(&mut self, query: Query, purpose: Purpose) {
-        self.calls.ask(Recipient::Provider(self.provider), query, purpose);
+        self.calls.ask(Recipient::Provider(self.provider), query, Terms::SMALL, purpose);
     }
 }
