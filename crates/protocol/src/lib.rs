@@ -45,6 +45,7 @@ pub use history::HistoryPolicy;
 pub use io::*;
 pub use job::*;
 pub use kestrel_poll::{Attendance, Presence, ProviderId, ProviderSet, Terms, Urgency};
+pub use linked_headers::LinkedHeaders;
 pub use machine::Machine;
 pub use message::*;
 pub use monitor::{

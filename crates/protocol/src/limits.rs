@@ -154,6 +154,8 @@ pub const DATAGRAM_BYTES: usize = 1_232;
 /// A question is padded to this, so that a forged one gains little from its answer.
 pub const QUESTION_BYTES: usize = 160;
 pub(crate) const USUAL_ANSWER_BYTES: usize = 250;
+/// The most headers in an answer. Each takes 49 bytes.
+pub const ANSWER_HEADERS: usize = 8;
 /// What UDP, IPv4 and Ethernet add.
 pub(crate) const DATAGRAM_FRAMING_BYTES: usize = 66;
 /// The part of the upload cap that the responder and visits share. Visits can always claim one part in so many.

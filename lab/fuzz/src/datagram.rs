@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_chain::Chain;
 use kestrel_protocol::*;
 
 use crate::Target;
@@ -17,6 +18,7 @@ fn replies(word: Word, bytes: &[u8]) -> Vec<Vec<u8>> {
     let briefing = Briefing {
         rules: Arc::new(rules()),
         word: Some(word),
+        tip: Some(tip().clone()),
         at,
         checked_at: at,
         rate: 1 << 20,
@@ -33,9 +35,13 @@ fn replies(word: Word, bytes: &[u8]) -> Vec<Vec<u8>> {
     std::iter::from_fn(|| responder.poll(at)).map(Reply::finish).collect()
 }
 
+fn tip() -> &'static Chain {
+    &FIXTURE.below_tip(0).chain
+}
+
 fn words() -> [Word; 2] {
-    let tip = FIXTURE.find(FIXTURE.genesis.block).expect("the fixture has its genesis");
-    let claim = Honest { tip, now: now(Duration::ZERO) }.statement(0, None).claim;
+    let claim =
+        Honest { tip: FIXTURE.below_tip(0), now: now(Duration::ZERO) }.statement(0, None).claim;
     let (block, outages) = (claim.block, vec![Outage::default()]);
     let report = OutageReport {
         unproved: Default::default(),
@@ -77,8 +83,9 @@ fn run(bytes: &[u8]) {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
+    let known = [None, tip().ancestor(tip().height() - 1).map(Chain::id)];
     let ask = |cookie| {
-        Question { network: rules().network, nonce: [1; 16], cookie, waits: true }.encode()
+        Question { network: rules().network, nonce: [1; 16], cookie, waits: true, known }.encode()
     };
     let mut seeds = vec![ask(None), ask(Some([2; 8])), Datagram::encode_cookie([1; 8], [2; 8])];
     seeds.push(Registration { cookie: [2; 8], port: 7413 }.encode());

@@ -33,7 +33,8 @@ pub async fn ask_by_datagram(network: &Network, provider: &Provider) -> io::Resu
     let mut socket = Udp::new(socket.ok_or(io::Error::other("this computer has no UDP"))?)?;
     let addresses = Dialler::new(Arc::new(Tcp), None).addresses(&route(network, provider)).await;
     let nonce = random().map_err(io::Error::other)?;
-    let question = Question { network: network.id(), nonce, cookie: None, waits: false };
+    let question =
+        Question { network: network.id(), nonce, cookie: None, waits: false, known: [None; 2] };
     let bytes = question.encode();
     let is_reply = |bytes: &[u8]| match Datagram::decode(bytes) {
         Some(Datagram::Answer(answer)) => answer.tag == question.tag(),

@@ -8,9 +8,11 @@ use std::net::SocketAddr;
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-pub use self::responder::{Asker, Briefing, Questioned, Reply, Responder, Word};
-use crate::limits::{DATAGRAM_BYTES, MAX_REFERRALS, QUESTION_BYTES};
-use crate::{MonitorId, NetworkId, Nonce, ProviderId, SignedReport, Statement, VERSION};
+pub use self::responder::{Asker, Briefing, Questioned, Reply, Responder, Word, lacked_headers};
+use crate::limits::{ANSWER_HEADERS, DATAGRAM_BYTES, MAX_REFERRALS, QUESTION_BYTES};
+use crate::{
+    LinkedHeaders, MonitorId, NetworkId, Nonce, ProviderId, SignedReport, Statement, VERSION,
+};
 
 /// First bytes. QUIC shares the port, and sets the bit `0x40` in every one of its own.
 const QUESTION: u8 = 0x21;
@@ -58,7 +60,11 @@ pub struct Question {
     pub cookie: Option<Cookie>,
     /// A provider must ask its full node for the tip before it answers.
     pub waits: bool,
+    pub known: KnownBlocks,
 }
+
+/// Blocks whose headers the asker has: its own best, and the last that it has seen this provider sign.
+pub type KnownBlocks = [Option<BlockId>; 2];
 
 /// A node asks a provider to call it at this TCP port, and to list it if it answers. There is no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +104,8 @@ pub struct Remarks {
     pub wants_relays: bool,
     /// A heavier header that its full node lacks. A visit gets it.
     pub unfollowed: Option<BlockId>,
+    /// From one of the asker's [`KnownBlocks`] to the signed one, if they are few.
+    pub headers: LinkedHeaders,
 }
 
 /// Whom a provider asks to visit it.
@@ -195,7 +203,8 @@ impl Datagram {
             ANSWER => {
                 let ((tag, signed), rest) = postcard::take_from_bytes(fields).ok()?;
                 let remarks: Remarks = postcard::from_bytes(rest).ok()?;
-                let is_within_limits = remarks.referrals.len() <= MAX_REFERRALS;
+                let is_within_limits = remarks.referrals.len() <= MAX_REFERRALS
+                    && remarks.headers.count() <= ANSWER_HEADERS;
                 let answer = Answer { tag, signed, remarks, remarks_hash: blake3::hash(rest) };
                 is_within_limits.then(|| Self::Answer(Box::new(answer)))
             }

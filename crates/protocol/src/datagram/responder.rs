@@ -10,21 +10,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Chain};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::shares::{CookieKey, GroupAllowances};
-use super::{Answer, Datagram, Invitees, Question, QuestionHash, Remarks, Signed, Tag};
-use crate::limits::{
-    ANSWER_BURST, ANSWERS_PER_CALL_FOR_RELAYS, ANSWERS_PER_INVITATION, CALLS_FOR_RELAYS_BURST,
-    COOKIE_PERCENT, DATAGRAM_BYTES, DATAGRAM_FRAMING_BYTES, INVITATION_INTERVAL, LEAST_BACKLOG,
-    LEAST_INVITATION_BURST, LEAST_QUESTION_PLACES, LONGEST_BACKLOG, PROVEN_GROUP_PARTS,
-    PROVIDER_MEMBERS, PROVIDER_REFERRALS, QUESTION_BYTES, QUESTION_PLACES_FOR,
-    REGISTRATIONS_PER_TALLY, SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST, UNPROVEN_INTERVAL,
-    USUAL_ANSWER_BYTES,
+use super::{
+    Answer, Datagram, Invitees, KnownBlocks, Question, QuestionHash, Remarks, Signed, Tag,
 };
-use crate::{Allowance, Claim, OutageReport, Rules};
+use crate::limits::{
+    ANSWER_BURST, ANSWER_HEADERS, ANSWERS_PER_CALL_FOR_RELAYS, ANSWERS_PER_INVITATION,
+    CALLS_FOR_RELAYS_BURST, COOKIE_PERCENT, DATAGRAM_BYTES, DATAGRAM_FRAMING_BYTES,
+    INVITATION_INTERVAL, LEAST_BACKLOG, LEAST_INVITATION_BURST, LEAST_QUESTION_PLACES,
+    LONGEST_BACKLOG, PROVEN_GROUP_PARTS, PROVIDER_MEMBERS, PROVIDER_REFERRALS, QUESTION_BYTES,
+    QUESTION_PLACES_FOR, REGISTRATIONS_PER_TALLY, SOURCE_SILENCE, TALLY_INTERVAL, UNPROVEN_BURST,
+    UNPROVEN_INTERVAL, USUAL_ANSWER_BYTES,
+};
+use crate::sync::tree::blocks_after;
+use crate::{Allowance, Claim, LinkedHeaders, OutageReport, Rules};
 
 /// What a host would sign, but for the nonce.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -39,6 +42,8 @@ pub struct Briefing {
     pub rules: Arc<Rules>,
     /// Without one, questions get no answer.
     pub word: Option<Word>,
+    /// The block that a provider's word names.
+    pub tip: Option<Chain>,
     /// The elapsed time of the word.
     pub at: Duration,
     /// The word is new enough for a question that waits, if that came by this time.
@@ -123,7 +128,19 @@ impl Reply {
 struct Pending {
     asker: Asker,
     question: (Tag, QuestionHash),
+    known: KnownBlocks,
+    is_proven: bool,
     came_at: Duration,
+}
+
+/// The headers from the highest of the `known` blocks that is on the tip's branch, if they are few.
+pub fn lacked_headers(tip: &Chain, known: KnownBlocks) -> LinkedHeaders {
+    let lowest = tip.height().saturating_sub(ANSWER_HEADERS as u32);
+    let near = known.into_iter().flatten().filter(|it| it.height >= lowest && tip.contains(*it));
+    near.max_by_key(|it| it.height).map_or_else(LinkedHeaders::default, |parent| {
+        let lacked = blocks_after(tip, parent.height, ANSWER_HEADERS);
+        LinkedHeaders::new(Some(parent.hash), lacked.into_iter().map(Chain::header))
+    })
 }
 
 /// The questions of proven addresses, or of the others. Oldest first.
@@ -228,8 +245,8 @@ impl Responder {
         }
         let lane = if is_proven { &mut self.proven } else { &mut self.unproven };
         let queue = if waits { &mut lane.held } else { &mut lane.ready };
-        let question = (question.tag(), QuestionHash::of(bytes));
-        queue.push_back(Pending { asker, question, came_at: now });
+        let (known, question) = (question.known, (question.tag(), QuestionHash::of(bytes)));
+        queue.push_back(Pending { asker, question, known, is_proven, came_at: now });
         self.tally.waiting += u32::from(waits);
     }
 
@@ -281,7 +298,7 @@ impl Responder {
         };
         let bytes = match &reply.content {
             Content::Cookie(bytes) => bytes.len(),
-            Content::Answer(it) => ANSWER_FRAME_BYTES + self.word_bytes + size(&it.remarks),
+            Content::Answer(it) => self.answer_bytes(&it.remarks),
         };
         self.free_at = self.free_at.max(now) + self.time_to_send(bytes);
         self.tally.bytes += (bytes + DATAGRAM_FRAMING_BYTES) as u64;
@@ -310,8 +327,12 @@ impl Responder {
         1 + self.word_bytes.div_ceil(QUESTION_BYTES) as u32
     }
 
+    fn answer_bytes(&self, remarks: &Remarks) -> usize {
+        ANSWER_FRAME_BYTES + self.word_bytes + size(remarks)
+    }
+
     fn answer(&mut self, now: Duration, pending: &Pending) -> Option<Draft> {
-        let Pending { asker: Asker { remote, .. }, question, came_at } = *pending;
+        let Pending { asker: Asker { remote, .. }, question, known, is_proven, came_at } = *pending;
         // A machine that hangs must fall silent, and nobody waits for so old a question.
         let briefing =
             self.briefing.as_ref().filter(|it| now < it.at.min(came_at) + SOURCE_SILENCE)?;
@@ -332,7 +353,7 @@ impl Responder {
         let each = self.time_to_send(USUAL_ANSWER_BYTES) * ANSWERS_PER_CALL_FOR_RELAYS;
         let wants_relays = briefing.wants_relays
             && self.calls_for_relays.take(now, 1, CALLS_FOR_RELAYS_BURST, each);
-        let remarks = Remarks {
+        let mut remarks = Remarks {
             roster_number: rules.roster_number,
             // Rounded down, so that the word never passes for newer than it is.
             held_ms: (at.as_nanos() as i128 - came_at.as_nanos() as i128).div_euclid(1_000_000)
@@ -344,7 +365,17 @@ impl Responder {
             invites: briefing.invites.filter(|_| self.invitations.take(now, 1, burst, interval)),
             wants_relays,
             unfollowed: briefing.unfollowed,
+            headers: briefing
+                .tip
+                .as_ref()
+                .map(|tip| lacked_headers(tip, known))
+                .unwrap_or_default(),
         };
+        // Headers must add nothing to what a forged address can draw.
+        let room = if is_proven { DATAGRAM_BYTES } else { 2 * QUESTION_BYTES - 1 };
+        if self.answer_bytes(&remarks) > room {
+            remarks.headers = LinkedHeaders::default();
+        }
         Some(Draft { question, remarks, word, rules: rules.clone(), key: self.key.clone() })
     }
 

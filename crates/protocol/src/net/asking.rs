@@ -71,6 +71,8 @@ impl Machine {
         self.out.event(Event::Replied { host: sent.to, from });
         match (sent.to, answer.signed) {
             (Listed::Provider(provider), Signed::Statement(statement)) => {
+                let (tip, headers) = (statement.claim.block, &answer.remarks.headers);
+                self.follow(|it, cx| it.on_answer(cx, tip, headers));
                 self.take_remarks(socket, provider, &sent, &answer.remarks, &statement);
                 self.take_statement(provider, &sent, answer.remarks.held_ms, statement);
             }

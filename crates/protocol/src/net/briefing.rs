@@ -89,9 +89,14 @@ impl Machine {
         let shared =
             self.out.callers_rate.unwrap_or(self.out.uplink.rate()) * SHARED_UPLINK_PERCENT / 100;
         let is_provider = self.signer.is_some();
+        let tip = match &word {
+            Some(Word::Claim(claim)) => self.tree.find(claim.block).cloned(),
+            _ => None,
+        };
         let briefing = Briefing {
             rules: self.rules.clone(),
             word,
+            tip,
             at: self.out.now,
             checked_at,
             rate: shared - self.out.visit_rate().min(shared / VISITS_CLAIM_PARTS),

@@ -126,6 +126,10 @@ impl Machine {
                             && watch.tip.as_ref() == Some(&self.target)
                     };
                     let backers = asked.iter().filter(is_backer).collect();
+                    for provider in asked.iter() {
+                        let signed = self.check.roster[provider].tip.as_ref().map(|tip| tip.id());
+                        self.sendings.note_known(provider, [Some(self.target.id()), signed]);
+                    }
                     self.sendings.begin(&mut self.out, purpose, asked, dialled);
                     self.sendings.spare(down, backers);
                     // A round's dial needs all of its time, whatever the provider says.

@@ -17,8 +17,8 @@ use crate::limits::{
 };
 use crate::outbox::Outbox;
 use crate::{
-    Answer, Cookie, Listed, NetworkId, Output, ProviderId, Question, QuestionHash, Registration,
-    SocketId, Tag,
+    Answer, Cookie, KnownBlocks, Listed, NetworkId, Output, ProviderId, Question, QuestionHash,
+    Registration, SocketId, Tag,
 };
 
 /// The repeat that is spread most widely.
@@ -78,6 +78,8 @@ struct Experience {
     way: Option<Way>,
     /// It has been dialled beside a datagram or after one, and has answered neither.
     is_silent: bool,
+    /// What its questions name.
+    known: KnownBlocks,
 }
 
 /// A question that awaits its answer.
@@ -223,7 +225,7 @@ impl Sendings {
 
     /// Whether a datagram is unlikely to be answered, so that a dial should leave with it.
     pub fn needs_dial(&self, provider: ProviderId) -> bool {
-        let Experience { way, is_silent } = self.providers[usize::from(provider)];
+        let Experience { way, is_silent, .. } = self.providers[usize::from(provider)];
         !self.has_udp || is_silent || way == Some(Way::Visit)
     }
 
@@ -239,6 +241,11 @@ impl Sendings {
     pub fn arriving_since(&self) -> Option<Duration> {
         let mut arrivals = self.open.values().filter(|it| it.purpose == Purpose::Arrival);
         arrivals.next_back().filter(|it| !it.awaited.is_empty()).map(|it| it.began)
+    }
+
+    /// The provider's questions name these blocks from now on.
+    pub fn note_known(&mut self, provider: ProviderId, known: KnownBlocks) {
+        self.providers[usize::from(provider)].known = known;
     }
 
     /// `dialled` are those of the providers that the node dials at this same instant.
@@ -321,6 +328,10 @@ impl Sendings {
             nonce: out.rng.random(),
             cookie: self.cookies.get(&to).copied(),
             waits: purpose != Purpose::Block,
+            known: match to {
+                Listed::Provider(provider) => self.providers[usize::from(provider)].known,
+                Listed::Monitor(_) => KnownBlocks::default(),
+            },
         };
         let bytes = question.encode();
         let hash = QuestionHash::of(&bytes);
@@ -409,8 +420,8 @@ impl Sendings {
                 (false, None) => {}
             }
         }
-        self.providers[usize::from(provider)] =
-            Experience { way: Some(Way::Datagram), is_silent: false };
+        let experience = &mut self.providers[usize::from(provider)];
+        (experience.way, experience.is_silent) = (Some(Way::Datagram), false);
         self.end_waits(provider, sent.asked_at);
     }
 

@@ -19,7 +19,9 @@ use crate::net::effort::Effort;
 use crate::net::peers::Peers;
 use crate::outbox::Outbox;
 use crate::timing::Alarm;
-use crate::{Evidence, Job, Message, OutageReport, PeerId, ProviderId, Rules, Verifier};
+use crate::{
+    Evidence, Job, LinkedHeaders, Message, OutageReport, PeerId, ProviderId, Rules, Verifier,
+};
 
 #[derive(Default)]
 pub(crate) struct PeerHeaders {
@@ -183,14 +185,29 @@ impl HeaderSync {
     ) {
         let parent = cx.tree.find(parent).cloned();
         if let Some(parent) = parent.filter(|_| !headers.is_empty() && cx.may_check_headers(id)) {
-            self.accept_headers(cx, id, parent, headers);
+            self.accept_headers(cx, Some(id), parent, headers);
         }
     }
 
     /// Takes the headers in a monitor's report.
     pub fn on_report(&mut self, cx: &mut Context, id: PeerId, report: &OutageReport) {
         if let Some(parent) = cx.tree.find(report.parent).cloned() {
-            self.accept_headers(cx, id, parent, &report.headers);
+            self.accept_headers(cx, Some(id), parent, &report.headers);
+        }
+    }
+
+    /// Takes the headers in a provider's datagram, if they lead from a known block to the one that it signs. Bad ones
+    /// leave that block unknown, so the provider is visited and must answer for them there.
+    pub fn on_answer(&mut self, cx: &mut Context, tip: BlockId, linked: &LinkedHeaders) {
+        let height = tip.height.checked_sub(linked.count() as u32);
+        let Some(height) = height.filter(|_| cx.tree.find(tip).is_none()) else { return };
+        let mut parents = cx.tree.tips().iter().filter_map(|branch| branch.ancestor(height));
+        let found = parents.find_map(|parent| {
+            let headers = linked.after(Some(parent.hash()))?;
+            (headers.last()?.block_hash() == tip.hash).then(|| (parent.clone(), headers))
+        });
+        if let Some((parent, headers)) = found {
+            self.accept_headers(cx, None, parent, &headers);
         }
     }
 
@@ -240,8 +257,8 @@ impl HeaderSync {
         let proven = provider.and_then(|it| self.presync.proven_height(it, cx.tree, cx.target));
         let is_kept = Some(start.height()) < proven || !is_probed && weighed.is_none();
         let reached = match is_kept {
-            true => self.accept_headers(cx, id, start, headers),
-            false => Some(self.check_headers(cx, id, start, headers))
+            true => self.accept_headers(cx, Some(id), start, headers),
+            false => Some(self.check_headers(cx, Some(id), start, headers))
                 .filter(|end| end.height() - parent.height == headers.len() as u32),
         };
         let Some(reached) = reached else { return self.give_up_header(cx, id, want) };
@@ -285,7 +302,7 @@ impl HeaderSync {
             return;
         }
         let (start, most) = (cx.target.clone(), cx.tree.heaviest().work());
-        if self.accept_headers(cx, id, start, headers).is_some_and(|end| end.work() > most) {
+        if self.accept_headers(cx, Some(id), start, headers).is_some_and(|end| end.work() > most) {
             self.want_header(cx, id, want);
         }
     }
@@ -299,7 +316,7 @@ impl HeaderSync {
     fn accept_headers(
         &mut self,
         cx: &mut Context,
-        from: PeerId,
+        from: Option<PeerId>,
         parent: Chain,
         headers: &[Header],
     ) -> Option<Chain> {
@@ -323,14 +340,15 @@ impl HeaderSync {
     fn check_headers(
         &mut self,
         cx: &mut Context,
-        from: PeerId,
+        from: Option<PeerId>,
         parent: Chain,
         headers: &[Header],
     ) -> Chain {
+        let peer = from.and_then(|id| cx.peers.get(&id));
         // A wrong local clock must not keep the node off the real chain.
         let clock = cx.out.unix.max(cx.roster.median_clock(cx.out.now));
         // A provider's full node has judged the time already, by a clock that may be the better one.
-        let latest_time = match cx.peers.get(&from).is_some_and(|peer| peer.is_source()) {
+        let latest_time = match peer.is_some_and(|peer| peer.is_source()) {
             true => u64::MAX,
             false => clock.as_secs() + u64::from(MAX_FUTURE_S),
         };
@@ -338,7 +356,7 @@ impl HeaderSync {
         let timely = headers.iter().take_while(|it| u64::from(it.time) <= latest_time).count();
         let last_timely = parent.height() + timely as u32;
         // A provider's is checked all the same, since that provider may have the only right clock.
-        let provider = cx.peers.get(&from).and_then(|peer| peer.provider());
+        let provider = peer.and_then(|peer| peer.provider());
         let (mut branch, mut checks, mut bad) = (parent, 0, None);
         for header in if provider.is_some() { headers } else { &headers[..timely] } {
             let id = || BlockId { height: branch.height() + 1, hash: header.block_hash() };
@@ -366,10 +384,10 @@ impl HeaderSync {
                 .push_back(HeaderEvent::PutOff(provider, std::mem::replace(&mut branch, kept)));
         }
         let is_news = branch.work() > cx.tree.heaviest().work();
-        if let Some(peer) = cx.peers.get(&from).filter(|_| !is_news) {
+        if let Some(peer) = peer.filter(|_| !is_news) {
             cx.effort.charge(cx.out.now, peer, PROOF_OF_WORK_EFFORT * checks);
         }
-        self.events.extend(bad.map(|evidence| HeaderEvent::Lied(from, evidence)));
+        self.events.extend(from.zip(bad).map(|(id, evidence)| HeaderEvent::Lied(id, evidence)));
         branch
     }
 

@@ -47,6 +47,35 @@ fn a_start_and_a_wake_each_take_one_datagram_for_each_provider_from_a_new_socket
 }
 
 #[test]
+fn a_node_that_wakes_one_block_behind_has_its_header_from_the_first_answer() {
+    let mut bench = among_the_full(14);
+    bench.wait(1);
+    bench.providers.iter_mut().for_each(|script| script.tip = "a1".into());
+    bench.sleep(60);
+    bench.wait_tenths(1);
+    assert_eq!((bench.status.unwrap().target, bench.dialled.len()), (bench.block("a1").id(), 0));
+}
+
+/// The honest provider's heavier branch stops the node, although the liars outnumber it.
+#[test]
+fn a_split_just_after_the_answer_to_a_probe_does_not_hide_that_providers_work() {
+    let mut bench = Bench::new(7);
+    bench.providers[2..].iter_mut().for_each(|it| (it.full, it.is_unrelayed) = (true, true));
+    bench.wait(30);
+    bench.change(3..7, |script| script.mute = true);
+    bench.wait(60);
+    bench.fork("v", "a1", 7);
+    bench.fork("x", "a1", 6);
+    (bench.providers[2].tip, bench.providers[2].dial_takes) = ("v8".into(), DIAL_AFTER / 2);
+    while bench.machine.providers()[2].tip != Some(bench.block("v8").id()) {
+        bench.wait_tenths(1);
+    }
+    bench.change(2..3, |script| script.mute = true);
+    bench.reach(0..2, "x7");
+    crate::notes::assert_shows_no_invalid_block(&mut bench);
+}
+
+#[test]
 fn a_silent_provider_gets_four_repeats_with_their_own_nonces_and_a_dial_after_a_second() {
     let mut bench = among_the_full(3);
     bench.providers[2].mute = true;

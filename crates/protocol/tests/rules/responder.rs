@@ -15,6 +15,8 @@ struct Host {
     provider: Provider,
     responder: Responder,
     asked: u64,
+    /// What its askers name.
+    known: KnownBlocks,
 }
 
 fn stranger(group: u32, host: u8) -> SocketAddr {
@@ -26,16 +28,18 @@ impl Host {
         let mut blocks = Blocks::new();
         blocks.has_udp = true;
         let responder = Responder::new(key(0), [3; 32]);
-        let mut host = Self { provider: Provider::in_world(blocks, 1), responder, asked: 0 };
+        let mut host =
+            Self { provider: Provider::in_world(blocks, 1), responder, asked: 0, known: [None; 2] };
         host.replies();
         host
     }
 
     /// Returns the question's bytes.
     fn ask(&mut self, remote: SocketAddr, cookie: Option<Cookie>, waits: bool) -> Vec<u8> {
+        let known = self.known;
         self.asked += 1;
         let nonce = u128::from(self.asked).to_le_bytes();
-        let bytes = Question { network: NETWORK, nonce, cookie, waits }.encode();
+        let bytes = Question { network: NETWORK, nonce, cookie, waits, known }.encode();
         self.hear(remote, &bytes);
         bytes
     }
@@ -106,6 +110,33 @@ fn an_answer_is_a_statement_whose_nonce_no_visitor_can_have_signed() {
 }
 
 #[test]
+fn an_answer_has_the_few_headers_that_its_asker_lacks_and_stays_small_for_an_unproven_address() {
+    let mut host = Host::new();
+    host.provider.meet_relays(10);
+    host.provider.blocks.fork("x", "a1", 9);
+    (2..=7).for_each(|height| host.provider.full_node_reaches(&format!("a{height}")));
+    let cookie = host.cookie_for(stranger(0, 1));
+    for (known, counts) in [
+        (["a7", "a6"], [0, 0]),
+        (["a6", "a2"], [1, 1]),
+        (["x9", "a6"], [1, 1]),
+        (["a3", "x5"], [0, 4]),
+        (["x2", "x6"], [0, 0]),
+    ] {
+        host.known = known.map(|name| Some(host.provider.blocks[name].id()));
+        for (cookie, count) in [None, Some(cookie)].into_iter().zip(counts) {
+            host.ask(stranger(0, 1), cookie, false);
+            let [(_, bytes)] = &host.replies()[..] else { panic!() };
+            let Some(Datagram::Answer(answer)) = Datagram::decode(bytes) else { panic!() };
+            let block = |height: usize| &host.provider.blocks[&format!("a{height}")[..]];
+            let lacked = (8 - count..8).map(|height| *block(height).header()).collect();
+            assert_eq!(answer.remarks.headers.after(Some(block(7 - count).hash())), Some(lacked));
+            assert!(cookie.is_some() || bytes.len() < 2 * QUESTION_BYTES, "{}", bytes.len());
+        }
+    }
+}
+
+#[test]
 fn a_question_that_waits_gets_the_tip_that_the_full_node_has_after_it() {
     let mut host = Host::new();
     (host.provider.full_node, host.provider.is_hung) = (Some("a2".into()), false);
@@ -161,7 +192,8 @@ fn it_falls_silent_with_its_machine_or_its_full_node() {
 #[test]
 fn other_networks_and_versions_and_short_questions_get_no_reply() {
     let mut host = Host::new();
-    let good = Question { network: NETWORK, nonce: [1; 16], cookie: None, waits: false };
+    let good =
+        Question { network: NETWORK, nonce: [1; 16], cookie: None, waits: false, known: [None; 2] };
     let mut older = good.encode();
     older[1] -= 1;
     let foreign = Question { network: [0; 32], ..good.clone() }.encode();

@@ -84,6 +84,14 @@ impl Bench {
         answers
     }
 
+    /// A question without a cookie leaves room for one.
+    fn headers_for(&self, provider: ProviderId, question: &Question) -> LinkedHeaders {
+        let script = &self.providers[usize::from(provider)];
+        let headers = lacked_headers(&self.block(&script.tip), question.known);
+        let fits = question.cookie.is_some() || headers.count() == 1;
+        if fits && !script.teases { headers } else { LinkedHeaders::default() }
+    }
+
     /// The answer that this provider would give now.
     pub fn answer(&mut self, provider: ProviderId, asked: &Asked) -> Input {
         // A question that does not wait gets a word that is up to a second old.
@@ -101,6 +109,7 @@ impl Bench {
             invites: is_inviting.then_some(Invitees::Anyone),
             wants_relays: script.restarts > 0,
             unfollowed: None,
+            headers: self.headers_for(provider, &asked.question),
         };
         let question = (asked.question.tag(), QuestionHash::of(&asked.question.encode()));
         self.now -= Duration::from_millis(age_ms);

@@ -1,4 +1,4 @@
-//! A datagram brings no header, so a split can leave a provider's tip unproven. A liar's stays so for ever.
+//! A datagram brings few headers, so a split can leave a provider's tip unproven. A liar's stays so for ever.
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -143,7 +143,8 @@ impl Askers {
     /// The asker's number is the tag. Its top bit marks a question with a cookie.
     fn question(&self, number: u64, cookie: Option<Cookie>) -> Vec<u8> {
         let nonce = u128::from(number | u64::from(cookie.is_some()) << 63).to_le_bytes();
-        Question { network: self.rules.network, nonce, cookie, waits: true }.encode()
+        Question { network: self.rules.network, nonce, cookie, waits: true, known: [None; 2] }
+            .encode()
     }
 
     async fn ask(&mut self, number: u64, cookie: Option<Cookie>) -> Result<()> {
