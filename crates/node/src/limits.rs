@@ -42,9 +42,15 @@ pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 pub const RELAYS_SAVED_AFTER: Duration = Duration::from_secs(5);
 /// How many addresses are remembered at which TCP won.
 pub const TCP_ONLY_ADDRESSES: usize = 64;
-/// Where QUIC has connected and then not delivered, TCP gets this head start, for so long.
+/// Where QUIC has connected and then not delivered, TCP gets this head start. That lasts twice as long each time.
 pub const TCP_HEAD_START: Duration = Duration::from_secs(4);
-pub const TCP_FIRST_FOR: Duration = Duration::from_secs(1_800);
+pub const TCP_FIRST_FOR: std::ops::RangeInclusive<Duration> =
+    Duration::from_secs(120)..=Duration::from_secs(1_800);
+/// For this long after TCP has proved no quicker, UDP is not blamed for the line's speed.
+pub const SLOW_LINE_FOR: Duration = Duration::from_secs(1_800);
+/// A test of TCP takes so many handshakes. Each has three round trips, one more than it needs, and this for the hosts' work.
+pub const PROMPT_HANDSHAKES: usize = 3;
+pub const HANDSHAKE_WORK: Duration = Duration::from_millis(100);
 /// How often the QUIC connections that a node dialled are looked at, while one waits for the network.
 pub const DELIVERY_POLL: Duration = Duration::from_millis(250);
 /// A frame may stay unfinished for as long as UDP brings this much in each [`DOUBT_TIMEOUT`].

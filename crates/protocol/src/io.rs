@@ -167,6 +167,8 @@ pub enum Input {
     Stalled,
     /// The computer has joined another network, so every connection is dead.
     Moved,
+    /// The network has begun or ceased to hold up UDP. While it does, no dial to a punched relay leaves.
+    UdpFails(bool),
     /// The router now forwards this outside port to the node, for TCP and UDP, or no longer any.
     Mapped {
         port: Option<u16>,

@@ -260,6 +260,7 @@ impl Machine {
             Input::Woke => self.on_wake(gap, false),
             Input::Stalled => self.on_wake(gap, true),
             Input::Moved => self.on_moved(),
+            Input::UdpFails(fails) => self.dialler.on_udp_fails(fails),
             Input::Mapped { port } => self.reach.on_mapped(self.out.now, port),
             Input::Tick => {}
         }

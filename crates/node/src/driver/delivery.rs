@@ -1,20 +1,20 @@
 //! Finds out whether a QUIC connection that this node dialled has stopped delivering.
 //!
 //! Some networks pass QUIC's handshake, and then drop or throttle the data. A stall alone does not show
-//! that, since the line may be down or the peer asleep. So the node tries a TCP handshake with the same
-//! host, and blames QUIC only if that succeeds and the stall outlasts it.
+//! that, since the line may be down or the peer asleep. So the node tests TCP with the same
+//! host, and blames QUIC only if that is prompt and the stall outlasts it.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::limits::{
-    DELIVERED_BYTES, DELIVERY_POLL, DOUBT_TIMEOUT, TCP_TEST_INTERVAL, UNSENT_BYTES,
+    DELIVERED_BYTES, DELIVERY_POLL, DOUBT_TIMEOUT, HANDSHAKE_WORK, TCP_TEST_INTERVAL,
 };
 use crate::net::Flow;
 
 pub struct Delivery {
-    /// As the handshake measured it. Later ones would include the queue of whatever throttles UDP.
+    /// The least so far. Others include the queue of the line, or of whatever throttles UDP.
     round_trip: Duration,
     sending: Option<Wait>,
     receiving: Option<Wait>,
@@ -43,7 +43,7 @@ pub enum Verdict {
     Expecting(Instant),
     /// It has stalled, and the test of TCP is running or may not yet begin.
     Waiting,
-    /// A TCP handshake is to be tried for at most this long, and [`Delivery::on_tested`] told.
+    /// TCP is to be tested with this limit on each handshake, and [`Delivery::on_tested`] told.
     TestTcp(Duration),
     /// The line may have just come back, and QUIC's own retries are by now far apart.
     Ping,
@@ -57,7 +57,14 @@ impl Delivery {
 
     /// `is_mid_frame` says that a part of a frame has come. A peer sends each frame in one go, so only
     /// the network can be holding up the rest.
-    pub fn review(&mut self, now: Instant, flow: Flow, is_mid_frame: bool) -> Verdict {
+    pub fn review(
+        &mut self,
+        now: Instant,
+        flow: Flow,
+        is_mid_frame: bool,
+        begins_test: impl FnOnce() -> bool,
+    ) -> Verdict {
+        self.round_trip = self.round_trip.min(flow.round_trip);
         let patience = DOUBT_TIMEOUT + 3 * self.round_trip;
         let since = self.waiting_since(now, flow, is_mid_frame);
         if since.is_none_or(|since| now < since + patience) {
@@ -67,9 +74,9 @@ impl Delivery {
             return since.map_or(Verdict::Idle, |since| Verdict::Expecting(since + patience));
         }
         match self.test {
-            Test::AllowedFrom(from) if now >= from => {
+            Test::AllowedFrom(from) if now >= from && begins_test() => {
                 self.test = Test::Running;
-                Verdict::TestTcp(patience)
+                Verdict::TestTcp(HANDSHAKE_WORK + 3 * self.round_trip)
             }
             Test::AllowedFrom(_) | Test::Running => Verdict::Waiting,
             Test::PassedAt(at) if now < at + 2 * (DELIVERY_POLL + self.round_trip) => Verdict::Ping,
@@ -87,8 +94,8 @@ impl Delivery {
     fn waiting_since(&mut self, now: Instant, flow: Flow, is_mid_frame: bool) -> Option<Instant> {
         self.sending.take_if(|wait| flow.acknowledged >= wait.goal);
         if flow.acknowledged < flow.written {
-            let goal = flow.written.min(flow.acknowledged + u64::from(UNSENT_BYTES));
-            self.sending.get_or_insert(Wait { since: now, goal });
+            // A slow uplink is no fault of UDP's, so any progress will do.
+            self.sending.get_or_insert(Wait { since: now, goal: flow.acknowledged + 1 });
         }
         // Connections share the line, so a slow one means nothing while UDP as a whole is quick.
         self.receiving.take_if(|wait| !is_mid_frame || flow.received_by_socket >= wait.goal);
@@ -125,7 +132,7 @@ mod tests {
             let pinged_at = Some(heard_at + KEEP_ALIVE).filter(|sent_at| *sent_at <= at(ms));
             let flow =
                 Flow { written, acknowledged, received_by_socket, heard_at, pinged_at, round_trip };
-            match delivery.review(at(ms), flow, is_mid_frame) {
+            match delivery.review(at(ms), flow, is_mid_frame, || true) {
                 Verdict::TestTcp(_) => {
                     tests += 1;
                     delivery.on_tested(at(ms), ms >= tcp_works_from_ms);
@@ -153,9 +160,12 @@ mod tests {
 
     #[test]
     fn a_busy_connection_is_never_tested() {
-        let lines: [Line; 2] =
-            [|ms| ([90, 90, 150 * ms], ms, true), |ms| ([ms + 600, ms, ms], ms, false)];
-        assert_eq!(lines.map(|line| play(line, 0)), [(None, 0); 2]);
+        let lines: [Line; 3] = [
+            |ms| ([90, 90, 150 * ms], ms, true),
+            |ms| ([ms + 600, ms, ms], ms, false),
+            |ms| ([900_000, 4 * ms, ms], ms, false),
+        ];
+        assert_eq!(lines.map(|line| play(line, 0)), [(None, 0); 3]);
     }
 
     #[test]

@@ -26,7 +26,7 @@ use super::socket::Socket;
 use super::{Cause, Driver};
 use crate::SourceLink;
 use crate::limits::{CALLERS_PER_TURN, DELIVERY_POLL, DOUBT_TIMEOUT, HANDSHAKE_TIMEOUT, PULSE};
-use crate::net::dial::{Over, Route};
+use crate::net::dial::{Over, Received, Route};
 use crate::net::tls::Keys;
 use crate::net::{Caller, Secured, close};
 
@@ -63,6 +63,8 @@ pub struct Links {
     next_review: Cell<(Instant, Option<Instant>)>,
     /// QUIC's traffic at that review.
     reviewed_traffic: Cell<Option<(u64, u64)>>,
+    /// What the machine was last told of UDP.
+    is_udp_failing: Cell<bool>,
     /// The lasting QUIC connections with a provider at either end, and when the next ping on one is due.
     insistent: RefCell<BTreeMap<PeerId, Insistence>>,
     next_ping: Cell<Option<Instant>>,
@@ -100,6 +102,7 @@ impl Links {
             watched: RefCell::default(),
             reviewed_traffic: Cell::new(None),
             next_review: Cell::new((Instant::now(), None)),
+            is_udp_failing: Cell::default(),
             insistent: RefCell::default(),
             next_ping: Cell::default(),
             callers,
@@ -240,8 +243,17 @@ impl Links {
         if now < allowed_at {
             return;
         }
-        // Most turns of an idle node find every connection as it was, and cold in the caches.
         let traffic = self.ports.quic.as_ref().map(|quic| quic.traffic());
+        let mut undelivered = self.ports.dialler.undelivered();
+        undelivered.review(now, || Received {
+            all: self.driver.handle.traffic().received_bytes,
+            by_quic: traffic.map_or(0, |(received, _)| received),
+        });
+        let is_failing = undelivered.is_udp_failing(now);
+        if self.is_udp_failing.replace(is_failing) != is_failing {
+            self.engine.input(Input::UdpFails(is_failing));
+        }
+        // Most turns of an idle node find every connection as it was, and cold in the caches.
         if self.reviewed_traffic.replace(traffic) == traffic && due.is_none() {
             return;
         }
@@ -254,7 +266,8 @@ impl Links {
             if self.insistent.borrow().contains_key(&peer) && now < flow.heard_at + DOUBT_TIMEOUT {
                 flow.acknowledged = flow.written;
             }
-            let verdict = watched.delivery.review(now, flow, socket.is_mid_frame());
+            let begins_test = || undelivered.begins_test(now);
+            let verdict = watched.delivery.review(now, flow, socket.is_mid_frame(), begins_test);
             let wanted_at = match verdict {
                 Verdict::Idle => continue,
                 Verdict::Expecting(stalled_at) => stalled_at.max(now + DELIVERY_POLL),
@@ -265,12 +278,12 @@ impl Links {
                 Verdict::Idle | Verdict::Expecting(_) | Verdict::Waiting => {}
                 Verdict::TestTcp(limit) => self.test_tcp(peer, watched, limit),
                 Verdict::Ping => socket.stream.ping(),
-                Verdict::Failed => failed.push((peer, watched.address)),
+                Verdict::Failed if undelivered.blame(now, watched.address) => failed.push(peer),
+                Verdict::Failed => watched.delivery.on_tested(now, false),
             }
         }
         self.next_review.set((now + DELIVERY_POLL, due));
-        for (peer, address) in failed {
-            self.ports.dialler.note_undelivered(address);
+        for peer in failed {
             // The host has just answered over TCP, so it has refused nothing.
             self.end(peer, CloseReason::Local, "QUIC does not deliver, and TCP would");
         }
@@ -279,9 +292,12 @@ impl Links {
     fn test_tcp(self: &Rc<Self>, peer: PeerId, watched: &Watched, limit: Duration) {
         let (links, address, route) = (self.clone(), watched.address, watched.route.clone());
         spawn_local(async move {
-            let test = timeout(limit, links.ports.dialler.would_tcp_serve(address, &route)).await;
+            let has_passed = links.ports.dialler.would_tcp_serve(address, &route, limit).await;
+            if has_passed {
+                links.ports.dialler.undelivered().on_test_passed();
+            }
             if let Some(watched) = links.watched.borrow_mut().get_mut(&peer) {
-                watched.delivery.on_tested(Instant::now(), test == Ok(true));
+                watched.delivery.on_tested(Instant::now(), has_passed);
             }
         });
     }

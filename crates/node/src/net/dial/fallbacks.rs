@@ -6,10 +6,11 @@ use std::net::SocketAddr;
 use kestrel_protocol::Transport;
 use tokio::time::Instant;
 
-use crate::limits::{TCP_FIRST_FOR, TCP_ONLY_ADDRESSES};
+use super::Undelivered;
+use crate::limits::TCP_ONLY_ADDRESSES;
 
 /// One callee may have trouble with UDP. Two suggest that the trouble is in this node's own network.
-const OWN_FAULT_FROM: usize = 2;
+pub(super) const OWN_FAULT_FROM: usize = 2;
 
 #[derive(Default)]
 pub struct Fallbacks {
@@ -20,28 +21,17 @@ pub struct Fallbacks {
     in_a_row: usize,
     /// A provider or a monitor has answered a datagram.
     has_datagrams: bool,
-    /// Where QUIC connected and then did not deliver, and until when that counts. It would win every
-    /// race there, so only time can give it another chance.
-    undelivered: VecDeque<(SocketAddr, Instant)>,
+    pub undelivered: Undelivered,
 }
 
 impl Fallbacks {
     /// The transport that gets a head start, if one does.
     pub fn favourite(&self, now: Instant, address: SocketAddr) -> Option<Transport> {
-        if self.is_udp_failing(now) || self.undelivered(now).any(|failed| failed == address) {
+        if self.undelivered.prefers_tcp(now, address) {
             return Some(Transport::Tcp);
         }
         let is_blocked = self.in_a_row >= OWN_FAULT_FROM || self.won_by_tcp.contains(&address);
         (!is_blocked).then_some(Transport::Quic)
-    }
-
-    /// Whether this node's network passes QUIC's handshakes and holds up the data after them.
-    pub fn is_udp_failing(&self, now: Instant) -> bool {
-        self.undelivered(now).count() == OWN_FAULT_FROM
-    }
-
-    fn undelivered(&self, now: Instant) -> impl Iterator<Item = SocketAddr> {
-        self.undelivered.iter().filter(move |(_, until)| now < *until).map(|(address, _)| *address)
     }
 
     pub fn note_winner(&mut self, address: SocketAddr, winner: Transport) {
@@ -67,14 +57,6 @@ impl Fallbacks {
             self.in_a_row = self.in_a_row.max(OWN_FAULT_FROM);
         }
     }
-
-    pub fn note_undelivered(&mut self, now: Instant, address: SocketAddr) {
-        self.undelivered.retain(|(known, _)| *known != address);
-        if self.undelivered.len() == OWN_FAULT_FROM {
-            self.undelivered.pop_front();
-        }
-        self.undelivered.push_back((address, now + TCP_FIRST_FOR));
-    }
 }
 
 #[cfg(test)]
@@ -82,6 +64,7 @@ mod tests {
     use Transport::{Quic, Tcp};
 
     use super::*;
+    use crate::limits::TCP_FIRST_FOR;
 
     fn hosts() -> [SocketAddr; 3] {
         [1, 2, 3].map(|host| SocketAddr::from(([127, 0, 0, host], 1)))
@@ -123,9 +106,9 @@ mod tests {
         for (failed, favourites) in
             [(first, [Tcp, Quic, Quic]), (first, [Tcp, Quic, Quic]), (second, [Tcp; 3])]
         {
-            fallbacks.note_undelivered(now, failed);
+            fallbacks.undelivered.blame(now, failed);
             assert_eq!(hosts().map(|host| fallbacks.favourite(now, host)), favourites.map(Some));
         }
-        assert_eq!(fallbacks.favourite(now + TCP_FIRST_FOR, first), Some(Quic));
+        assert_eq!(fallbacks.favourite(now + *TCP_FIRST_FOR.start(), first), Some(Quic));
     }
 }

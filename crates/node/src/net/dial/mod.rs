@@ -3,8 +3,9 @@
 mod fallbacks;
 mod nat64;
 mod resolver;
+mod undelivered;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
@@ -20,10 +21,13 @@ use tokio::time::{Instant, sleep, timeout};
 use self::fallbacks::Fallbacks;
 use self::nat64::Prefix;
 use self::resolver::Resolver;
+pub use self::undelivered::{Received, Undelivered};
 use super::tls::{self, Keys};
 use super::{Secured, close, quic};
 use crate::Transport;
-use crate::limits::{ADDRESS_HEAD_START, DIAL_TIMEOUT, QUIC_HEAD_START, TCP_HEAD_START};
+use crate::limits::{
+    ADDRESS_HEAD_START, DIAL_TIMEOUT, PROMPT_HANDSHAKES, QUIC_HEAD_START, TCP_HEAD_START,
+};
 
 const NO_ADDRESS: &str = "it has no address that this network allows";
 
@@ -168,7 +172,7 @@ impl Dialler {
         match (route.over, &self.quic) {
             (Over::Tcp, _) | (Over::Either, None) => tcp.await,
             (Over::Quic, None) => Err(io::Error::other("this node has no UDP socket")),
-            (Over::Quic, _) if self.fallbacks.borrow().is_udp_failing(now) => {
+            (Over::Quic, _) if self.undelivered().is_udp_failing(now) => {
                 Err(io::Error::other("this network holds up UDP"))
             }
             (Over::Quic, Some(quic)) => quic.dial(address, keys).await,
@@ -193,23 +197,28 @@ impl Dialler {
         tls::connect(self.transport.dial(address).await?, address, keys).await
     }
 
-    /// Whether TCP would serve better than a QUIC connection by this route, which has stalled.
-    pub async fn would_tcp_serve(&self, address: SocketAddr, route: &Route) -> bool {
-        match route.over {
-            // Nobody can dial that peer over TCP, so what other hosts have shown decides.
-            Over::Quic => self.fallbacks.borrow().is_udp_failing(Instant::now()),
-            Over::Either | Over::Tcp => self.call_over_tcp(address, &route.keys).await.is_ok(),
+    /// Whether TCP would serve better than a QUIC connection by this route, which has stalled. One handshake gets
+    /// through a full line too, but several in a row meet its queue or its losses, and take longer than the `limit`.
+    pub async fn would_tcp_serve(
+        &self,
+        address: SocketAddr,
+        route: &Route,
+        limit: Duration,
+    ) -> bool {
+        // Nobody can dial that peer over TCP, so what other hosts have shown decides.
+        if let Over::Quic = route.over {
+            return self.undelivered().is_udp_failing(Instant::now());
         }
+        for _ in 0..PROMPT_HANDSHAKES {
+            let Ok(Ok(_)) = timeout(limit, self.call_over_tcp(address, &route.keys)).await else {
+                return false;
+            };
+        }
+        true
     }
 
-    /// QUIC has stopped delivering to this address, although TCP gets through.
-    pub fn note_undelivered(&self, address: SocketAddr) {
-        let (mut fallbacks, now) = (self.fallbacks.borrow_mut(), Instant::now());
-        let was_failing = fallbacks.is_udp_failing(now);
-        fallbacks.note_undelivered(now, address);
-        if !was_failing && fallbacks.is_udp_failing(now) {
-            tracing::info!("this network drops or throttles UDP, so the node turns to TCP");
-        }
+    pub fn undelivered(&self) -> RefMut<'_, Undelivered> {
+        RefMut::map(self.fallbacks.borrow_mut(), |it| &mut it.undelivered)
     }
 
     /// A provider or a monitor has answered a datagram.

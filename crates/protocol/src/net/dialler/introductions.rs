@@ -40,6 +40,8 @@ pub(super) struct Introductions {
     allowance: Allowance,
     /// Answers that came in this turn.
     answers: Vec<(PeerId, Contact)>,
+    /// A punched relay can be reached by UDP alone.
+    pub does_udp_fail: bool,
 }
 
 /// Each host of a test network is a sponsor by itself.
@@ -87,7 +89,7 @@ impl Introductions {
                 return 0;
             }
         }
-        if view.reach != Reach::Punched {
+        if view.reach != Reach::Punched || self.does_udp_fail {
             return 0;
         }
         let slow = view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);

@@ -296,6 +296,10 @@ impl Dialler {
             .then(|| (relays + pending).min(NEEDY_BELOW - 1) as u8)
     }
 
+    pub fn on_udp_fails(&mut self, fails: bool) {
+        self.introductions.does_udp_fail = fails;
+    }
+
     pub fn on_introduction(&mut self, introducer: PeerId, contact: Option<Contact>) {
         self.introductions.on_answer(introducer, contact);
     }

@@ -289,6 +289,18 @@ fn a_node_dials_once_for_each_introduction_that_it_asked_for_and_never_a_private
 }
 
 #[test]
+fn a_node_asks_for_no_introduction_while_its_network_holds_up_udp() {
+    let (mut node, introducers) = Rig::behind_router(&[host(1)]);
+    assert_eq!(node.take(&Message::GetIntroduction), introducers);
+    node.give(Input::UdpFails(true));
+    node.hear(introducers[0], Message::Introduction(None));
+    node.introduce_all((10..).map(host));
+    assert_eq!(node.punched_dials(), []);
+    node.give(Input::UdpFails(false));
+    assert_eq!(node.take(&Message::GetIntroduction), introducers);
+}
+
+#[test]
 fn an_introducer_whose_relays_never_answer_is_asked_less_and_less() {
     let (mut node, _) = Rig::behind_router(&[host(1)]);
     for victim in 10..6_010 {
