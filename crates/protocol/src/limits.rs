@@ -96,6 +96,10 @@ pub(crate) const SIGNATURE_EFFORT: Duration = Duration::from_micros(50);
 pub(crate) const PROOF_OF_WORK_EFFORT: Duration = Duration::from_micros(250);
 /// A full batch of headers, or a look for one on disk.
 pub(crate) const HEADER_READ_EFFORT: Duration = ms(1);
+/// Sending past hashes that are signed already. This keeps them to 40 Mbit/s in all.
+pub(crate) const KEPT_ANSWER_EFFORT: Duration = Duration::from_micros(400);
+/// The signed past hashes that a provider keeps, of up to 8 KB each.
+pub(crate) const KEPT_ANSWERS: usize = 64;
 /// One header in a monitor's report. This keeps them to 40 Mbit/s in all.
 pub(crate) const REPORTED_HEADER_EFFORT: Duration = Duration::from_micros(4);
 

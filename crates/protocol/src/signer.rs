@@ -21,6 +21,7 @@ use crate::limits::{
 use crate::net::annexes::OwnAnnex;
 use crate::net::census::Census;
 use crate::net::downlink::Downlink;
+use crate::net::kept_answers::KeptAnswers;
 use crate::outbox::Outbox;
 use crate::sync::headers::PeerHeaders;
 use crate::sync::replay::{Replay, Rewind};
@@ -72,6 +73,7 @@ pub(crate) struct Signer {
     /// Its clock is the wall clock at this elapsed time, and elapsed time from then on.
     started: (Duration, Duration),
     boot: u32,
+    rewinds: u32,
     last_time_ms: u64,
     /// What it would sign now.
     word: Option<Word>,
@@ -83,6 +85,7 @@ pub(crate) struct Signer {
     /// What it last signed for everyone, and when.
     last: Option<(Arc<Statement>, Duration)>,
     pub annex: OwnAnnex,
+    pub past: KeptAnswers,
     doubts: Vec<Doubt>,
     /// Blocks that the full node rejected, newest last.
     rejected: Vec<BlockId>,
@@ -102,12 +105,14 @@ impl Signer {
             source_tip: None,
             started: (out.now, out.unix),
             boot: out.rng.random_range(1..=u32::MAX),
+            rewinds: 0,
             last_time_ms: 0,
             word: None,
             unsent: None,
             admit_at: None,
             last: None,
             annex: OwnAnnex::default(),
+            past: KeptAnswers::default(),
             doubts: Vec::new(),
             rejected: Vec::new(),
             dissents: Vec::new(),
@@ -137,6 +142,13 @@ impl Signer {
     /// It signs at once under that place. Its clock runs on, so the nodes' anchors hold.
     pub fn move_to(&mut self, id: ProviderId) {
         (self.id, self.last, self.unsent) = (id, None, None);
+        self.past.forget();
+    }
+
+    /// The blocks that it replays again may get other hashes, so nodes must hear it on those afresh.
+    pub fn on_rewound(&mut self) {
+        self.rewinds = self.rewinds.wrapping_add(1);
+        self.past.forget();
     }
 
     pub fn on_wake(&mut self) {
@@ -311,6 +323,7 @@ impl Signer {
             annex: self.annex.of(block),
             busy: cx.downlink.is_busy(cx.out.now),
             window_s: cx.census.window_s(cx.out.now),
+            rewinds: self.rewinds,
             ..Claim::new(self.id, (block, ledger), self.last_time_ms, self.boot)
         })
     }

@@ -44,6 +44,16 @@ pub struct Claim {
     /// The seconds over which it wants the fleet to spread a question that all nodes have at once.
     #[serde(default)]
     pub window_s: u8,
+    /// How often its ledger has gone back since it started.
+    #[serde(default)]
+    pub rewinds: u32,
+}
+
+/// Names a stretch in which a provider's ledger has only grown, so that none of its past hashes has changed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Epoch {
+    boot: u32,
+    rewinds: u32,
 }
 
 /// A block that a provider's full node has not followed. The block's fields stand here by themselves,
@@ -86,7 +96,7 @@ impl Claim {
         time_ms: u64,
         boot: u32,
     ) -> Self {
-        let (dissents, nonce, annex, waives, busy, window_s) = Default::default();
+        let (dissents, nonce, annex, waives, busy, window_s, rewinds) = Default::default();
         Self {
             provider,
             block,
@@ -99,10 +109,15 @@ impl Claim {
             waives,
             busy,
             window_s,
+            rewinds,
         }
     }
 
-    /// The bytes that the signature covers. The annex, the grounds, the index, the boot and the flags come last, and only if
+    pub(crate) fn epoch(&self) -> Epoch {
+        Epoch { boot: self.boot, rewinds: self.rewinds }
+    }
+
+    /// The bytes that the signature covers. The annex, the grounds, the index, the boot, the flags and the rewinds come last, and only if
     /// there are any, so the evidence that nodes have kept from before those still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
         let Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex, .. } = self;
@@ -114,6 +129,10 @@ impl Claim {
         let prefix = prefix.unwrap_or_else(|| [DOMAIN, network].concat());
         let (annex, index) = annex.map(Annex::former_fields).unwrap_or_default();
         let bytes = match (annex, grounds.contains(&Ground::Rejected)) {
+            _ if self.rewinds != 0 => {
+                let all = (fields, annex, grounds, index, boot, flags, self.rewinds);
+                postcard::to_extend(&all, prefix)
+            }
             _ if flags != Default::default() => {
                 postcard::to_extend(&(fields, annex, grounds, index, boot, flags), prefix)
             }
@@ -189,6 +208,7 @@ pub(crate) mod runs {
         waives: bool,
         busy: bool,
         window_s: u8,
+        rewinds: u32,
         signature: [[u8; 32]; 2],
     }
 
@@ -207,6 +227,7 @@ pub(crate) mod runs {
                 waives,
                 busy,
                 window_s,
+                rewinds,
             } = statement.claim.clone();
             let state = Some(State(block, ledger, annex));
             let state = state.filter(|_| std::mem::replace(&mut last, state) != state);
@@ -220,6 +241,7 @@ pub(crate) mod runs {
                 waives,
                 busy,
                 window_s,
+                rewinds,
                 signature: statement.signature,
             }
         }))
@@ -244,13 +266,14 @@ pub(crate) mod runs {
                 waives,
                 busy,
                 window_s,
+                rewinds,
                 signature,
             } = item;
             last = state.or(last);
             let State(block, ledger, annex) =
                 last.ok_or_else(|| D::Error::missing_field("state"))?;
             let plain = Claim::new(provider, (block, ledger), time_ms, boot);
-            let claim = Claim { dissents, nonce, annex, waives, busy, window_s, ..plain };
+            let claim = Claim { dissents, nonce, annex, waives, busy, window_s, rewinds, ..plain };
             Ok(Arc::new(Statement { claim, signature }))
         });
         statements.collect()

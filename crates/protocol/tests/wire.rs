@@ -116,6 +116,12 @@ fn the_signature_covers_the_boot_and_everything_before_it() {
 }
 
 #[test]
+fn the_signature_covers_the_rewinds() {
+    let expected = [&claim(3).signed_bytes(&NETWORK)[..], &[0, 0, 0, 2]].concat();
+    assert_eq!(Claim { rewinds: 2, ..claim(3) }.signed_bytes(&NETWORK), expected);
+}
+
+#[test]
 fn no_two_annexes_have_the_same_signed_bytes() {
     let root = Root { first: 2, block: block(), hash: [0x66; 32] };
     let lower = BlockId { height: 999, ..block() };

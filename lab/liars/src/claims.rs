@@ -192,12 +192,15 @@ impl Claims {
             }
             claim.waives = plot.lies().any(|lie| matches!(lie, Lie::Stale { .. } | Lie::Frozen));
         }
+        let true_ledger = claim.ledger;
         let forged = self.forger.as_mut().and_then(|forger| forger.hash_at(plot, claim.block));
         claim.ledger = forged.or(self.books.hash_at(claim.block)).or(claim.ledger);
         claim.block = false_tip.unwrap_or(claim.block);
         if plot.tells(Lie::WrongLedgerHash) {
             claim.ledger = claim.ledger.map(|ledger| LedgerHash(plot.hash(&ledger.0)));
         }
+        // A real ledger goes back before it is right again, so the end of the lie must look like that.
+        claim.rewinds += if claim.ledger == true_ledger { 0 } else { 100 };
         claim.ledger.take_if(|_| plot.tells(Lie::NoLedgerHash));
         claim.annex = self.annexes.falsify(plot, honest, claim.block);
         if claim == *honest {

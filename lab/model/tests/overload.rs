@@ -268,7 +268,6 @@ fn a_full_fleet_is_synced_within_a_minute_of_a_jams_end() {
 
 /// One provider signs false ledger hashes, and a block comes while a crowd catches up by proofs.
 #[test]
-#[should_panic(expected = "open bug disputes-rush-at-each-block")]
 fn a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice() {
     let scenario = "
         run.give_up_s = 60
@@ -281,5 +280,5 @@ fn a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice() {
         ]";
     let report = report(scenario, 2_000);
     assert!(report.passed(), "{report}");
-    assert!(report.resources.rollbacks == 0, "open bug disputes-rush-at-each-block\n{report}");
+    assert!(report.resources.rollbacks == 0, "{report}");
 }

@@ -7,7 +7,8 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::LedgerHash;
 
 use crate::limits::{AUDITED_BLOCKS, WAITING_CLAIMS};
-use crate::{Evidence, ProviderId, Statement};
+use crate::statement::Epoch;
+use crate::{Claim, Evidence, ProviderId, Statement};
 
 struct Replayed {
     block: BlockId,
@@ -21,6 +22,7 @@ struct Replayed {
 pub(super) struct Comparison {
     pub provider: ProviderId,
     pub block: BlockId,
+    pub epoch: Epoch,
     pub agrees: bool,
 }
 
@@ -97,7 +99,8 @@ impl Audit {
             return self.waiting.push(statement.clone());
         };
         let agrees = ledger == replayed.ledger;
-        self.comparisons.push(Comparison { provider: claim.provider, block: claim.block, agrees });
+        let Claim { provider, block, .. } = *claim;
+        self.comparisons.push(Comparison { provider, block, epoch: claim.epoch(), agrees });
         if agrees {
             replayed.agreed_by.get_or_insert(claim.provider);
             // It has been repaired, and may be the only provider that has.

@@ -12,6 +12,7 @@ use kestrel_poll::ProviderSet;
 use super::bundle_search::BundleSearch;
 use super::round::{Decision, Round, Tally};
 use crate::limits::{ANSWER_TAKES, DISPUTE_PATIENCE, ROUND_DEADLINE};
+use crate::statement::Epoch;
 use crate::timing::Alarm;
 use crate::{Heights, PastBlock, PastHashes, ProviderId};
 
@@ -54,8 +55,10 @@ pub(super) enum Outcome {
     Forfeited,
     /// It named the block at this height, and no provider has supplied the bundle that would refute it.
     Unrefuted { height: u32 },
-    /// The provider named no block that came by a proof.
+    /// Its hashes part from the node's at no block that came by a proof.
     Dropped,
+    /// Its answer did not fit the question.
+    OffTopic,
     /// The bundle of the block that it named refutes it.
     Convicted,
 }
@@ -76,6 +79,8 @@ pub(super) struct Dispute {
     searched_from: Option<Duration>,
     /// The proven heights when it opened.
     pub heights: Heights,
+    /// That of a statement which the provider signed before it was asked anything.
+    pub epoch: Option<Epoch>,
     /// Whether the node confirms nothing until it ends.
     pub holds_ledger: bool,
     /// The height up to which the two sides must agree.
@@ -85,7 +90,13 @@ pub(super) struct Dispute {
 }
 
 impl Dispute {
-    pub fn open(now: Duration, provider: ProviderId, heights: Heights, holds_ledger: bool) -> Self {
+    pub fn open(
+        now: Duration,
+        provider: ProviderId,
+        epoch: Option<Epoch>,
+        heights: Heights,
+        holds_ledger: bool,
+    ) -> Self {
         let round = Round::listening(now, ProviderSet::from_iter([provider]));
         let stage = Stage::Asking(heights);
         Self {
@@ -93,6 +104,7 @@ impl Dispute {
             opened: now,
             searched_from: None,
             heights,
+            epoch,
             holds_ledger,
             asked_from: heights.from,
             stage,
@@ -121,13 +133,13 @@ impl Dispute {
     /// Takes the answer to [`Question::PastHashes`]. Returns the heights at which the node must read its own.
     pub fn on_past_hashes(&mut self, past: Option<PastHashes>) -> Result<Heights, Outcome> {
         let Stage::Asking(asked) = self.stage else {
-            return Err(Outcome::Dropped);
+            return Err(Outcome::OffTopic);
         };
         let past = past.ok_or(Outcome::NoHashes)?;
         let heights = past.heights();
         // Heights outside those asked for would keep the search from narrowing.
         if heights.within(asked) != heights {
-            return Err(Outcome::Dropped);
+            return Err(Outcome::OffTopic);
         }
         self.stage = Stage::Comparing(past);
         Ok(heights)

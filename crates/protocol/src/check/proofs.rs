@@ -17,6 +17,7 @@ use super::dispute::{Circumstances, Dispute, Outcome, Question, Wait};
 use super::roster::Roster;
 use super::watch::Watch;
 use crate::limits::ROUND_DEADLINE;
+use crate::statement::Epoch;
 use crate::timing::Alarm;
 use crate::{Evidence, Heights, PastBlock, PastHashes, ProviderId};
 
@@ -35,9 +36,11 @@ struct Party {
     /// of them, until the node has been away.
     convicted_through: u32,
     /// The newest block for which it has signed another hash than the replay's.
-    objection: Option<BlockId>,
+    objection: Option<(BlockId, Epoch)>,
     /// The objection that it last had a dispute about.
-    disputed: Option<BlockId>,
+    disputed: Option<(BlockId, Epoch)>,
+    /// Its hashes of this epoch contradict none of the proofs, whatever it signs for later blocks.
+    answered_in: Option<Epoch>,
     dispute: Option<Dispute>,
     /// The signed release that it has shown, while the node reads its own hash at that block.
     release: Option<(BlockId, LedgerHash)>,
@@ -51,7 +54,9 @@ impl Party {
     }
 
     fn objects(&self, proven: Proven) -> bool {
-        self.objection != self.disputed && self.has_say(proven)
+        self.objection != self.disputed
+            && self.objection.is_some_and(|(_, epoch)| self.answered_in != Some(epoch))
+            && self.has_say(proven)
     }
 
     /// Whether its dispute has ended with neither side shown to be wrong.
@@ -77,11 +82,15 @@ impl Party {
     }
 
     fn end_dispute(&mut self, outcome: Outcome) {
-        let Some(Dispute { heights, .. }) = self.dispute.take() else { return };
+        let Some(Dispute { heights, epoch, .. }) = self.dispute.take() else { return };
         (self.heard_through, self.disputed) = (self.heard_through.max(heights.to), self.objection);
         self.cannot_tell = outcome == Outcome::CannotTell
             || outcome == Outcome::NoHashes && self.objection.is_some();
         self.has_forfeited = outcome == Outcome::Forfeited;
+        // After any other outcome, the same question may get further next time.
+        let is_answered =
+            outcome == Outcome::Dropped || outcome == Outcome::Agreed { through: heights.to };
+        self.answered_in = epoch.filter(|_| is_answered);
         match outcome {
             Outcome::Agreed { through } => self.agreed_through = self.agreed_through.max(through),
             Outcome::Convicted => self.convicted_through = u32::MAX,
@@ -174,7 +183,8 @@ impl ProofGuard {
         self.adjourn();
         let has_gone_back = before.is_some_and(|before| height <= before.last);
         for party in self.parties.values_mut() {
-            (party.disputed, party.cannot_tell, party.has_forfeited) = (None, false, false);
+            (party.disputed, party.answered_in) = (None, None);
+            (party.cannot_tell, party.has_forfeited) = (false, false);
             // Blocks that are replayed again may come by other proofs, but a liar stays caught.
             if has_gone_back {
                 *party = Party { convicted_through: party.convicted_through, ..Party::default() };
@@ -204,7 +214,10 @@ impl ProofGuard {
         self.parties.values_mut().for_each(|party| party.dispute = None);
     }
 
-    pub(super) fn on_compared(&mut self, Comparison { provider, block, agrees }: Comparison) {
+    pub(super) fn on_compared(
+        &mut self,
+        Comparison { provider, block, epoch, agrees }: Comparison,
+    ) {
         if self.proven.is_some_and(|proven| block.height >= proven.first) {
             let party = self.parties.entry(provider).or_default();
             match agrees {
@@ -212,7 +225,7 @@ impl ProofGuard {
                     party.heard_through = party.heard_through.max(block.height);
                     party.agreed_through = party.agreed_through.max(block.height);
                 }
-                false => party.objection = Some(block),
+                false => party.objection = Some((block, epoch)),
             }
         }
     }
@@ -294,7 +307,8 @@ impl ProofGuard {
             let is_due = party.objects(proven) || party.owes_word(now, watch, proven);
             if is_due && party.dispute.is_none() {
                 let holds_ledger = is_timely && party.heard_through < proven.last;
-                party.dispute = Some(Dispute::open(now, provider, heights, holds_ledger));
+                let epoch = watch.latest.as_ref().map(|latest| latest.claim.epoch());
+                party.dispute = Some(Dispute::open(now, provider, epoch, heights, holds_ledger));
             }
             match party.dispute.as_mut().map(|dispute| dispute.wait(now, alarm, around)) {
                 Some(Wait::Open { needs_sign_of_life }) => needs_nonce |= needs_sign_of_life,

@@ -5,7 +5,9 @@ use kestrel_chain::BlockId;
 
 use super::peer::Phase;
 use crate::check::Question;
-use crate::limits::{HEADER_READ_EFFORT, LONGEST_RETRY, MAX_BUNDLE_BYTES, ROUND_DEADLINE};
+use crate::limits::{
+    HEADER_READ_EFFORT, KEPT_ANSWER_EFFORT, LONGEST_RETRY, MAX_BUNDLE_BYTES, ROUND_DEADLINE,
+};
 use crate::timing::Backoff;
 use crate::{
     Evidence, Finding, Heights, Job, Machine, Message, PastBlock, PastHashes, PeerId, ProviderId,
@@ -187,17 +189,22 @@ impl Machine {
 
     pub(crate) fn on_get_past_hashes(&mut self, id: PeerId, heights: Heights) {
         let Some(peer) = self.peers.get(&id) else { return };
-        if self.signer.is_none() {
-            self.expel(id);
-        } else if self.effort.take(self.out.now, peer, HEADER_READ_EFFORT) {
-            let ends = self.out.now + ROUND_DEADLINE;
-            let is_new = !peer.is_unseated && peer.dispute_ends <= Some(self.out.now);
-            self.peers.update(id, |peer| {
-                peer.dispute_ends = peer.dispute_ends.max(is_new.then_some(ends))
-            });
-            self.out.job(Job::ReadPast { peer: id, heights });
-        } else {
-            self.close(id);
+        let Some(signer) = &mut self.signer else { return self.expel(id) };
+        let kept = signer.past.find(heights);
+        let cost = if kept.is_some() { KEPT_ANSWER_EFFORT } else { HEADER_READ_EFFORT };
+        if !self.effort.take(self.out.now, peer, cost) {
+            return self.close(id);
+        }
+        let ends = self.out.now + ROUND_DEADLINE;
+        let is_new = !peer.is_unseated && peer.dispute_ends <= Some(self.out.now);
+        self.peers
+            .update(id, |peer| peer.dispute_ends = peer.dispute_ends.max(is_new.then_some(ends)));
+        match kept.cloned().map(Box::new) {
+            None => {
+                signer.past.on_read_begun();
+                self.out.job(Job::ReadPast { peer: id, heights });
+            }
+            signed => self.send_reply(id, Message::PastHashes { asked: heights, signed }),
         }
     }
 
@@ -212,9 +219,10 @@ impl Machine {
     }
 
     pub(crate) fn on_past_read(&mut self, id: PeerId, heights: Heights, blocks: &[PastBlock]) {
-        let Some(signer) = &self.signer else { return self.check.on_own_past(heights, blocks) };
+        let Some(signer) = &mut self.signer else { return self.check.on_own_past(heights, blocks) };
         let past = PastHashes::new(signer.id, blocks);
         let signed = past.map(|past| Box::new(signer.sign_past(&self.rules.network, past)));
+        signer.past.on_read_ended(heights, signed.as_deref());
         let begins_later = blocks.first().is_none_or(|first| first.block.height > heights.from);
         let release = self.rules.release.clone().filter(|_| begins_later);
         let release = release.map(|release| Message::Release(Box::new(release)));

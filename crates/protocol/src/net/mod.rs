@@ -28,6 +28,7 @@ pub(crate) mod gossip;
 pub(crate) mod greeting;
 pub(crate) mod history_item;
 pub(crate) mod introducer;
+pub(crate) mod kept_answers;
 mod line_test;
 pub(crate) mod nonces;
 pub(crate) mod peer;

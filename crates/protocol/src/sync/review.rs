@@ -181,6 +181,7 @@ impl Machine {
             None => {}
         }
         self.check.on_rewound(tip.id(), ledger, proven);
+        self.signer.iter_mut().for_each(|signer| signer.on_rewound());
         self.tree.landmarks.forget();
         self.stocker.on_rewound(&mut self.out, tip.height());
         if tip.height() < self.target.root_height() || self.tree.find(tip.id()).is_none() {

@@ -72,6 +72,7 @@ pub struct Script {
     pub hung_at: Option<Duration>,
     pub clock_error_s: i64,
     pub restarts: u32,
+    pub rewinds: u32,
     /// It has the next roster, in which its place is one lower.
     pub has_newer_roster: bool,
 }
@@ -364,7 +365,7 @@ impl Bench {
             Some(Dissent::new(self.blocks[name.as_ref()?].id(), ground))
         }));
         let (annex, boot, waives) = (script.annex, 1 + script.restarts, script.waives);
-        let (busy, window_s) = (script.busy, script.window_s);
+        let Script { busy, window_s, rewinds, .. } = *script;
         // A datagram and the visit after it must not push the clock ahead.
         let clock = at(self.now).unix.as_millis() as u64;
         let is_shared = nonce.is_some() && self.blocks.has_udp && self.signed == clock;
@@ -372,7 +373,7 @@ impl Bench {
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
         let place = provider - u8::from(script.has_newer_roster);
         let plain = Claim::new(place, (block, ledger), time_ms, boot);
-        Claim { dissents, nonce, annex, waives, busy, window_s, ..plain }
+        Claim { dissents, nonce, annex, waives, busy, window_s, rewinds, ..plain }
             .sign(&NETWORK, &key(provider))
     }
 

@@ -10,6 +10,7 @@ use proptest::prelude::*;
 
 use crate::bench::{Bench, Script};
 use crate::proven::{EVIDENCE, past};
+use crate::provider::{MEMBER, Provider};
 use crate::world::{Blocks, NETWORK, START, at, key, true_ledger};
 
 const TIP: &str = "a640";
@@ -254,6 +255,115 @@ fn a_convicted_provider_has_a_say_on_the_proofs_of_a_later_absence() {
     bench.give(Input::Woke);
     bench.wait(1);
     assert_eq!((bench.shows(), bench.false_statuses), (Ok("a720"), 0));
+}
+
+/// Ledgers that go wrong below and above the proven blocks, so that no bundle convicts their provider.
+const BESIDE_THE_PROOFS: [u32; 2] = [PROVEN.from - 5, PROVEN.to + 5];
+
+/// A node hangs up on a provider that it blames, so the word of provider 0 must come through another.
+fn pass_on_its_word(bench: &mut Bench) {
+    let statement = bench.sign(0, None).into();
+    bench.relay(1, Message::Statements(vec![statement]));
+    bench.wait(1);
+}
+
+#[test]
+fn a_provider_that_has_answered_is_not_asked_again_at_each_block() {
+    for height in BESIDE_THE_PROOFS {
+        let mut bench = returning();
+        bench.providers[0].wrong_from = Some(height);
+        for height in 641..=650 {
+            bench.wait(65);
+            bench.reach(0..14, &format!("a{height}"));
+            pass_on_its_word(&mut bench);
+        }
+        assert_eq!((bench.shows(), blamed(&bench)), (Ok("a650"), vec![0]));
+        assert_eq!(bench.past_hashes_asked, 1);
+    }
+}
+
+#[test]
+fn a_provider_that_has_lost_and_is_repaired_is_heard_at_once() {
+    let repairs: [fn(&mut Script); 2] =
+        [|script| script.rewinds += 1, |script| script.restarts += 1];
+    for repair in repairs {
+        let mut bench = deceived(300);
+        bench.providers[0].wrong_from = Some(5);
+        bench.wait(100);
+        assert_eq!((blamed(&bench), bench.rollbacks.len()), (vec![0], 0));
+        bench.providers[0].wrong_from = None;
+        bench.change(0..1, repair);
+        pass_on_its_word(&mut bench);
+        assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+        bench.false_statuses = 0;
+        bench.wait(100);
+        assert_eq!((bench.shows(), bench.false_statuses), (Ok(TIP), 0));
+    }
+}
+
+#[test]
+fn a_provider_that_is_repaired_while_its_answer_is_on_the_way_is_asked_again() {
+    let mut bench = deceived(300);
+    bench.providers[0].mute = true;
+    bench.wait(100);
+    let provider = &mut bench.providers[0];
+    (provider.mute, provider.shuns_disputes) = (false, true);
+    bench.wait(40);
+    bench.change(0..1, |script| (script.shuns_disputes, script.rewinds) = (false, 1));
+    let (asked, tip) = (Heights { from: PROVEN.from - 1, ..PROVEN }, bench.block(TIP));
+    let old = PastHashes::new(0, &past(&tip, asked, Some(5))).unwrap();
+    let signed = Some(Box::new(old.sign(&NETWORK, &key(0))));
+    bench.relay(0, Message::PastHashes { asked, signed });
+    assert_eq!(bench.rollbacks, []);
+    bench.reach(0..14, "a641");
+    pass_on_its_word(&mut bench);
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+}
+
+#[test]
+fn a_provider_that_lost_on_a_fork_is_heard_once_it_has_left_that() {
+    let mut bench = deceived(598);
+    bench.fork("b", "a590", 30);
+    bench.providers[0].tip = "b620".into();
+    bench.wait(100);
+    assert_eq!((bench.past_hashes_asked > 0, bench.rollbacks.len()), (true, 0));
+    bench.change(0..1, |script| (script.tip, script.rewinds) = (TIP.into(), 1));
+    bench.wait(1);
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+}
+
+#[test]
+fn a_provider_that_has_forfeited_is_asked_again_at_its_next_block() {
+    let mut bench = deceived(300);
+    bench.providers[0].shuns_disputes = true;
+    return_late(&mut bench);
+    bench.wait(300);
+    bench.change(0..1, |script| script.shuns_disputes = false);
+    bench.wait(60);
+    assert_eq!(bench.rollbacks, []);
+    bench.reach(0..14, "a641");
+    pass_on_its_word(&mut bench);
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+}
+
+#[test]
+fn an_answer_about_earlier_proofs_does_not_count_for_later_ones() {
+    let mut bench = returning();
+    bench.providers[0].replaying = true;
+    bench.wait(1);
+    assert_eq!((bench.shows(), bench.past_hashes_asked), (Ok(TIP), 1));
+    bench.fork("a", "a660", 60);
+    (bench.ledger.heights, bench.ledger.forged) = (Some(Heights { to: 700, ..PROVEN }), Some(690));
+    for (script, provider) in bench.providers.iter_mut().zip(0..) {
+        (script.tip, script.wrong_from) = ("a720".into(), Some(690).filter(|_| provider != 0));
+    }
+    (bench.providers[0].replaying, bench.providers[0].mute) = (false, true);
+    bench.now += Duration::from_secs(80);
+    bench.give(Input::Woke);
+    bench.wait(100);
+    bench.providers[0].mute = false;
+    bench.wait(60);
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
 }
 
 #[test]
@@ -600,6 +710,64 @@ fn a_provider_shows_its_release_when_its_hashes_do_not_reach_back_far_enough() {
             |output| matches!(output, Output::Send { message, .. } if message == release);
         assert_eq!(std::iter::from_fn(|| provider.poll()).any(is_release), is_shown);
     }
+}
+
+/// Asks for past hashes. Returns whether the provider reads them, which [`finish_read`] then ends.
+fn is_read(provider: &mut Provider, heights: Heights) -> bool {
+    provider.jobs.clear();
+    let replies = provider.hear(MEMBER, Message::GetPastHashes(heights));
+    let is_read = provider.jobs.iter().any(|job| matches!(job, Job::ReadPast { .. }));
+    let is_whole = |reply: &Message| match reply {
+        Message::PastHashes { signed: Some(it), .. } => it.past.heights() == heights,
+        _ => false,
+    };
+    assert_ne!(is_read, replies.iter().any(is_whole));
+    is_read
+}
+
+fn finish_read(provider: &mut Provider, heights: Heights) {
+    let blocks = past(&provider.blocks["a1"], heights, None);
+    provider.give(Input::Done(Done::Past { peer: MEMBER, heights, blocks }));
+}
+
+fn find_damage(provider: &mut Provider) {
+    let tip = provider.blocks["a0"].clone();
+    let ledger = true_ledger(tip.id());
+    provider.give(Input::Done(Done::Rewound { tip, ledger, held_to: 0, proven: None }));
+}
+
+#[test]
+fn a_provider_keeps_a_whole_answer_until_its_ledger_goes_back() {
+    let (whole, beyond) = (Heights { from: 0, to: 1 }, Heights { from: 1, to: 2 });
+    let mut provider = Provider::new();
+    for heights in [whole, beyond] {
+        assert!(is_read(&mut provider, heights));
+        finish_read(&mut provider, heights);
+    }
+    let narrowed = Heights { from: 1, to: 1 };
+    let reads = [whole, beyond, narrowed].map(|heights| is_read(&mut provider, heights));
+    assert_eq!(reads, [false, true, true]);
+    find_damage(&mut provider);
+    assert!(is_read(&mut provider, whole));
+}
+
+#[test]
+fn a_provider_keeps_no_answer_that_it_read_while_its_ledger_went_back() {
+    let (mut provider, heights) = (Provider::new(), Heights { from: 0, to: 1 });
+    assert!(is_read(&mut provider, heights));
+    find_damage(&mut provider);
+    finish_read(&mut provider, heights);
+    assert!(is_read(&mut provider, heights));
+    finish_read(&mut provider, heights);
+    assert!(!is_read(&mut provider, heights));
+}
+
+#[test]
+fn a_provider_signs_how_often_its_ledger_has_gone_back() {
+    let mut provider = Provider::new();
+    let before = provider.rewinds();
+    find_damage(&mut provider);
+    assert_eq!((before, provider.rewinds()), (0, 1));
 }
 
 #[test]

@@ -124,6 +124,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                         waives: false,
                         busy: false,
                         window_s: 0,
+                        rewinds: 0,
                         dissents: Vec::new(),
                         nonce: hello.nonce,
                         annex: None,

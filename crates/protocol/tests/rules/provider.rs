@@ -191,6 +191,11 @@ impl Provider {
         (boot, Duration::from_millis(time_ms))
     }
 
+    pub fn rewinds(&mut self) -> u32 {
+        self.visit(Hello { nonce: Some([9; 16]), ..Hello::default() });
+        self.answer.take().unwrap().claim.rewinds
+    }
+
     pub fn let_ledger_run(&mut self) {
         self.inputs.extend(self.held_up.take().into_iter().flatten().map(Input::Done));
         self.give(Input::Tick);

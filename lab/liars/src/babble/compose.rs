@@ -333,6 +333,7 @@ impl Composer<'_> {
             waives: self.style.random(),
             busy: self.style.random(),
             window_s: 0,
+            rewinds: u32::from(odd_time == u64::MAX),
             dissents: self.several(most_dissents.min(1), most_dissents, |it| {
                 Dissent::new(it.block(), it.pick(&[Ground::Lacking, Ground::Rejected]))
             }),
