@@ -121,12 +121,54 @@ The storm gets **better** as it goes on. These are cable's medians for tokens, w
 So the p99 of 25 s is the cold start that [the first section](#the-storm-is-bound-by-uplinks) describes, and it would still miss the target. Between 23 and 33 s, punched relays sent 42% of their lines and dialable ones 63%.
 Leaves alone demand 3.7 Gbit/s, and dialable relays add 0.165 each second. If leaves had those lines and the providers' to themselves, that section's formula gives a longest wait of 6 s, besides a node's own line.
 
-None of these cures was tried. The first three touch the guard against false proofs, so each needs a review.
+We listed these cures. [The next section](#a-provider-answers-once) has the one that was built.
 
 - Give no further dispute over the same proven heights to a provider that has lost one. It may have been repaired, so this needs a rule for when it gets its say back.
 - Spread the disputes that do not hold the ledger over their three minutes. That serves only about 45,000 nodes.
 - Let the question say that its dispute holds, and answer those first. A provider could also keep its signed answer, since these nodes all ask for the same heights.
 - Have some relays keep plain bundles, so that a fall-back does not land on the providers alone.
+
+## A provider answers once
+
+A dispute that ended with no conviction was opened again at each block that the provider signed. The same ledger gives the same answer, so that gained nothing, unless the provider had been repaired. The question was how a node can know that.
+
+| When a provider that has answered is asked again | Verdict |
+|---|---|
+| Never, for the same proofs | Unsafe. A repaired provider may be the only one that can expose a false proof |
+| After a new `boot`, or a wait that doubles | A provider that mends its ledger keeps its boot, so it would be heard as late as it had been wrong. By calculation, first waits of ten minutes would still triple the questions of a release storm |
+| After a new `boot`, which it also draws when it mends its ledger | A new boot is not heard until it is anchored. Liars can make an honest provider revalidate, and would thus silence it |
+| **After a new `boot` or `rewinds`, a signed count of the times that its ledger has gone back** | Exact, and needs no timer. It costs a byte in each statement |
+
+Only the last was built.
+
+### Why no honest provider loses its say
+
+Call a provider's `boot` and `rewinds` its *epoch*. Within one, its ledger only grows, so its hash at any height that it has replayed stays the same.
+
+1. A node skips a dispute only if the objection has the epoch of an earlier dispute, and its own proofs and their ledger hash are as they were then. So both sides would compare the same hashes.
+2. That dispute must have ended in a way that a longer ledger can't change. Either the provider agreed up to the last proven block, or the first difference was at a plain block or off its branch. To leave a branch, it must go back.
+3. **A slow provider is asked again at its next block,** as before. So is one that could not tell, had replayed only some of the blocks, or sent an answer that did not fit.
+4. **A repaired provider has a new epoch,** and is heard at its first statement with a hash. Before, it had to wait for a new block.
+5. The node notes the epoch when the dispute opens, from a statement that it already has. If the repair falls between question and answer, the old answer therefore counts for the old epoch.
+6. The epoch is signed, and an old statement that a relay repeats can only cause one more dispute.
+
+No rule for showing, holding or going back has changed. A liar can change its epoch at will and so be asked at each block, which gains it nothing over silence.
+
+A provider keeps its last 64 answers that cover all the heights asked for. It drops them when its ledger goes back, and keeps none until the reads that were then under way have ended. A kept answer costs 0.4 ms of effort in place of 1 ms, which holds them to 40 Mbit/s.
+
+`rules/disputes.rs` has a test for each of these cases. We broke the code in nine ways, and eight made a test fail. The ninth kept the memory across new proofs, where the rule for a provider that has yet to agree opens the dispute anyway.
+
+### What it gained
+
+These are single runs of `storm-release` with seed 1 at the small size.
+
+| Build | Nodes | Rollbacks | p99 on cable, DSL and mobile | Longest | Providers' history |
+|---|---|---|---|---|---|
+| `70e2a9fb` | 5,000 | 63 | 51, 30, 162 | 179 | 18.0 GB |
+| With the fix | 5,000 | **0** | 24, 26, 40 | 42 | 11.2 GB |
+
+**One rush remains** each time that such a provider first goes wrong, restarts or has a reorganisation. Every node on proofs then asks it once. By calculation, 200,000 take at least five minutes, in which catch-ups may run twice.
+Spreading those questions would leave a false proof standing for longer. A count that left out shallow reorganisations would not be exact, since they can add up.
 
 ## A full night is bound by its bytes
 

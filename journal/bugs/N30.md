@@ -12,4 +12,4 @@ The last test named above is the expected failure.
 
 A liar that names a block and withholds it no longer causes this, since any other provider can supply the bundle. Requiring a signed release of a provider that cannot tell would not end the rest: the liar would instead be slow with its hashes, as an honest provider can be.
 
-In a crowd, a liar that tries to answer has the same effect, because [each block brings it more disputes than a provider will answer](../home-storm.md#each-block-starts-a-rush-of-disputes). That trigger could be cured, and is [an open bug](disputes-rush-at-each-block.md).
+In a crowd, a liar that tries to answer had the same effect [at each block](disputes-rush-at-each-block.md). It still can for some minutes after it first goes wrong, restarts or has a reorganisation, when every node on proofs asks it once.
