@@ -1,11 +1,21 @@
 # migration-bars-restored-exports: after `wallet migrate`, a restored copy refuses its exports, and names a remedy that does not help
 
-- **State:** open
-- **Test:** `tests/open-bugs/certainty/migration-bars-restored-exports.py`, which is run by hand
+- **State:** fixed in part
+- **Test:** `crates/wallet/tests/trading/reach.rs::a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports`
 - **Found by:** a model that tried to break a fix
 
 No release had it. 0.7.0 exported, but called the migration a purchase.
 
 **Cause.** A migration has the form of a sweep, and a restore does not know its far input's key. The wallet takes it for a sweep of deposit addresses that it lacks, so its history is incomplete and its feed has no `final_to`.
 
-The refusal now names `wallet rescan --more-keys` too, which cures it. The bug stays open, since nothing helps past 50,000 keys, or if that input was not the wallet's.
+**Fix.** A migration has transaction version 1, and so does a version of it with a higher fee. A copy that does not know its inputs lists it as a receipt, since the funds entered the totals then. Its fee is what the wallet's counted coin lost.
+
+| Option | Result |
+|---|---|
+| **Mark the migration by its version** | Chosen. Anyone can see the mark, but it names no key |
+| Pay a receiving address | It could pass for a payer's payment to that address |
+| Mark sweeps | The sweeps of 0.7.0 would be exported as income |
+| Believe `deposits open` | A backup that has too few addresses would export a sweep as income |
+
+**What remains.** A migration by 0.7.0 or earlier has a sweep's form for good, and nothing on the chain tells the two apart. So has one that spends a reattached output or one of the genesis, whose lock needs version 2.
+A restored copy then refuses its exports until `wallet rescan --more-keys` has found the input, as the refusal says.

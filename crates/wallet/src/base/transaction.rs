@@ -143,6 +143,14 @@ pub(crate) fn output(value: u64, script_pubkey: ScriptBuf) -> TxOut {
     TxOut { value: Amount::from_sat(value), script_pubkey }
 }
 
+pub(crate) fn has_relative_lock(tx: &Transaction) -> bool {
+    tx.input.iter().any(|input| input.sequence.is_relative_lock_time())
+}
+
+/// All that tells a copy of the wallet, if it knows none of their inputs, a migration from a sweep of
+/// deposits. This version enforces no relative lock.
+pub(crate) const MIGRATION_VERSION: Version = Version::ONE;
+
 pub(crate) fn transaction(input: Vec<TxIn>, output: Vec<TxOut>) -> Transaction {
     Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output }
 }

@@ -5,7 +5,9 @@ use std::ops::Range;
 use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_search::Coverage;
 
-use crate::base::{Error, Ledger, Result, has_payload, is_recovery, paid_outputs};
+use crate::base::{
+    Error, Ledger, MIGRATION_VERSION, Result, has_payload, is_recovery, paid_outputs,
+};
 use crate::facts::{Coin, Facts, Held, Known};
 use crate::keys::Branch;
 
@@ -43,6 +45,15 @@ impl<'a> Facts<'a> {
     /// Whether a transaction has the form of a sweep, and some inputs that are not known to be the wallet's.
     pub fn is_unexplained(&self, txid: Txid) -> bool {
         let known = &self.graph.txs[&txid];
+        known.tx.version != MIGRATION_VERSION && self.gathers_unknown_inputs(known)
+    }
+
+    /// The same for a migration. No copy counts what lies outside the rings, so to this one it is a receipt.
+    pub fn migrates_unknown_inputs(&self, known: &Known) -> bool {
+        known.tx.version == MIGRATION_VERSION && self.gathers_unknown_inputs(known)
+    }
+
+    fn gathers_unknown_inputs(&self, known: &Known) -> bool {
         let is_change = |output: &TxOut| {
             let branch = self.keys.owner(&output.script_pubkey).map(|key| key.branch);
             matches!(branch, Some(Branch::CoinChange | Branch::TokenChange))

@@ -13,7 +13,7 @@ use crate::keys::{Branch, KeyId};
 
 const LACKS_ADDRESSES: &str = "One of the wallet's transactions looks like a sweep of deposit addresses that this \
     copy lacks. Run `kestrel deposits open` with their number, or with 1 if it has had none. \
-    If that was a `wallet migrate`, run `kestrel wallet rescan --more-keys COUNT`.";
+    If that was an earlier release's `wallet migrate`, run `kestrel wallet rescan --more-keys COUNT`.";
 
 impl Reader<'_> {
     pub fn find_gap(&self) -> Option<Gap> {

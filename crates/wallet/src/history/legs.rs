@@ -37,6 +37,13 @@ impl Reader<'_> {
         if self.is_all_own(known) {
             return self.left_to_miners(known, known.spends());
         }
+        if self.migrates_unknown_inputs(known) {
+            // The rest came from outside the rings, and never was in a total.
+            return self
+                .net_coin(known)
+                .filter(|_| !self.may_lack_inputs(known))
+                .map(|net| (-net).max(0));
+        }
         self.raised_fee(known).or_else(|| {
             let price = self.signed_coin_leg(known).filter(|_| !self.may_lack_inputs(known))?;
             Some(price - self.net_coin(known)?)
@@ -138,6 +145,10 @@ impl Reader<'_> {
             _ if spends && self.graph.unexplained.contains(&txid) && self.is_unexplained(txid) => {
                 Kind::Unknown
             }
+            _ if self.migrates_unknown_inputs(known) => match self.may_lack_inputs(known) {
+                true => Kind::Unknown,
+                false => Kind::Receive,
+            },
             (Some(1), _) if spends => Kind::Buy,
             _ if self.may_lack_inputs(known) || ends_unfound_offer() => Kind::Unknown,
             _ if !spends => Kind::Receive,

@@ -12,8 +12,9 @@ use kestrel_messages::tags::tag_in;
 
 use crate::base::{
     CANCELLATION_VBYTES, Error, Fee, INPUT_VBYTES, Ledger, MAX_COIN, MAX_RELAYED_CHAIN,
-    MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER, Net, Result, SIGNATURE_VBYTES, is_recovery,
-    items, paid_outputs, require, rests_on, spends, tokens_at, value_of,
+    MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER, MIGRATION_VERSION, Net, Result,
+    SIGNATURE_VBYTES, has_relative_lock, is_recovery, items, paid_outputs, require, rests_on,
+    spends, tokens_at, value_of,
 };
 use crate::facts::{
     Known, Lineage, Made, Moved, Parent, WithPending, ancestry, cluster, may_tag_lock_time,
@@ -211,8 +212,12 @@ impl<'a> Gate<'a> {
     ) -> Result<Checked> {
         let (tx, purse, ledger) = (&psbt.unsigned_tx, &self.purse, self.ledger);
         let is_ending = Ending::is_form_of(tx) && self.keeps_all(tx);
+        let is_migration = tx.version == MIGRATION_VERSION
+            && !has_relative_lock(tx)
+            && self.keeps_all(tx)
+            && spends(tx).all(|from| self.own_key(&from).is_some());
         require(
-            tx.version == Version::TWO
+            (tx.version == Version::TWO || is_migration)
                 && (tx.lock_time == LockTime::ZERO
                     || is_ending
                     || tag_in(tx.lock_time).is_some()

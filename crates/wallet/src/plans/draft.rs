@@ -11,7 +11,8 @@ use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
 
 use crate::base::{
     Error, Fee, INPUT_VBYTES, MAX_INPUTS, MAX_RELAYED_FEE_KVB, MAX_RELAYED_VBYTES,
-    MAX_SHARE_INPUTS, OUTPUT_VBYTES, Result, coin, output, tokens_at, transaction, value_of,
+    MAX_SHARE_INPUTS, MIGRATION_VERSION, OUTPUT_VBYTES, Result, coin, has_relative_lock, output,
+    tokens_at, transaction, value_of,
 };
 use crate::facts::{Lineage, Parent};
 use crate::keys::{Branch, KeyId, Ring};
@@ -27,6 +28,8 @@ pub(crate) struct Draft {
     pub fixed_payload: Option<Payload>,
     /// The first output is this wallet's proceeds of a sale, which pay the fee if its coins can't.
     pub has_proceeds: bool,
+    /// It is to have the [version](MIGRATION_VERSION) that says so, unless an input needs a lock.
+    pub is_migration: bool,
 }
 
 impl Draft {
@@ -57,7 +60,11 @@ impl Draft {
     fn to_transaction(&self, change: Option<TxOut>) -> Transaction {
         let payload = self.payload().map(|payload| output(0, payload.script(0)));
         let outputs = self.outputs.iter().cloned().chain(payload).chain(change).collect();
-        transaction(self.inputs.iter().map(|(input, _)| input.clone()).collect(), outputs)
+        let tx = transaction(self.inputs.iter().map(|(input, _)| input.clone()).collect(), outputs);
+        match self.is_migration && !has_relative_lock(&tx) {
+            true => Transaction { version: MIGRATION_VERSION, ..tx },
+            false => tx,
+        }
     }
 
     /// The transaction so far, without change.

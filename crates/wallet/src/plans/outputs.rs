@@ -49,7 +49,8 @@ impl Planner<'_> {
 
     /// Moves the tokens of `outputs` to one output, and their base coin to another.
     pub fn merge(&self, outputs: &[Spendable], coins: Vec<Spendable>) -> Result<Plan> {
-        let mut draft = Draft::default();
+        let is_migration = outputs.iter().all(|it| self.keys.is_far(it.key));
+        let mut draft = Draft { is_migration, ..Draft::default() };
         self.spend(&mut draft, outputs);
         if let tokens @ 1.. = outputs.iter().map(|output| output.tokens).sum() {
             draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);

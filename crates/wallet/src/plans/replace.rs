@@ -7,7 +7,9 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
 use crate::api::Kind;
-use crate::base::{Error, FEE_RATE_KVB, Fee, Net, Replaced, Result, coin, input, items, spends};
+use crate::base::{
+    Error, FEE_RATE_KVB, Fee, MIGRATION_VERSION, Net, Replaced, Result, coin, input, items, spends,
+};
 use crate::facts::{Known, Made, ancestry, progeny, whole_fee};
 use crate::intents::{Item, Role};
 use crate::plans::{Draft, Plan, Planner, Purse};
@@ -219,7 +221,8 @@ impl Planner<'_> {
 
     /// A transaction's inputs and payments, without its change and this wallet's signatures.
     pub fn redraft(&self, known: &Known, made: &Made) -> Result<Draft> {
-        let mut draft = Draft::default();
+        let is_migration = known.tx.version == MIGRATION_VERSION;
+        let mut draft = Draft { is_migration, ..Draft::default() };
         for (old, prevout) in known.tx.input.iter().zip(&made.prevouts) {
             let mut new = old.clone();
             if self.own_key(&old.previous_output).is_some() {

@@ -5,7 +5,7 @@ use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use kestrel_chain::RUN_BLOCKS;
 use kestrel_wallet::Action;
-use kestrel_wallet::api::{Uncounted, Units};
+use kestrel_wallet::api::{Kind, TaxPeriod, Uncounted, Units};
 use miniscript::{Descriptor, DescriptorPublicKey};
 
 use crate::cheat::{Cheat, build, output};
@@ -100,6 +100,18 @@ fn agreed(running: &mut Trader, old: &Trader, world: &mut World) -> (i128, i128)
     expected
 }
 
+/// The tokens, and the coin less the fees.
+fn sums_of(csv: &str) -> (i128, i128) {
+    let sum = |column| -> i128 {
+        let cells = csv.lines().skip(1).map(|row| row.split(',').nth(column).unwrap());
+        cells
+            .filter(|cell| !cell.is_empty())
+            .map(|cell| (cell.parse::<f64>().unwrap() * 1e8).round() as i128)
+            .sum()
+    };
+    (sum(3) / 100_000_000, sum(4) - sum(5))
+}
+
 #[test]
 fn descriptors_name_the_master_key_their_paths_and_their_range() {
     let (world, trader, _) = market();
@@ -138,6 +150,35 @@ fn what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in() {
     world.mine(1);
     let moved = (tokens + 1_234, coin + 70_546 - fee);
     assert_eq!([agreed(&mut made, &old, &mut world), totals(&mut found, &mut world)], [moved; 2]);
+}
+
+#[test]
+fn a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports() {
+    for (chain, sats, tokens) in [(TOKEN_CHAIN, 546, 500), (COIN_CHAIN, 70_000, 0)] {
+        for is_bumped in [false, true] {
+            let (mut world, mut owner, _) = market();
+            world.pay(&script_at(&owner, chain, 3_000), sats, tokens);
+            world.mine(20);
+            owner.wallet.look_further(3_100).unwrap();
+            owner.wallet.rescan(0);
+            owner.sync(&mut world);
+            let id = owner.place(&mut world, Action::Migrate).id;
+            if is_bumped {
+                owner.place(&mut world, Action::Bump(id));
+            }
+            world.mine(10);
+            let mut copy = owner.restored(&mut world, 0);
+            assert_eq!(totals(&mut copy, &mut world), totals(&mut owner, &mut world));
+            let item = copy.items().remove(0);
+            assert_eq!((item.kind, item.tokens), (Kind::Receive, Some(Units(tokens.into()))));
+            assert_eq!(copy.wallet.history(None, 1, false).incomplete, None);
+            assert_eq!(sums_of(&copy.wallet.csv().unwrap()), totals(&mut copy, &mut world));
+            let period = TaxPeriod { claims: true, ..TaxPeriod::default() };
+            let taxes = period.csv(&copy.wallet, &world.shown()).unwrap();
+            let sends = |row: &str| row.split(',').nth(1) != Some("");
+            assert!(!taxes.lines().skip(1).any(sends) && item.received.is_empty(), "{taxes}");
+        }
+    }
 }
 
 #[test]
@@ -189,15 +230,8 @@ fn the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds() {
     world.mine(1);
     let mut found = made.restored(&mut world, 0);
     let (totals, csv) = (totals(&mut found, &mut world), found.wallet.csv().unwrap());
-    let sum = |column| -> i128 {
-        let cells = csv.lines().skip(1).map(|row| row.split(',').nth(column).unwrap());
-        cells
-            .filter(|cell| !cell.is_empty())
-            .map(|cell| (cell.parse::<f64>().unwrap() * 1e8).round() as i128)
-            .sum()
-    };
     assert!(csv.contains(",receive,1234,"), "{csv}");
-    assert_eq!((sum(3) / 100_000_000, sum(4) - sum(5)), totals, "{csv}");
+    assert_eq!(sums_of(&csv), totals, "{csv}");
 }
 
 #[test]

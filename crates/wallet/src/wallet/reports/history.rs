@@ -242,12 +242,15 @@ impl Report<'_> {
 
     /// The outputs that pay receiving keys. In a stranger's payment no output is change, so any key counts.
     pub fn deposits(&self, txid: Txid, kind: Kind) -> Vec<Deposit> {
+        // A migration's change has the wallet's own coin in it.
+        let is_receipt =
+            kind == Kind::Receive && !self.migrates_unknown_inputs(&self.graph.txs[&txid]);
         let known = &self.graph.txs[&txid];
         let (sales, mut amounts) = (self.sales_in(known), self.amounts());
         let outputs = known.tx.output.iter().enumerate().filter(|(at, _)| !sales.contains(at));
         let deposits = outputs.filter_map(|(at, output)| {
             let key = self.keys.owner(&output.script_pubkey)?;
-            let is_deposit = kind == Kind::Receive || key.branch.address_kind().is_some();
+            let is_deposit = is_receipt || key.branch.address_kind().is_some();
             let outpoint = OutPoint::new(txid, at as u32);
             (is_deposit && kind != Kind::Reattach).then_some(())?;
             // A recovery returns tokens to the address that has already been credited with them.
