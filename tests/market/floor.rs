@@ -52,6 +52,8 @@ pub struct Trader<'a> {
 pub struct Brake {
     pub lock: std::sync::RwLock<()>,
     pub waiting: AtomicUsize,
+    /// The wallet panics when it starts a file.
+    pub panics: AtomicBool,
 }
 
 struct Braked(MemoryDisk, Arc<Brake>);
@@ -59,6 +61,14 @@ struct Braked(MemoryDisk, Arc<Brake>);
 impl DiskOverlay for Braked {
     fn under(&self) -> &dyn Disk {
         &self.0
+    }
+
+    fn create(&self, name: &str) -> std::io::Result<Box<dyn kestrel_store::Appender>> {
+        assert!(
+            !(name.starts_with("wallet") && self.1.panics.load(Ordering::SeqCst)),
+            "on purpose"
+        );
+        Disk::create(&self.0, name)
     }
 
     fn map(&self, name: &str) -> std::io::Result<axum::body::Bytes> {

@@ -284,3 +284,32 @@ fn an_earlier_releases_wallet_is_unlocked_before_its_descriptors_are_printed() {
     assert!(trader.run::<Info>("wallet info").locked);
     assert_eq!(trader.text("wallet descriptors"), printed);
 }
+
+#[test]
+fn a_wallet_that_panics_at_every_start_leaves_its_node_running_and_gives_a_backup() {
+    let floor = Floor::new();
+    let [mut owner] = floor.traders(["owner"]);
+    let (words, to): (Created, kestrel_wallet::api::Addresses) =
+        (owner.run("wallet backup --words"), owner.run("receive"));
+    owner.stop();
+    let payment = kestrel_traffic::Payment { script: to.token_script, sats: 546, tokens: 5 };
+    floor.bench.base.client().faucet(&[payment]).unwrap();
+    floor.mine(1);
+    owner.brake.panics.store(true, std::sync::atomic::Ordering::SeqCst);
+    for file in ["first.backup", "second.backup"] {
+        owner.start();
+        crate::bench::eventually(|| match owner.text("balance") {
+            Err(why) if why.contains("has stopped the wallet") => Ok(()),
+            other => Err(format!("{other:?}")),
+        });
+        assert!(owner.text("sell 100 --for 0.001 --yes").is_err());
+        assert_eq!(owner.run::<Created>("wallet backup --words").words, words.words);
+        owner.text(&format!("wallet backup {file}")).unwrap();
+        let text = std::fs::read_to_string(owner.folder().join(file)).unwrap();
+        assert!(!kestrel_wallet::backup::decode(&text).unwrap().is_empty());
+        owner.stop();
+    }
+    owner.brake.panics.store(false, std::sync::atomic::Ordering::SeqCst);
+    owner.start();
+    assert_eq!(owner.holdings().0, crate::floor::TOKENS + 5);
+}

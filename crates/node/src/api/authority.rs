@@ -100,6 +100,10 @@ impl Call {
     }
 }
 
+pub(crate) fn is_in_request() -> bool {
+    CALL.try_with(|_| ()).is_ok()
+}
+
 /// One of the present call's places in a lane. The work keeps it until it is done, whereas a caller
 /// that hangs up while it waits for one leaves nothing behind.
 #[derive(Default)]

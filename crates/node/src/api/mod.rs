@@ -25,7 +25,7 @@ use utoipa::openapi::{Info, OpenApi, RefOr};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use access::{Bounds, Grant, IssuedToken, Pairing, Scope, ScopedTokens};
-pub(crate) use authority::{Lane, Place};
+pub(crate) use authority::{Lane, Place, is_in_request};
 pub use error::{ApiError, ErrorBody};
 pub use link_code::LinkCode;
 pub use monitor::{MonitorReply, MonitoredProvider};

@@ -384,8 +384,12 @@ async fn change_passphrase(
 /// The whole wallet as text: the seed, the history and signed offers. It is all under the passphrase, if there is one.
 #[utoipa::path(get, path = "/v1/wallet/backup", tag = "wallet", security(("token" = [])), responses((status = OK, body = Backup), Refusal))]
 async fn export(State(purse): State<Purse>) -> Result<Response, ApiError> {
-    purse.consult(|_, _| Ok(())).await?;
-    let writes = purse.with_file(|_, file| file.map()).await?;
+    let saved = purse.consult(|_, _| Ok(())).await;
+    let writes = purse.with_file(|_, file| match file.has_fault() {
+        true => Ok(file.read()?.into_iter().map(Into::into).collect()),
+        false => saved.and_then(|()| file.map()),
+    });
+    let writes = writes.await?;
     // Of a backup's characters, JSON escapes only the line ends.
     let text = backup::export(writes, random()?)?.map(|piece| piece.replace('\n', "\\n"));
     let json = [r#"{"backup":""#.into()].into_iter().chain(text).chain([r#""}"#.into()]);

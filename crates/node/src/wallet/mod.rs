@@ -171,18 +171,23 @@ impl Purse {
         if !self.exists() {
             return Err(Error::NoWallet);
         }
-        self.with_file(|purse, file| {
+        // A panic in a request ends only that request.
+        let is_guarded = !crate::api::is_in_request();
+        self.with_file(move |purse, file| {
             let Shared { parcels, progress, least_fee_rate, .. } = &*purse.0;
             let before = file.loaded().map(|wallet| wallet.revision());
-            let result = purse.with_ledger(|ledger| {
-                file.wallet()?;
-                purse.catch_up(file);
-                let work = |wallet: &mut Wallet| {
-                    wallet.set_run(purse.run());
-                    work(wallet, ledger)
-                };
-                file.run(ledger, work, |parcel| drop(parcels.send(parcel)))
-            });
+            let run = |file: &mut WalletFile| {
+                purse.with_ledger(|ledger| {
+                    file.wallet()?;
+                    purse.catch_up(file);
+                    let work = |wallet: &mut Wallet| {
+                        wallet.set_run(purse.run());
+                        work(wallet, ledger)
+                    };
+                    file.run(ledger, work, |parcel| drop(parcels.send(parcel)))
+                })
+            };
+            let result = if is_guarded { file.guarded(run).flatten() } else { run(file) };
             if let Some(wallet) = file.loaded() {
                 let (event, rate) = (wallet.last_event(), wallet.usual_least_fee_rate());
                 least_fee_rate.send_if_modified(|last| std::mem::replace(last, rate) != rate);
@@ -392,13 +397,15 @@ impl Purse {
     /// Empties the queue into the wallet, or drops it if the file could not be read.
     fn catch_up(&self, file: &mut WalletFile) {
         let Unread { blocks, .. } = std::mem::take(&mut *self.unread());
-        blocks.iter().for_each(|(block, bundle, delta)| file.observe(*block, bundle, delta));
+        let _ = file.guarded(|file| {
+            blocks.iter().for_each(|(block, bundle, delta)| file.observe(*block, bundle, delta));
+        });
     }
 
     /// A file that can't be read leaves the node running, and the wallet's routes say why.
     fn open(&self, file: &mut WalletFile) {
-        match file.wallet() {
-            Ok(_) => self.catch_up(file),
+        match load(file) {
+            Ok(()) => self.catch_up(file),
             Err(Error::NoWallet) => {
                 self.0.exists.store(false, Ordering::Release);
                 return *self.unread() = Unread::default();
@@ -471,6 +478,10 @@ impl Purse {
     }
 }
 
+fn load(file: &mut WalletFile) -> Result<(), Error> {
+    file.guarded(|file| file.wallet().map(drop)).flatten()
+}
+
 fn keys_of(roster: &Roster) -> Vec<ProviderKey> {
     roster.providers.iter().map(|provider| provider.key.0.to_bytes()).collect()
 }
@@ -486,7 +497,8 @@ impl Observer for Purse {
             && file.loaded().is_some()
         {
             self.catch_up(&mut file);
-            return file.observe(view.block(), bundle, delta);
+            let _ = file.guarded(|file| file.observe(view.block(), bundle, delta));
+            return;
         }
         let mut unread = self.unread();
         unread.blocks.push((view.block(), bundle.clone(), delta.clone()));
@@ -494,7 +506,7 @@ impl Observer for Purse {
         if unread.bundle_bytes > UNREAD_BUNDLE_BYTES {
             drop(unread);
             let mut file = self.file();
-            let _ = file.wallet();
+            let _ = load(&mut file);
             self.catch_up(&mut file);
         }
     }
@@ -506,9 +518,9 @@ impl Observer for Purse {
         Box::new(move || {
             let Some(purse) = purse else { return };
             let mut file = purse.file();
-            if file.wallet().is_ok() {
+            if load(&mut file).is_ok() {
                 purse.catch_up(&mut file);
-                file.keep_place();
+                let _ = file.guarded(WalletFile::keep_place);
             }
         })
     }

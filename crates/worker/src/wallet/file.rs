@@ -1,5 +1,6 @@
 //! The wallet and its journal. Memory never stays ahead of a write that failed.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use crate::Observer;
 pub(super) const NAME: &str = "wallet";
 /// Starts the name of the backup of a wallet that another has replaced.
 pub(super) const REPLACED: &str = "replaced-";
+const FAULT: &str = "a fault in the program has stopped the wallet until the next start; \
+    `kestrel wallet backup` still works, and please report the node's log";
 
 type Writes = Vec<Vec<u8>>;
 
@@ -38,6 +41,8 @@ pub struct WalletFile {
     /// The blocks with news since the last save. The ledger will not apply them again, so the
     /// wallet that replaces a discarded one reads them from here.
     unsaved: Vec<(BlockId, TokenBlock, Delta)>,
+    /// [Guarded](WalletFile::guarded) work has panicked.
+    has_fault: bool,
 }
 
 impl WalletFile {
@@ -53,6 +58,7 @@ impl WalletFile {
             quote_session: QuoteSession::default(),
             derived: None,
             unsaved: Vec::new(),
+            has_fault: false,
         }
     }
 
@@ -65,6 +71,22 @@ impl WalletFile {
     pub fn may_exist(&self) -> bool {
         let is_ours = |file: &FileInfo| file.name.starts_with(NAME);
         self.disk.list().map_or(true, |files| files.iter().any(is_ours))
+    }
+
+    /// Turns a panic into the end of the wallet for this run. The same chain would repeat it at each start, so
+    /// it must not stop the node, through which the owner gets the seed and a backup.
+    pub fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> Result<T, Error> {
+        catch_unwind(AssertUnwindSafe(|| work(self))).map_err(|_| {
+            tracing::error!("{FAULT}");
+            (self.wallet, self.signer, self.has_fault) = (None, None, true);
+            // It may have been in the middle of a write.
+            self.journal = None;
+            Error::BadFile(FAULT.into())
+        })
+    }
+
+    pub fn has_fault(&self) -> bool {
+        self.has_fault
     }
 
     /// The wallet, read from the file if need be.
@@ -85,6 +107,9 @@ impl WalletFile {
 
     /// A copy of the wallet as the file has it, which needs no write to succeed.
     pub fn last_saved(&mut self) -> Result<Wallet, Error> {
+        if self.has_fault {
+            return Err(Error::BadFile(FAULT.into()));
+        }
         let writes = self.read()?;
         self.saved_bytes = bytes_in(&writes);
         let was_put_back = self.journal.as_ref().is_some_and(Journal::was_put_back);
