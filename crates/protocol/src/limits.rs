@@ -410,9 +410,27 @@ pub const FREE_AFTER_ARRIVAL: Duration = secs(5);
 pub(crate) const OUTAGE_AFTER: Duration = ms(1_500);
 pub(crate) const OUTAGE_DIAL_INTERVAL: std::ops::Range<Duration> =
     DIAL_PRICE_PER_PROVIDER..ms(1_200);
+/// A call fails once its callee has been this far behind the least pace, not counting a full line.
 pub const CALL_TIMEOUT: Duration = secs(20);
-/// Calls that one peer may have open with this node.
+/// Calls that one peer may have open with this node, and those of them that a caller keeps for short answers.
 pub const OPEN_CALLS: u32 = 16;
+pub(crate) const PROMPT_CALL_PLACES: usize = 2;
+/// A longer answer travels in parts of this length, each of which takes a quarter of a second on 128 kbit/s.
+pub const ANSWER_PART_BYTES: usize = 4_000;
+/// A prompt call asks for this much of its answer without waiting for room. Others ask for as much if there is room.
+pub const PROMPT_CALL_WINDOW: usize = 64_000;
+/// The least that a call asks for at once.
+pub(crate) const LEAST_CALL_WINDOW: usize = 2 * ANSWER_PART_BYTES;
+/// The calls of one urgency ask for what the line carries in this time, and each keeps its callee busy for as long.
+pub(crate) const CALLS_TIME: Duration = secs(1);
+/// This many calls share that, so that the line does not stand idle for a callee that is silent or slow.
+pub(crate) const CALLS_AT_ONCE: usize = 4;
+/// An answer's bytes count as progress up to this many times the caller's guess.
+pub(crate) const GUESS_MARGIN: usize = 4;
+/// A callee has the time of this many bytes beyond its patience.
+pub(crate) const TIMED_ANSWER_BYTES: usize = 16_000;
+/// A host keeps the rest of an answer this long for a `More`. Two full blocks take that on the slowest line.
+pub const ANSWER_KEPT_FOR: Duration = secs(120);
 /// Bytes of answers that may wait for the uplink.
 pub(crate) const QUEUED_ANSWER_BYTES: usize = 8_000_000;
 

@@ -9,9 +9,9 @@ use kestrel_poll::ProviderSet;
 
 use crate::check::{CrossCheck, table};
 use crate::limits::{
-    DISPUTE_COST, FEEDS, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT,
-    MESSAGE_INTERVAL, METERED_FEEDS, METERED_RELAYS, OUTBOUND_RELAYS, PING_COST, PROFILE_COST,
-    RECALL_AFTER,
+    ANSWER_PART_BYTES, DISPUTE_COST, FEEDS, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST,
+    MESSAGE_EFFORT, MESSAGE_INTERVAL, METERED_FEEDS, METERED_RELAYS, OUTBOUND_RELAYS, PING_COST,
+    PROFILE_COST, RECALL_AFTER,
 };
 use crate::monitor::{Comeback, Inquiry, Monitor, Queries};
 use crate::net::admission::Members;
@@ -79,7 +79,7 @@ const PARTS: &[Part] = &[
     (|it| it.sendings.deadline(), Machine::tend_sendings),
     (|it| it.queries.deadline(), Machine::end_oldest_query),
     (|it| it.monitor.as_deref().map_or(Duration::MAX, Monitor::deadline), Machine::sound_providers),
-    (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out, &it.peers, &mut it.dialler.gate)),
+    (|it| it.calls.deadline(), Machine::tend_calls),
     (|it| it.alarms.disputes.at(), |it| it.step(|at| &mut at.disputes, Machine::put_questions)),
     (|it| it.alarms.witnesses.at(), |it| it.step(|at| &mut at.witnesses, Machine::ask_witness)),
     (|it| it.downloads.deadline(), |it| it.fetch(Scheduler::run)),
@@ -356,6 +356,7 @@ impl Machine {
             Message::Statements(statements) => 1 + statements.len() as u32,
             // Requests bound these, and a fast line may carry any number.
             Message::Bundle { .. } | Message::GetBundle { .. } | Message::RunPart { .. } => 0,
+            Message::AnswerPart { bytes, .. } => u32::from(bytes.len() < ANSWER_PART_BYTES),
             // It may cost the host a new seating of its members, and a provider a call.
             Message::Profile(_) => PROFILE_COST,
             Message::Ping { .. } => PING_COST,
@@ -425,8 +426,15 @@ impl Machine {
             }
             Message::NotHeld { block } => self.fetch(|it, _, _| it.on_refusal(id, block, true)),
             Message::NoSlices { block } => self.fetch(|it, _, _| it.on_refusal(id, block, false)),
-            Message::Ask { call, service, body } => self.on_ask(id, call, service, body),
+            Message::Ask { call, service, body, window } => {
+                self.on_ask(id, call, service, body, window)
+            }
             Message::Answer { call, body } => self.on_answer(id, call, body),
+            Message::AnswerPart { call, length, offset, bytes } => {
+                self.on_answer_part(id, call, (length, offset), &bytes)
+            }
+            Message::More { call, up_to } => self.serve(|it, cx| it.on_more(cx, id, call, up_to)),
+            Message::Withdraw { call } => self.on_withdraw(id, call),
             Message::Tell { service, body } => {
                 self.out.event(Event::Told { peer: id, origin, service, body })
             }
@@ -549,7 +557,7 @@ impl Machine {
             Command::Ask { call, to, service, body, terms } => {
                 self.ask(call, to, service, body, terms)
             }
-            Command::Withdraw { call } => self.calls.withdraw(call),
+            Command::Withdraw { call } => self.calls.withdraw(&mut self.out, call),
             Command::Answer { peer, call, body } => self.answer(peer, call, body),
             Command::Tell { peer, service, body } => self.tell(peer, service, body),
             Command::Expel { peer } => self.expel(peer),

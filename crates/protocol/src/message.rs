@@ -118,8 +118,11 @@ pub enum Message {
         call: u64,
         service: Service,
         body: Bytes,
+        /// How many bytes of the answer may be sent before a `More`. `None` asks for it in one message.
+        #[serde(deserialize_with = "added_field")]
+        window: Option<u32>,
     },
-    /// `None` if the sender does not offer the service or is too busy.
+    /// `None` if the sender does not offer the service, is too busy, or has given up an answer in parts.
     Answer {
         call: u64,
         body: Option<Bytes>,
@@ -228,6 +231,23 @@ pub enum Message {
         #[serde(with = "crate::linked_headers")]
         headers: Vec<Header>,
         pushed: u8,
+    },
+
+    /// The bytes from `offset` of an answer of this length. Parts come in order, in place of an `Answer`.
+    AnswerPart {
+        call: u64,
+        length: u32,
+        offset: u32,
+        bytes: Bytes,
+    },
+    /// The answer may be sent up to this length.
+    More {
+        call: u64,
+        up_to: u32,
+    },
+    /// The sender wants no more of this call's answer.
+    Withdraw {
+        call: u64,
     },
 
     /// A message of a later release, which is skipped. New messages go just above this one.

@@ -206,7 +206,8 @@ fn a_later_releases_messages_and_services_are_read_as_unknown() {
         let bytes = postcard::to_stdvec(&(number, "any fields")).unwrap();
         assert_eq!(Message::decode(&bytes), Ok(Message::Unknown));
     }
-    let ask = Message::Ask { call: 7, service: Service::Unknown, body: vec![5].into() };
+    let ask =
+        Message::Ask { call: 7, service: Service::Unknown, body: vec![5].into(), window: None };
     assert_eq!(Message::decode(&[encoded(&ask)[0], 7, 99, 1, 5]), Ok(ask));
 }
 

@@ -284,7 +284,13 @@ impl Node {
                 done.map(Input::Done)
             }
             Output::Event(Event::Asked { peer, call, .. }) => {
-                Some(Input::Command(Command::Answer { peer, call, body: None }))
+                // It answers in parts and calls back, so that the peer's bytes reach both ends of a call.
+                let body = bytes::Bytes::from(vec![0; 3 * limits::ANSWER_PART_BYTES]);
+                let answer = Command::Answer { peer, call, body: Some(body.clone()) };
+                self.machine.handle(now(self.elapsed), Input::Command(answer));
+                let terms = Terms { bytes: 1, urgency: Urgency::Bulk, patience: Duration::ZERO };
+                let (to, service) = (Callee::Peer(peer), Service::Snapshot);
+                Some(Input::Command(Command::Ask { call, to, service, body, terms }))
             }
             Output::Answer { peer } => Some(Input::CaughtUp { peer }),
             Output::Datagram { .. } | Output::CloseSocket(_) | Output::Brief(_) => {

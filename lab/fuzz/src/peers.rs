@@ -153,7 +153,10 @@ impl Honest {
             Message::GetFalseProof,
             Message::GetPeers,
             Message::Peers(vec![SocketAddr::from(([10, 0, 1, 2], 1))]),
-            Message::Ask { call: 0, service: Service::Wallet, body: body.clone() },
+            Message::Ask { call: 0, service: Service::Wallet, body: body.clone(), window: Some(1) },
+            Message::AnswerPart { call: 0, length: 9_000, offset: 0, bytes: body.clone() },
+            Message::More { call: 0, up_to: 9_000 },
+            Message::Withdraw { call: 0 },
             Message::Answer { call: 0, body: Some(body.clone()) },
             Message::Tell { service: Service::Market, body },
         ];

@@ -39,7 +39,7 @@ impl Machine {
         self.dialler.gate.follow_work(self.target.work());
         self.serve_dialler();
         self.check.on_questions_held(self.out.now, self.dialler.held_questions());
-        self.connect_calls();
+        self.tend_calls();
         self.tend_uplink();
     }
 
@@ -94,8 +94,8 @@ impl Machine {
             };
             match self.dialler.poll(&view, &mut self.out.rng) {
                 None => {
-                    let is_held =
-                        self.calls.has_held() || !self.dialler.held_questions().is_empty();
+                    let is_held = self.calls.at_gate().next().is_some()
+                        || !self.dialler.held_questions().is_empty();
                     return self.dialler.counter.note_held(now, is_held);
                 }
                 Some(dialler::Action::Dial(Target::Source, errand)) => {
@@ -352,7 +352,7 @@ impl Machine {
         } else if peer.is_joining_relay() && (self.wants_advance() || self.is_back_from_nap()) {
             self.ask_with_hello(id);
         }
-        self.calls.send(&mut self.out, id);
+        self.tend_calls();
         if self.exchanges.is_using(id) {
             self.alarms.disputes.ring();
         }
@@ -414,6 +414,7 @@ impl Machine {
             let peer = &self.peers[&id];
             let fills = peer.errand == Errand::Fetch && self.stocker.filling.is_fetching();
             let owes = fills || self.downloads.is_owed_by(id) || self.uploads.owes(id);
+            let owes = owes || peer.is_visiting() && self.uploads.is_draining(id, now);
             let is_asked = self.calls.is_calling(id) || self.exchanges.is_using(id);
             let is_watched = peer.provider().is_some_and(|it| self.check.keeps_visit_to(it));
             let may_stay = peer.is_greeted() && !peer.is_unseated;
@@ -519,7 +520,7 @@ impl Machine {
         }
         self.out.budget.on_closed(id);
         self.downloads.on_closed(id);
-        self.calls.on_closed(id);
+        self.calls.on_closed(&mut self.out, id);
         if self.exchanges.is_using(id) {
             self.alarms.disputes.ring();
         }

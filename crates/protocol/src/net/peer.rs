@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::calls::Asked;
 use super::dialler::{Lineage, Need, Ticket};
 use super::echoes::SentEchoes;
 use super::feeds::PeerFeed;
@@ -10,8 +11,8 @@ use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
 use crate::timing::Allowance;
 use crate::{
-    Contact, Feed, Hello, Link, NodeKey, Nonce, Origin, Profile, ProviderId, Reach, Service,
-    Target, Transport,
+    Contact, Feed, Hello, Link, NodeKey, Nonce, Origin, Profile, ProviderId, Reach, Target,
+    Transport,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,7 +108,7 @@ pub(crate) struct Peer {
     pub has_had_advance: bool,
     pub allowance: Allowance,
     /// Its calls that a service has yet to answer.
-    pub open_calls: Vec<(u64, Service)>,
+    pub open_calls: Vec<Asked>,
     /// It asked for a place, and so wants new blocks and not only history.
     pub asked_to_join: bool,
     /// What it wants pushed.

@@ -89,6 +89,10 @@ impl<T> Shares<T> {
         self.entries.values().map(|entry| &entry.value)
     }
 
+    pub fn oldest(&self) -> Option<(u64, &T)> {
+        self.entries.first_key_value().map(|(key, entry)| (*key, &entry.value))
+    }
+
     /// Replaces any entry with that key. Every entry weighs at least 1.
     pub fn insert(&mut self, key: u64, origin: Origin, weight: usize, value: T) {
         self.remove(key);

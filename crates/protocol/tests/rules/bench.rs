@@ -99,6 +99,9 @@ pub struct Bench {
     pub false_statuses: usize,
     pub past_hashes_asked: usize,
     pub hearings_ended: usize,
+    pub late_calls: Vec<u64>,
+    /// The calls that have ended, and whether each had an answer.
+    pub ended_calls: Vec<(u64, bool)>,
     pub clock_accepted: Option<Result<Duration, ClockRefusal>>,
     pub sent: Vec<Message>,
     /// When each provider was dialled, and whether by TCP alone.
@@ -145,6 +148,8 @@ impl Bench {
             false_statuses: 0,
             past_hashes_asked: 0,
             hearings_ended: 0,
+            late_calls: Vec::new(),
+            ended_calls: Vec::new(),
             clock_accepted: None,
             sent: Vec::new(),
             dialled: Vec::new(),
@@ -523,6 +528,10 @@ impl Bench {
                 let is_false = self.ledger.hash(status.block) != true_ledger(status.block);
                 self.false_statuses += usize::from(is_false);
                 self.status = Some(status);
+            }
+            Output::Event(Event::Late { call }) => self.late_calls.push(call),
+            Output::Event(Event::Answered { call, body }) => {
+                self.ended_calls.push((call, body.is_some()))
             }
             Output::Event(Event::HearingEnded { .. }) => self.hearings_ended += 1,
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),

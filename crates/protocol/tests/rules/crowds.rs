@@ -81,8 +81,12 @@ fn play(rate: u32, handshake_takes: Duration, visit: Visit) -> Tally {
                     post(&mut inputs, now, Input::CaughtUp { peer });
                     let hello =
                         Hello { version: VERSION, network: NETWORK, nonce, ..Hello::default() };
-                    let ask =
-                        Message::Ask { call: 1, service: Service::Wallet, body: question.clone() };
+                    let ask = Message::Ask {
+                        call: 1,
+                        service: Service::Wallet,
+                        body: question.clone(),
+                        window: None,
+                    };
                     let [hello, ask] = [Message::Hello(hello.into()), ask]
                         .map(|message| Input::Received { peer, message });
                     let loss = Input::Closed { peer, reason: CloseReason::TimedOut };

@@ -208,7 +208,7 @@ fn places_of_answers(service: Service, count: u64, bytes: usize) -> Vec<usize> {
     let (block, slices) = (provider.blocks["a2"].id(), SliceSet::first(SLICES.into()));
     provider.hear(MEMBER, Message::GetSlices { block, slices, outline: false, form: Form::Plain });
     for call in 0..count {
-        let message = Message::Ask { call, service, body: Default::default() };
+        let message = Message::Ask { call, service, body: Default::default(), window: None };
         provider.give(Input::Received { peer: MEMBER, message });
         let body = Some(vec![0; bytes].into());
         provider.give(Input::Command(Command::Answer { peer: MEMBER, call, body }));
@@ -285,7 +285,12 @@ fn short_answers_do_not_each_wait_for_a_bundle() {
     let wallets = [(); 30].map(|()| provider.visit(Hello::default()));
     (0..20).for_each(|_| drop(provider.hear(MEMBER, provider.whole("a1"))));
     for peer in wallets {
-        let message = Message::Ask { call: 0, service: Service::Wallet, body: Default::default() };
+        let message = Message::Ask {
+            call: 0,
+            service: Service::Wallet,
+            body: Default::default(),
+            window: None,
+        };
         provider.give(Input::Received { peer, message });
         let body = Some(vec![0; 1_500].into());
         provider.give(Input::Command(Command::Answer { peer, call: 0, body }));

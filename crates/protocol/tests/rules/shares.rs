@@ -383,7 +383,10 @@ fn an_answer_is_queued_and_soon_sent_although_another_address_has_filled_the_que
     let mut peers = provider.visitors(GREEDY, 200);
     peers.extend(provider.visitors(MODEST, 1));
     for &peer in &peers {
-        provider.hear(peer, Message::Ask { call: 1, service: Service::Wallet, body: "".into() });
+        provider.hear(
+            peer,
+            Message::Ask { call: 1, service: Service::Wallet, body: "".into(), window: None },
+        );
         let body = Some(vec![0; 100_000].into());
         provider.give(Input::Command(Command::Answer { peer, call: 1, body }));
     }

@@ -96,7 +96,7 @@ impl Tap for Trickster {
         let Self(trick, asked) = self;
         if let Input::Received {
             peer,
-            message: Message::Ask { call, service: Service::Wallet, body },
+            message: Message::Ask { call, service: Service::Wallet, body, .. },
         } = &input
             && let Some(Query::Objects(wanted)) = query::decode(body)
             && let Some(asked) = asked.get()

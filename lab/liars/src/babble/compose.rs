@@ -102,8 +102,26 @@ impl Composer<'_> {
             Kind::GetPeers => Message::GetPeers,
             Kind::Peers => Message::Peers(self.several(0, 9, Self::address)),
             Kind::Ask => {
-                Message::Ask { call: self.call(), service: self.service(), body: self.body() }
+                let window = self.pick(&[None, Some(0), Some(1), Some(u32::MAX)]);
+                Message::Ask {
+                    call: self.call(),
+                    service: self.service(),
+                    body: self.body(),
+                    window,
+                }
             }
+            Kind::AnswerPart => {
+                let (call, bytes) = (self.call(), self.body());
+                let some = [0, 0, bytes.len() as u32, 1_000_000, u32::MAX];
+                Message::AnswerPart {
+                    call,
+                    length: self.pick(&some),
+                    offset: self.pick(&some),
+                    bytes,
+                }
+            }
+            Kind::More => Message::More { call: self.call(), up_to: self.pick(&[0, 2, u32::MAX]) },
+            Kind::Withdraw => Message::Withdraw { call: self.call() },
             Kind::Answer => Message::Answer { call: self.call(), body: self.maybe(Self::body) },
             Kind::Tell => Message::Tell { service: self.service(), body: self.body() },
             Kind::NoSlices => Message::NoSlices { block },

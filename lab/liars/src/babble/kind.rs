@@ -86,5 +86,8 @@ kinds! {
     Echo: 1,
     GetAdvance: 1,
     Advance: 2,
+    AnswerPart: 1,
+    More: 1,
+    Withdraw: 1,
     Unknown: 1,
 }

@@ -229,7 +229,9 @@ impl Tap for MeteredTap {
         if let Input::Received { peer, message } = &input {
             let exempt = match message {
                 Message::Ask { service, .. } | Message::Tell { service, .. } => is_exempt(*service),
-                Message::Answer { call, .. } => self.exempt_calls.contains(&(*peer, *call)),
+                Message::Answer { call, .. } | Message::AnswerPart { call, .. } => {
+                    self.exempt_calls.contains(&(*peer, *call))
+                }
                 _ => false,
             };
             if exempt {

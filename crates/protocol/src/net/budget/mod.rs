@@ -50,6 +50,7 @@ pub(crate) struct Budget {
     accounts: BTreeMap<(PeerId, Class), Account>,
     meter: Meter,
     full_until: Duration,
+    history_held_until: Duration,
     lateness: Lateness,
 }
 
@@ -84,6 +85,7 @@ impl Budget {
         let left = whole.saturating_sub(new_blocks);
         match class {
             Class::NewBlocks => left,
+            Class::History if now < self.history_held_until => 0,
             Class::History => left.saturating_sub(history + calls.min(left / 2)),
             Class::Calls => left.saturating_sub(calls + history.min(left / 2)),
         }
@@ -95,7 +97,7 @@ impl Budget {
             return now;
         }
         let times = self.accounts.values().map(|account| self.lateness_of(account));
-        times.filter(|at| *at > now).min().unwrap_or(Duration::MAX)
+        times.chain([self.history_held_until]).filter(|at| *at > now).min().unwrap_or(Duration::MAX)
     }
 
     /// From now on the peer owes so many bytes of this class in all. If it owed none, a reply can first come at `due`.
@@ -127,6 +129,13 @@ impl Budget {
         }
     }
 
+    /// Bytes have come of a snapshot that will make the history below it needless. History gets no room while
+    /// those take a third of the line, so a snapshot that is withheld or trickles holds up no replay.
+    pub fn hold_history(&mut self, now: Duration, bytes: usize) {
+        let until = self.history_held_until.max(now) + self.time_for(3 * bytes);
+        self.history_held_until = until.min(now + BUDGET_TIME);
+    }
+
     /// When the peer will be late, if no more comes: the line has room and the peer sends little or nothing, or
     /// it is far below its fair share of a full line. A peer that owes nothing is never late.
     pub fn late_at(&self, peer: PeerId, class: Class) -> Duration {
@@ -146,13 +155,13 @@ impl Budget {
     }
 
     /// A full line excuses a peer until even a trickle would have brought a window of bytes.
-    fn overdue_from(&self, paid_until: Duration) -> Duration {
+    pub fn overdue_from(&self, paid_until: Duration) -> Duration {
         let window = LEAST_WINDOW_BYTES.max(self.meter.longest_message());
         self.full_until.clamp(paid_until, paid_until + time_at(self.trickle(), window))
     }
 
     /// The bytes a second that are far below one peer's fair share.
-    fn trickle(&self) -> u64 {
+    pub fn trickle(&self) -> u64 {
         self.rate() / self.accounts.len().max(1) as u64 / u64::from(TRICKLE_FACTOR)
     }
 
@@ -183,6 +192,6 @@ impl Budget {
     }
 }
 
-fn time_at(rate: u64, bytes: usize) -> Duration {
+pub(crate) fn time_at(rate: u64, bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
 }

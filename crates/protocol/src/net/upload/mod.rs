@@ -10,6 +10,7 @@ mod lanes;
 mod payback;
 mod pushes;
 mod ration;
+mod replies;
 mod slices;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,19 +25,17 @@ use self::lanes::{LANES, Lane, PRIORITY_LANES, Turns};
 use self::payback::Payback;
 use self::pushes::Pushes;
 use self::ration::ClientRation;
+use self::replies::Replies;
 use self::slices::{SliceQueues, StockedBlock};
 use super::download::Scheduler;
 use super::peer::Peer;
 use super::peers::Peers;
 use super::reach::Reachability;
-use crate::limits::{
-    CONFIRM_BYTES, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, SMALL_REPLY_BYTES, URGENT_INTERVAL,
-    URGENT_KILOBYTES,
-};
+use crate::limits::CONFIRM_BYTES;
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
 use crate::timing::{Alarm, Allowance};
-use crate::{HeldRuns, Message, PeerId, Shares, Stats};
+use crate::{HeldRuns, Message, PeerId, Stats};
 
 /// What the uploader reads of the rest of the machine, and where its outputs go.
 pub(crate) struct Context<'a> {
@@ -97,6 +96,8 @@ struct Client {
     history: ClientHistory,
     ration: ClientRation,
     reply_bytes: usize,
+    /// When even the slowest line will have carried the replies that have been sent.
+    replies_drained_at: Duration,
     /// In kilobytes.
     urgent_allowance: Allowance,
     unconfirmed_bytes: usize,
@@ -134,10 +135,7 @@ pub(crate) struct Uploader {
     /// The newest blocks that this node has slices of.
     stock: BTreeMap<BlockId, StockedBlock>,
     slices: SliceQueues,
-    /// Each weighs its length in bytes.
-    replies: Shares<(PeerId, Message, usize)>,
-    /// Replies that go before the slices.
-    urgent: VecDeque<(PeerId, Message, usize)>,
+    replies: Replies,
     history: History,
     pushes: Pushes,
     payback: Payback,
@@ -159,11 +157,6 @@ impl Uploader {
         self.clients.0.get(&id).is_some_and(|it| is_waiting(it))
     }
 
-    pub fn is_backlogged(&self, id: PeerId) -> bool {
-        let queued = self.clients.0.get(&id).map_or(0, |client| client.reply_bytes);
-        queued > MAX_MESSAGE_BYTES || queued > 0 && self.replies.weight() > QUEUED_ANSWER_BYTES
-    }
-
     pub fn on_closed(&mut self, cx: &mut Context, id: PeerId, peer: &Peer) {
         if peer.is_source() && self.history.reading_source {
             self.on_item_read(cx, None);
@@ -173,8 +166,7 @@ impl Uploader {
         if self.owes(id) {
             self.history.forget(id);
             self.slices.remove_from(peer.origin, |(to, ..)| *to == id);
-            self.replies.remove_from(peer.origin, |(to, ..)| *to == id);
-            self.urgent.retain(|(to, ..)| *to != id);
+            self.replies.forget(id, peer.origin);
         }
         self.clients.0.remove(&id);
     }
@@ -186,52 +178,6 @@ impl Uploader {
         if let Some(client) = self.clients.0.get_mut(&id) {
             client.confirmations = client.confirmations.saturating_sub(1);
         }
-    }
-
-    /// Sends something that is neither a slice nor a bundle. It is dropped if the peer's queue is
-    /// full, and the peer's own time-out then applies.
-    pub fn send_reply(&mut self, cx: &mut Context, id: PeerId, message: Message) {
-        let bytes = message.wire_len();
-        let Some(peer) = cx.peers.get(&id) else { return };
-        self.clients.entry(id).is_on_callers_line =
-            peer.is_visiting() && cx.out.callers_rate.is_some();
-        // Visitors are many, and together their small replies could take the whole uplink.
-        let may_skip = !peer.is_visiting() || cx.out.uplink_busy_until().is_none();
-        let is_next = self.clients.entry(id).reply_bytes == 0 && self.clients.is_open(id);
-        if may_skip && bytes <= SMALL_REPLY_BYTES && is_next {
-            return self.transmit(cx.out, id, message, bytes);
-        }
-        if self.is_backlogged(id) {
-            return;
-        }
-        while self.replies.weight() > 2 * QUEUED_ANSWER_BYTES {
-            let Some((to, _, bytes)) = self.replies.displace(peer.origin, bytes) else { return };
-            self.clients.entry(to).reply_bytes -= bytes;
-        }
-        self.clients.entry(id).reply_bytes += bytes;
-        self.replies.push(peer.origin, bytes, (id, message, bytes));
-        self.alarm.ring();
-    }
-
-    /// The same for a reply that a member needs as soon as it does a new block, and that would
-    /// otherwise leave only after the last slice. Each member gets only so many bytes in this way.
-    pub fn send_urgent_reply(&mut self, cx: &mut Context, id: PeerId, message: Message) {
-        let (bytes, Some(peer)) = (message.wire_len(), cx.peers.get(&id)) else { return };
-        let (client, kilobytes) = (self.clients.entry(id), bytes.div_ceil(1_000) as u32);
-        let is_urgent = peer.is_member()
-            && client.reply_bytes + bytes <= 1_000 * URGENT_KILOBYTES as usize
-            && client.urgent_allowance.take(
-                cx.out.now,
-                kilobytes,
-                URGENT_KILOBYTES,
-                URGENT_INTERVAL,
-            );
-        if !is_urgent {
-            return self.send_reply(cx, id, message);
-        }
-        client.reply_bytes += bytes;
-        self.urgent.push_back((id, message, bytes));
-        self.alarm.ring();
     }
 
     fn transmit(&mut self, out: &mut Outbox, id: PeerId, message: Message, bytes: usize) {
@@ -270,8 +216,7 @@ impl Uploader {
                 yields_until.inspect(|at| self.alarm.set(*at)).is_none()
             });
             if let Some(free_at) = cx.out.uplink_busy_until() {
-                let has_replies = !self.replies.is_empty() || !self.urgent.is_empty();
-                if history.is_some() || has_replies || !self.slices.is_empty() {
+                if history.is_some() || self.replies.is_waiting() || !self.slices.is_empty() {
                     self.alarm.set(free_at);
                 }
                 break;
@@ -280,15 +225,14 @@ impl Uploader {
                 break;
             }
         }
+        self.expire_answers(cx.out);
         self.slices.sweep_cache(cx.out.now, &mut self.alarm);
     }
 
     /// Sends one message, if any lane has one ready.
     fn send_next(&mut self, cx: &mut Context, history: Option<PeerId>) -> bool {
         let first = if self.slices.priority_lapsed { 0 } else { PRIORITY_LANES };
-        let urgent = self.urgent.iter().position(|(to, ..)| self.clients.is_open(*to));
-        if let Some(reply) = urgent.and_then(|place| self.urgent.remove(place)) {
-            self.transmit_reply(cx.out, reply);
+        if self.send_urgent_reply(cx.out) {
             return true;
         }
         if LANES[..first].iter().any(|lane| self.send_slice(cx, *lane)) {
@@ -301,15 +245,5 @@ impl Uploader {
             _ => self.send_slice(cx, lane),
         });
         served.inspect(|lane| self.turns.on_sent(*lane, self.last_sent_bytes)).is_some()
-    }
-
-    fn send_queued_reply(&mut self, out: &mut Outbox) -> bool {
-        let next = self.replies.pop(|(to, ..)| self.clients.is_open(*to));
-        next.map(|reply| self.transmit_reply(out, reply)).is_some()
-    }
-
-    fn transmit_reply(&mut self, out: &mut Outbox, (to, message, bytes): (PeerId, Message, usize)) {
-        self.clients.entry(to).reply_bytes -= bytes;
-        self.transmit(out, to, message, bytes);
     }
 }

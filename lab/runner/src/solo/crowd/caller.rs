@@ -267,7 +267,7 @@ impl Visit {
     async fn query(&mut self, query: &Query) -> Option<Answer> {
         self.calls += 1;
         let (call, body) = (self.calls, query::encode(query).into());
-        match self.ask(Message::Ask { call, service: Service::Wallet, body }).await? {
+        match self.ask(Message::Ask { call, service: Service::Wallet, body, window: None }).await? {
             Message::Answer { body, .. } => query::decode(&body?),
             _ => None,
         }
