@@ -269,7 +269,9 @@ pub const MEAN_BUNDLE_BYTES: u64 = 100_000;
 pub const SIGNATURES_BYTES: usize = 48 << 10;
 /// Pieces of the release snapshot asked of one node at once.
 pub const SNAPSHOT_CALLS_PER_SOURCE: usize = 4;
-/// After this long without progress, a fetch asks someone else, and replay gives way to a fetch.
+/// A provider is asked for pieces before a relay that has been late this often in a row.
+pub const SNAPSHOT_STRIKES: u32 = 2;
+/// After this long without progress, a source of pieces is late, and replay gives way to a fetch.
 pub const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
 /// A node that had no piece to give is left alone this long.
 pub const SNAPSHOT_REST: Duration = Duration::from_secs(2);

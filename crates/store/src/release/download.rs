@@ -190,6 +190,11 @@ impl Download {
         self.pin
     }
 
+    /// The length of a piece. The footer's is a guess until it has come.
+    pub fn expected_bytes(&self, piece: Piece) -> usize {
+        self.place(piece).map_or(PAGE_BYTES, |place| place.len())
+    }
+
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes
     }

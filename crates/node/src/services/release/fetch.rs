@@ -1,21 +1,16 @@
 //! Getting a missing or damaged release snapshot back, with no help from the user.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use kestrel_network::Release;
-use kestrel_protocol::{Callee, PeerId, ProviderId, Reason, Service, Target};
-use kestrel_store::{Disk, Download, Folder, Piece, Pin};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use kestrel_protocol::Reason;
+use kestrel_store::{Disk, Download, Folder, Pin};
+use tokio::time::{sleep, timeout};
 
-use super::{ledger_falls_below, ledger_height, request};
-use crate::limits::{
-    MEAN_BUNDLE_BYTES, SNAPSHOT_CALLS_PER_SOURCE, SNAPSHOT_PATIENCE, SNAPSHOT_REST, SNAPSHOT_RETRY,
-};
-use crate::{Handle, blocking, finished};
+use super::pieces::fetch;
+use super::{ledger_falls_below, ledger_height};
+use crate::limits::{MEAN_BUNDLE_BYTES, SNAPSHOT_PATIENCE, SNAPSHOT_REST, SNAPSHOT_RETRY};
+use crate::{Handle, blocking};
 
 pub async fn keep_whole(handle: Handle, disk: Arc<dyn Disk>, release: Release) {
     let (pin, mut held) = (Pin(release.hash), handle.0.release.subscribe());
@@ -27,7 +22,7 @@ pub async fn keep_whole(handle: Handle, disk: Arc<dyn Disk>, release: Release) {
         if !reinstall(&handle, pin).await {
             wait_until_worthwhile(&handle, &*disk, &release).await;
             tracing::info!(bytes = release.bytes, "fetching the release snapshot from other nodes");
-            if let Err(error) = fetch_release(&handle, disk.clone(), pin).await {
+            if let Err(error) = fetch_release(&handle, disk.clone(), &release).await {
                 tracing::warn!(%error, "cannot store the release snapshot; it will be tried again");
                 sleep(SNAPSHOT_RETRY).await;
                 continue;
@@ -84,133 +79,12 @@ async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Relea
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Source {
-    Relay(PeerId),
-    Provider(ProviderId),
-}
-
-/// Who has been asked for what.
-#[derive(Default)]
-struct Calls {
-    answers: JoinSet<(Source, Piece, Option<Bytes>)>,
-    open: BTreeMap<(Source, Piece), Instant>,
-    /// Sources that refused or lied, and when they may be asked again.
-    resting: BTreeMap<Source, Instant>,
-    /// How long each source last rested for a refusal, if it has given nothing since.
-    refused: BTreeMap<Source, Duration>,
-}
-
 async fn fetch_release(
     handle: &Handle,
     disk: Arc<dyn Disk>,
-    pin: Pin,
+    release: &Release,
 ) -> kestrel_store::Result<()> {
-    fetch(handle, blocking(move || Download::start(disk, pin)).await?, SNAPSHOT_REST).await
-}
-
-/// Each refusal in a row doubles the rest that a source gets, up to `longest_rest`.
-pub async fn fetch(
-    handle: &Handle,
-    mut download: Download,
-    longest_rest: Duration,
-) -> kestrel_store::Result<()> {
-    let (pin, mut calls) = (download.pin(), Calls::default());
-    loop {
-        let wanted;
-        (wanted, download) =
-            blocking(move || download.advance().map(|wanted| (wanted, download))).await?;
-        if wanted.is_empty() {
-            return Ok(());
-        }
-        calls.ask(handle, pin, &wanted);
-        let answer = tokio::select! {
-            Some(answer) = calls.answers.join_next() => finished(answer).await,
-            () = sleep(SNAPSHOT_PATIENCE / 4) => continue,
-        };
-        let (source, piece, bytes) = answer;
-        calls.open.remove(&(source, piece));
-        let rest = match bytes.map(|bytes| download.accept(piece, bytes)) {
-            Some(true) => {
-                calls.refused.remove(&source);
-                continue;
-            }
-            Some(false) => {
-                if let Source::Relay(peer) = source {
-                    handle.expel(peer);
-                }
-                SNAPSHOT_RETRY
-            }
-            // Calls that were open together count as one refusal.
-            None if calls.resting.contains_key(&source) => continue,
-            None => {
-                let rest = calls.refused.entry(source).and_modify(|rest| *rest *= 2);
-                let rest = rest.or_insert(SNAPSHOT_REST);
-                *rest = longest_rest.min(*rest);
-                *rest
-            }
-        };
-        calls.rest(source, rest);
-    }
-}
-
-impl Calls {
-    /// Asks for each piece that nobody is working on. The first holds up all the others, so it is
-    /// asked of one more source each time that patience runs out.
-    fn ask(&mut self, handle: &Handle, pin: Pin, wanted: &[Piece]) {
-        let now = Instant::now();
-        self.resting.retain(|_, until| *until > now);
-        let sources = sources(handle);
-        self.refused.retain(|source, _| sources.contains(source));
-        for &piece in wanted {
-            let covers = |asked: &Instant| piece != wanted[0] || now - *asked < SNAPSHOT_PATIENCE;
-            if self.open.iter().any(|(&(_, other), asked)| other == piece && covers(asked)) {
-                continue;
-            }
-            let load =
-                |source: &Source| self.open.keys().filter(|(other, _)| other == source).count();
-            let free = sources.iter().copied().filter(|source| {
-                !self.resting.contains_key(source)
-                    && !self.open.contains_key(&(*source, piece))
-                    && load(source) < SNAPSHOT_CALLS_PER_SOURCE
-            });
-            // Providers' lines are the scarcest, so they get only what the relays have no room for.
-            let Some(source) =
-                free.min_by_key(|source| (matches!(source, Source::Provider(_)), load(source)))
-            else {
-                continue;
-            };
-            self.open.insert((source, piece), now);
-            let (handle, to) = (handle.clone(), source.into());
-            self.answers.spawn(async move {
-                (source, piece, handle.ask(to, Service::Snapshot, request(pin, piece)).await)
-            });
-        }
-    }
-
-    fn rest(&mut self, source: Source, time: Duration) {
-        self.resting.insert(source, Instant::now() + time);
-    }
-}
-
-pub fn sources(handle: &Handle) -> Vec<Source> {
-    let peers = handle.peers().borrow().clone();
-    let relays = peers.into_iter().filter(|(_, peer)| {
-        peer.relays && !matches!(peer.dialled, Some(Target::Provider(_) | Target::Source))
-    });
-    let mut providers: Vec<_> =
-        (0..).take(handle.roster().providers.len()).map(Source::Provider).collect();
-    // Nodes must not all start with the same provider.
-    let first = getrandom::u32().unwrap_or(0) as usize % providers.len().max(1);
-    providers.rotate_left(first);
-    relays.map(|(peer, _)| Source::Relay(peer)).chain(providers).collect()
-}
-
-impl From<Source> for Callee {
-    fn from(source: Source) -> Callee {
-        match source {
-            Source::Relay(peer) => Callee::Peer(peer),
-            Source::Provider(provider) => Callee::Provider(provider),
-        }
-    }
+    let pin = Pin(release.hash);
+    let download = blocking(move || Download::start(disk, pin)).await?;
+    fetch(handle, download, release.block.height, SNAPSHOT_REST).await
 }

@@ -3,6 +3,7 @@
 
 pub mod audit;
 mod fetch;
+mod pieces;
 mod signatures;
 mod standing;
 mod trust;

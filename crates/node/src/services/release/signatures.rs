@@ -10,7 +10,7 @@ use kestrel_store::{Disk, Pin, Quarantine};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::fetch::sources;
+use super::pieces::sources;
 use super::{Standing, Trust};
 use crate::limits::{SIGNATURES_BYTES, SNAPSHOT_PATIENCE, SNAPSHOT_REST, SNAPSHOT_RETRY};
 use crate::{Handle, blocking, finished};

@@ -11,7 +11,7 @@ use kestrel_store::{Disk, Release, Undo, UndoStep, map_file};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::fetch::fetch;
+use super::pieces::fetch;
 use super::{ledger_falls_below, ledger_height};
 use crate::limits::{SNAPSHOT_PATIENCE, SNAPSHOT_RETRY, UNDO_LONGEST_REST, UNDO_RECHECK};
 use crate::{Handle, blocking};
@@ -112,6 +112,7 @@ impl Undoer<'_> {
     }
 
     async fn gather(&self, steps: &[UndoStep]) -> kestrel_store::Result<()> {
+        let goal = steps.last().map_or(0, |step| step.block.height);
         for &step in steps {
             let (undo, handle) = (self.undo(), self.handle.clone());
             let guard = self.downloading.clone().lock_owned().await;
@@ -121,7 +122,7 @@ impl Undoer<'_> {
             };
             if let Some(download) = blocking(start).await {
                 tracing::info!(bytes = step.bytes, "getting a step of the release's undo data");
-                fetch(self.handle, download?, UNDO_LONGEST_REST).await?;
+                fetch(self.handle, download?, goal, UNDO_LONGEST_REST).await?;
             }
         }
         Ok(())
