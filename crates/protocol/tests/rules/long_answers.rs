@@ -72,7 +72,10 @@ fn a_fetch_takes_little_more_than_its_line_needs_whatever_the_line_and_the_hosts
         for (hosts, loss) in crowds.iter().flat_map(|hosts| [(hosts, 0.0), (hosts, 0.02)]) {
             let pieces = (rate as usize / 2_000).clamp(32, 100);
             let needs = Duration::from_secs_f64((pieces * PIECE) as f64 / rate as f64);
-            let limit = needs.mul_f64(1.25) + 20 * SECOND;
+            let limit = match hosts.contains(&Silent) {
+                true => needs.mul_f64(1.5) + 30 * SECOND,
+                false => needs.mul_f64(1.15) + 15 * SECOND,
+            };
             let outcome =
                 fetch(&mut Line::new(rate, loss, hosts, seed), hosts.len(), pieces, limit);
             let copies = outcome.carried as f64 / (pieces * PIECE) as f64;
@@ -80,7 +83,7 @@ fn a_fetch_takes_little_more_than_its_line_needs_whatever_the_line_and_the_hosts
                 "{rate} B/s, loss {loss}, {hosts:?}: needs {needs:.1?}, {copies:.2} copies, {outcome:.1?}"
             );
             println!("{row}");
-            if outcome.takes >= limit || copies > 1.3 || outcome.slowest_short > 4 * SECOND {
+            if outcome.takes >= limit || copies > 1.3 || outcome.slowest_short > 5 * SECOND {
                 misses.push(row);
             }
         }

@@ -148,11 +148,6 @@ impl Calls {
         let Some(peer) = self.peer_of(id).filter(|_| room > 0) else { return };
         let ahead = self.to(peer).map(Call::owed).sum::<usize>() - self[id].owed();
         let Some(call) = self.open.get_mut(&id) else { return };
-        // What a late callee owes takes no room, so nothing else would bound it.
-        let late_at = call.late_at(&out.budget).min(out.budget.late_at(peer, Class::Calls));
-        if call.owed() > 0 && late_at <= out.now {
-            return;
-        }
         let up_to = call.allowed + room.min(call.wanted(out.now));
         call.allow(out.now, up_to, ahead);
         out.send(peer, Message::More { call: id, up_to: up_to as u32 });
